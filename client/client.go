@@ -127,7 +127,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, name: strconv.FormatUint(randomID(), 16), membership: membership{surveying: make(chan struct{}, 1)}}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.session, c.router = newSession(c), newRouter(c)
-	c.renewer, c.blocks, c.started = &renewer{client: c}, &blocks{client: c}, time.Now()
+	c.renewer, c.blocks, c.started = &renewer{client: c, hurry: make(chan struct{}, 1)}, &blocks{client: c}, time.Now()
 	for _, address := range config.order() {
 		n, err := config.dial(address)
 		if err != nil {
@@ -155,12 +155,32 @@ func (c *Client) Close() error {
 
 // keepTime does the client's regular work, from its first call until it is closed.
 func (c *Client) keepTime() {
-	for sleep(c.ctx, c.untilTick()) {
+	defer c.renewer.close()
+	timer := time.NewTimer(c.untilTick())
+	defer timer.Stop()
+	for step, counted := tick, time.Duration(0); ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.renewer.hurry:
+			if step > shortTick {
+				step = shortTick
+				timer.Reset(step)
+			}
+			continue
+		case <-timer.C:
+		}
 		now := c.now()
-		c.renewer.renew(now)
-		c.router.update(now)
+		if counted += step; counted >= tick {
+			counted -= tick
+			c.router.update(now)
+		}
+		if step = c.renewer.renew(now, step); step < tick {
+			timer.Reset(step)
+		} else {
+			timer.Reset(c.untilTick())
+		}
 	}
-	c.renewer.close()
 }
 
 // untilTick returns the time until the first tick that is at least half of one away. All of a client's timers tick

@@ -24,11 +24,11 @@ type lifeline struct {
 }
 
 // tick follows the renewer's own.
-func (f *lifeline) tick(c *Client, leases []*Lease, now time.Duration) {
+func (f *lifeline) tick(c *Client, leases []*Lease, now, step time.Duration) {
 	if n := f.heard.Swap(nil); n != nil {
 		f.last, f.silent = n, 0
 	} else {
-		f.silent += tick
+		f.silent += step
 	}
 	waiting := false
 	for _, l := range leases {
@@ -37,7 +37,7 @@ func (f *lifeline) tick(c *Client, leases []*Lease, now time.Duration) {
 			continue
 		}
 		// By then the lease is lost, or the cluster is down and the session will be back as soon as any other.
-		if time.Duration(l.unrenewed.Add(int64(tick))) > max(l.duration(), 2*silenceLimit) {
+		if time.Duration(l.unrenewed.Add(int64(step))) > max(l.duration(), 2*silenceLimit) {
 			continue
 		}
 		waiting = true
@@ -48,7 +48,7 @@ func (f *lifeline) tick(c *Client, leases []*Lease, now time.Duration) {
 				l.rescuing.Store(false)
 			}, l.renewal())
 		}
-		l.waited += tick
+		l.waited += step
 	}
 	if !waiting {
 		f.close(c)

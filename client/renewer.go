@@ -9,12 +9,18 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// A lease that is shorter than this many ticks has the renewer take short ones, or there would be no time left for its lifeline.
+const minTicksInLease, shortTick = 4, tick / 5
+
+func (l *Lease) isShort() bool { return l.duration() < minTicksInLease*tick && l.duration() > 0 }
+
 // The renewer renews all of a client's leases, each every third of its duration. Most leases end long before their
 // first renewal, so taking and ending one share no lock: new leases go on a stack, which each tick sorts out.
 type renewer struct {
 	client   *Client
 	newest   atomic.Pointer[Lease]
 	closed   atomic.Bool
+	hurry    chan struct{} // Says that a lease has come which cannot wait for the next tick.
 	lifeline lifeline
 	leases   []*Lease // Only the goroutine that calls renew and close uses these.
 }
@@ -28,16 +34,22 @@ func (r *renewer) add(l *Lease) {
 	}
 	if r.closed.Load() {
 		l.drop(ErrClosed)
+	} else if l.isShort() {
+		signal(r.hurry)
 	}
 }
 
-// renew is called once a tick.
-func (r *renewer) renew(now time.Duration) {
+// renew follows a tick of some length, and returns that of the next.
+func (r *renewer) renew(now, step time.Duration) time.Duration {
 	r.collect()
 	if due := r.due(now); len(due) > 0 {
 		r.client.session.ask(due...)
 	}
-	r.lifeline.tick(r.client, r.leases, now)
+	r.lifeline.tick(r.client, r.leases, now, step)
+	if slices.ContainsFunc(r.leases, (*Lease).isShort) {
+		return shortTick
+	}
+	return tick
 }
 
 func (r *renewer) close() {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -93,5 +92,9 @@ func TestAShortLeaseOutlivesItsClientsNode(t *testing.T) {
 }
 
 func TestTheShortestLeaseOutlivesItsClientsNode(t *testing.T) {
-	known.Bug(t, keepsLease(t, 100*time.Millisecond))
+	for length := 100 * time.Millisecond; length < 320*time.Millisecond; length += 10 * time.Millisecond {
+		if err := keepsLease(t, length); err != nil {
+			t.Error(err)
+		}
+	}
 }

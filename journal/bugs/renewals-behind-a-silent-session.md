@@ -9,7 +9,8 @@
 **Fix.** A renewal that has waited for a sixth of its lease, with the node silent for as long, is also sent by a second client, on new connections and starting
 with the next node. Another stream would not do, since it shares the socket's buffer. The second client is closed when no lease needs it.
 
-**Still open.** The Go client ticks every 50 ms, so a lease under 200 ms can be lost in this way: `TestTheShortestLeaseOutlivesItsClientsNode` shows it.
+**A gap in that fix.** The Go client ticked every 50 ms, so a lease under 200 ms had run out before the second client was tried. While it holds such a lease, its renewer now ticks every 10 ms.
+`TestTheShortestLeaseOutlivesItsClientsNode` shows it.
 
 **Cost.** Further connections, only while a session is silent.
 
