@@ -27,6 +27,11 @@ func TestOnlyABusyLoopHasItsHeartbeatsRepeatedAndNotForEver(t *testing.T) {
 	} {
 		repeats := 0
 		r := newHeartbeatRepeater(func(uint64, *wire.ReplicaMessage) { repeats++ })
+		// It has just had a long turn.
+		for range timing.RepeatTicks {
+			r.tick()
+		}
+		r.tickTaken()
 		for _, m := range c.sent {
 			r.note(2, m)
 		}

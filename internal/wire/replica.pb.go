@@ -608,7 +608,9 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_SeatReply
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
-	Replaying     bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
+	Punctual      bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *ReplicaMessage) GetSeatReply() *SeatReply {
 func (x *ReplicaMessage) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetPunctual() bool {
+	if x != nil {
+		return x.Punctual
 	}
 	return false
 }
@@ -1038,7 +1047,9 @@ type Standing struct {
 	// From a leader: an entry that it proposed after the Hello, and has committed.
 	Barrier *Position `protobuf:"bytes,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The sender counted the receiver's disk in an operator's override, which so covers the receiver too.
-	Override      bool `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
+	Override bool `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
+	// The generation of the receiver's seat that the sender, running, knew until it heard of the present one. Unset if it cannot tell.
+	Predecessor   *Generation `protobuf:"bytes,7,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1124,13 @@ func (x *Standing) GetOverride() bool {
 		return x.Override
 	}
 	return false
+}
+
+func (x *Standing) GetPredecessor() *Generation {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
 }
 
 // Asks for the entries that follow a position.
@@ -1345,7 +1363,12 @@ type SeatRequest struct {
 	// The random name of the request.
 	Handover uint64 `protobuf:"fixed64,2,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The sender has caught up, so the seat's holder may stop and hand over.
-	Ready         bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// From a replica whose census waits: the seat's last generation that can have run, and the census's own.
+	Predecessor *Generation `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Successor   *Generation `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The seat that the sender asks for. Earlier releases leave it out.
+	Seat          uint64 `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1422,27 @@ func (x *SeatRequest) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *SeatRequest) GetPredecessor() *Generation {
+	if x != nil {
+		return x.Predecessor
+	}
+	return nil
+}
+
+func (x *SeatRequest) GetSuccessor() *Generation {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *SeatRequest) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
 }
 
 type SeatReply struct {
@@ -1540,7 +1584,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb7\x04\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xd3\x04\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1555,7 +1599,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12\x1c\n" +
 	"\treplaying\x18\n" +
-	" \x01(\bR\treplayingB\x06\n" +
+	" \x01(\bR\treplaying\x12\x1a\n" +
+	"\bpunctual\x18\v \x01(\bR\bpunctualB\x06\n" +
 	"\x04body\"\xe1\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -1574,14 +1619,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\a\n" +
-	"\x05Hello\"\xf6\x01\n" +
+	"\x05Hello\"\xaf\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x04last\x12)\n" +
 	"\x06origin\x18\x03 \x01(\x0e2\x11.tamp.wire.OriginR\x06origin\x127\n" +
 	"\vgenerations\x18\x04 \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12-\n" +
 	"\abarrier\x18\x05 \x01(\v2\x13.tamp.wire.PositionR\abarrier\x12\x1a\n" +
-	"\boverride\x18\x06 \x01(\bR\boverride\"B\n" +
+	"\boverride\x18\x06 \x01(\bR\boverride\x127\n" +
+	"\vpredecessor\x18\a \x01(\v2\x15.tamp.wire.GenerationR\vpredecessor\"B\n" +
 	"\x05Fetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\xa2\x01\n" +
@@ -1594,11 +1640,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04Hold\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"U\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\xd7\x01\n" +
 	"\vSeatRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bhandover\x18\x02 \x01(\x06R\bhandover\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"\x94\x02\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x127\n" +
+	"\vpredecessor\x18\x04 \x01(\v2\x15.tamp.wire.GenerationR\vpredecessor\x123\n" +
+	"\tsuccessor\x18\x05 \x01(\v2\x15.tamp.wire.GenerationR\tsuccessor\x12\x12\n" +
+	"\x04seat\x18\x06 \x01(\x04R\x04seat\"\x94\x02\n" +
 	"\tSeatReply\x12)\n" +
 	"\x06tenure\x18\x01 \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x18\n" +
 	"\arunning\x18\x02 \x01(\bR\arunning\x12\x18\n" +
@@ -1678,18 +1727,21 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 21: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
 	5,  // 22: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
 	3,  // 23: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	3,  // 24: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 25: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	10, // 26: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	0,  // 27: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	12, // 28: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 29: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	17, // 30: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 24: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 25: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 26: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	10, // 27: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 28: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 29: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 30: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	12, // 31: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 32: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	17, // 33: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -1,12 +1,19 @@
-# A seat that falls back on a census needs both other members (open)
+# A seat that fell back on a census needed both other members
 
 **Found by** a model that read the journal. Another showed it in the replicas' simulated world.
 
-**How it shows.** A seat's old holder is silent for 2 s in mid-move, and a third member dies before the new holder's census is over. The old holder comes back, but the shard waits for the third, or for an override. Nothing is lost.
+**How it showed.** A seat's old holder was silent for 2 s in mid-move, and a third member died before the new holder's census was over. The old holder came back, but the shard waited for the third, or for an override. Nothing was lost.
 
 **Cause.** A census begins by having the others refuse the seat's earlier generations, the old holder's among them. That cannot be taken back.
 
-**Considered.** Letting the old holder hand over after all needs the others to accept a generation that they have sworn to refuse, which is what keeps a forgotten vote from counting twice.
-Waiting longer for the old holder only moves the window. Neither was built.
+**Fix.** It need not be. The old holder passes its state on, to run as the census's generation. That is safe if no generation has run in between, so each member that answers a census names the generation that it knew just before.
+If those that name the old holder's make a majority with the seat, no other census can have ended. The old holder still grants only one request. `internal/core/replica/latehandover.go` has the argument, which is a model's and not machine-checked.
 
-**Test.** `TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember`, an expected failure.
+**Rejected.** Waiting longer for the old holder only moves the window. Counting its log as one more reply to the census could give the seat another log than the one that a leader believes it to hold.
+
+**Limits.** The evidence is kept in memory, so no stored format changes. If the new holder restarts during its census, or the old one after it has stopped, the shard waits for the third member as before. So it does with an earlier release in either part.
+
+**Cost.** Three fields in peers' messages.
+
+**Tests.** `TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember`. `TestAHolderThatMissedAGenerationCannotHandOver` and `TestNothingAppliedIsLostInLateHandovers` guard its safety.
+The latter passed 4,000 seeds, but is weak: with the majority's word left out, only 2 of them lost an entry.

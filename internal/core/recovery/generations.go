@@ -19,6 +19,11 @@ func CompareGenerations(a, b *wire.Generation) int {
 	return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetNonce(), b.GetNonce()), cmp.Compare(a.GetEpoch(), b.GetEpoch()))
 }
 
+// SameGeneration reports whether two are one generation, under any holders. Nil is none.
+func SameGeneration(a, b *wire.Generation) bool {
+	return a != nil && b != nil && a.GetGeneration() == b.GetGeneration() && a.GetNonce() == b.GetNonce()
+}
+
 // CompareHolders orders generations by whose holder has the later right to the seat. Two members can
 // have been given one epoch only if an override lost the record of the first.
 func CompareHolders(a, b *wire.Generation) int {

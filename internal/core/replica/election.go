@@ -151,6 +151,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 	if behind := r.ticks - r.election.pace.since; behind > 0 && behind%handOverTicks == 0 {
 		r.TransferLeadership(0)
 	}
+	r.handOverIfStarved()
 	r.tickRaft()
 	// All of a node's leaders send their heartbeats at the same ticks, so that an idle node wakes its peers half as often.
 	for now/timing.Tick%timing.HeartbeatTicks == 0 && r.leads() && !r.Beats() {
@@ -202,16 +203,23 @@ func (r *Replica) PeerLost(member uint64) {
 // It does nothing if that member is silent or far behind or, if it was named, has much to apply or a seat that is moving.
 // Status shows the result.
 func (r *Replica) TransferLeadership(to uint64) {
+	r.transferLeadership(func(p *peer) bool { return (to == 0 || to == p.member && r.canServe(p)) && r.keepsUp(p) })
+}
+
+func (r *Replica) canServe(p *peer) bool { return !p.replaying && !r.isMoving(p) }
+
+func (r *Replica) keepsUp(p *peer) bool {
+	return r.ticks-min(p.heardAt, p.pace.since) <= keepingUpTicks
+}
+
+// transferLeadership hands over to the most caught-up of the peers that are fit, and returns it or nil.
+func (r *Replica) transferLeadership(fit func(*peer) bool) *peer {
 	if !r.leads() {
-		return
+		return nil
 	}
 	var best, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		p := r.peer(id)
-		if p == nil || to != 0 && (to != p.member || p.replaying || r.isMoving(p)) || r.ticks-min(p.heardAt, p.pace.since) > keepingUpTicks {
-			return
-		}
-		if progress.Match > bestMatch {
+		if p := r.peer(id); p != nil && fit(p) && progress.Match > bestMatch {
 			best, bestMatch = id, progress.Match
 		}
 	})
@@ -219,6 +227,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 		r.raft.TransferLeader(best)
 		r.drain()
 	}
+	return r.peer(best)
 }
 
 // KeepingUp returns the followers that have lately replied to this leader, and had what was committed.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,6 +20,7 @@ import (
 // To the rest of the group that is a restart with an intact disk. It is safe because a generation's state is passed on
 // only once: the holder grants one request, and each side forgets the request unless its sync marker vouches for its
 // disk. Whenever no handover can be had, the arriving replica recovers the seat through a census, as if it had lost its disk.
+// If that census then waits for a member, a holder that returns may still hand over: see latehandover.go.
 //
 // A group of one has no census. So a grant is used even if the placement has moved on since, and the seat then moves again.
 
@@ -36,6 +38,9 @@ type handover struct {
 	request uint64
 	// outsiders are the members with which this replica has spoken outside the group.
 	outsiders []*peer
+	// unclaimed is the generation in which a departed replica stopped without a grant. lateRequest names a census's request for it.
+	unclaimed   *wire.Generation
+	lateRequest uint64
 
 	// The rest is only for an arriving replica. replies holds each member's latest.
 	replies  map[uint64]*wire.SeatReply
@@ -120,8 +125,10 @@ func (r *Replica) receiveFromOutside(from uint64, m *wire.ReplicaMessage) {
 
 func (r *Replica) receiveSeatRequest(p *peer, m *wire.SeatRequest) {
 	seat := r.placed(r.seat)
-	recorded := seat.GetHolder() == p.member && seat.GetEpoch() == m.GetEpoch() && m.GetEpoch() > r.generations[r.self].GetEpoch()
+	recorded := cmp.Or(m.GetSeat(), r.seat) == r.seat && seat.GetHolder() == p.member && seat.GetEpoch() == m.GetEpoch() && m.GetEpoch() > r.generations[r.self].GetEpoch()
 	switch {
+	case m.GetPredecessor() != nil:
+		r.grantLate(m)
 	case !recorded || !m.GetReady() || r.election.leader == 0:
 	case r.leads() && len(r.peers) > 0:
 		r.TransferLeadership(0)
@@ -191,7 +198,7 @@ func (h *handover) isGranted(request uint64) bool {
 
 func (r *Replica) requestSeat() {
 	request := &wire.SeatRequest{
-		Epoch: r.placed(r.seat).GetEpoch(), Handover: r.handover.request,
+		Seat: r.seat, Epoch: r.placed(r.seat).GetEpoch(), Handover: r.handover.request,
 		Ready: r.handover.caughtUp && r.copying == nil && r.runningPeers() == len(r.peers),
 	}
 	for _, seat := range r.seats {
@@ -233,6 +240,7 @@ func (r *Replica) mustRecoverSeat() bool {
 }
 
 func (r *Replica) receiveSeatReply(p *peer, m *wire.SeatReply) {
+	r.takeLateGrant(m)
 	h := &r.handover
 	current := m.GetRequest().GetHandover() == h.request && m.GetRequest().GetEpoch() == r.placed(r.seat).GetEpoch()
 	if current && r.awaitsGrantee() && p.member == r.generations[r.self].GetHolder() && m.GetPending() != h.request {
@@ -241,6 +249,9 @@ func (r *Replica) receiveSeatReply(p *peer, m *wire.SeatReply) {
 	}
 	if h.tenure != wire.Tenure_TENURE_ARRIVING || !current || len(m.GetStanding().GetGenerations()) != len(r.generations) {
 		return
+	}
+	if m.GetGranted() == h.request && m.GetStanding().GetGenerations()[r.self].GetHolder() != r.cfg.ID {
+		return // An earlier release has granted another seat.
 	}
 	h.replies[p.member] = m
 	seat := r.placed(r.seat)

@@ -1,13 +1,11 @@
 package replica_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -325,28 +323,24 @@ func TestAFormerHolderCannotUnseatTheRightfulOne(t *testing.T) {
 	}
 }
 
-// The census has refused the old holder's disk for good, so two sound members are no majority until the third is back.
-func TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember(t *testing.T) {
+// The new holder has a placement in which it was given another seat, at the same epoch. It must not run that one with this one's log.
+func TestASeatIsNotGrantedToARequestForAnother(t *testing.T) {
 	w := running(t, 1, 3)
-	leader := w.leader()
-	old, third, to := w.nodes[leader.id%3], w.nodes[(leader.id+1)%3], w.addSpares(1)
-	old.pausedUntil = w.now + 4*time.Second
-	w.assign(old.id, to.id)
-	w.tellAll()
-	if !w.runUntil(3*time.Second, to.recovering) {
-		t.Fatalf("the new holder has begun no census: %s", w.describe())
+	first, second, to := w.followers()[0], w.followers()[1], w.addSpares(1)
+	w.assign(first.id, to.id)
+	to.hear()
+	w.assign(first.id, first.id)
+	w.place(&tampv1.Seat{Id: first.id, Holder: first.id, Epoch: 2})
+	w.assign(second.id, to.id)
+	for _, n := range w.nodes[:3] {
+		n.hear()
 	}
-	third.crash()
-	w.run(5 * time.Second)
-	before := w.lineage(0).count
-	w.run(10 * time.Second)
-	var stuck error
-	if w.lineage(0).count == before {
-		stuck = errors.New("one member is down and no disk is lost, but nothing commits")
+	w.run(3 * time.Second)
+	if !first.replica.HoldsSeat() || !second.replica.HoldsSeat() || to.replica.HoldsSeat() {
+		t.Fatalf("a seat has changed hands: %s", w.describe())
 	}
-	known.Bug(t, stuck)
-	third.start()
-	if !w.runUntil(5*time.Second, func() bool { return w.lineage(0).count > before }) {
-		t.Errorf("the third member's return has not helped: %s", w.describe())
+	to.hear()
+	if !w.runUntil(time.Second, func() bool { w.finishMoves(); return !w.seats()[second.id-1].IsMoving() }) {
+		t.Errorf("the right seat has not moved: %s", w.describe())
 	}
 }

@@ -101,6 +101,11 @@ func IsHeartbeat(m *wire.ReplicaMessage) bool {
 	return kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp
 }
 
+// IsLeadersHeartbeat is IsHeartbeat without the replies.
+func IsLeadersHeartbeat(m *wire.ReplicaMessage) bool {
+	return pb.MessageType(m.GetRaft().GetType()) == pb.MsgHeartbeat
+}
+
 // fromLeader returns an empty message, as the leader of a term might have sent it.
 func (r *Replica) fromLeader(kind pb.MessageType, leader, term uint64) *pb.Message {
 	return &pb.Message{Type: &kind, From: &leader, To: &r.seat, Term: &term}

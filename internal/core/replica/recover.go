@@ -56,7 +56,7 @@ func (r *Replica) isStillHolder(known *wire.Generation) bool {
 	own := r.generations[r.self]
 	if recovery.CompareHolders(known, own) > 0 {
 		if known.GetHolder() != r.cfg.ID {
-			r.depart(known, 0)
+			r.departUnasked(known)
 			return false
 		}
 	} else if recovery.CompareGenerations(known, own) <= 0 {
@@ -70,8 +70,12 @@ func (r *Replica) isStillHolder(known *wire.Generation) bool {
 }
 
 func (r *Replica) learn(p *peer, generation *wire.Generation) {
-	if r.generations.Learn(p.place, generation) {
+	if known := r.generations[p.place]; r.generations.Learn(p.place, generation) {
 		r.disk.dirty, p.barrier, p.owed = true, position{}, false
+		p.predecessor, p.vouchesFor = nil, nil
+		if r.raft != nil {
+			p.predecessor = known
+		}
 		r.route()
 	}
 }
@@ -81,6 +85,10 @@ func (r *Replica) beginRecovery() {
 	r.stopRaft()
 	r.dropFetch()
 	r.copying = nil
+	r.handover.lateRequest = 0
+	for _, p := range r.peers {
+		p.predecessor, p.vouchesFor = nil, nil
+	}
 	r.generations.Begin(r.self, r.random.Uint64())
 	r.adoptEpoch()
 	r.disk.dirty = true
@@ -143,6 +151,7 @@ func (r *Replica) answerHellos() {
 		}
 		p.owed = false
 		s := r.standing()
+		s.Predecessor = p.predecessor
 		if p.barrier.Term == r.log.term && p.barrier.Index != 0 && p.barrier.Index <= r.log.commit {
 			s.Barrier = p.barrier.Wire()
 		}
@@ -158,6 +167,9 @@ func (r *Replica) receiveStanding(from *peer, s *wire.Standing) {
 	// A lost disk has forgotten whom to refuse.
 	for _, p := range r.peers {
 		r.learn(p, s.GetGenerations()[p.place])
+	}
+	if s.GetPredecessor() != nil {
+		from.vouchesFor = s.GetPredecessor()
 	}
 	r.census.Record(from.id, s)
 	r.copyIfProven()

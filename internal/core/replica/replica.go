@@ -41,6 +41,7 @@ type Replica struct {
 
 	handover  handover
 	election  election
+	lateness  lateness
 	alignment alignment
 	applier   applier
 	snapshots snapshots
@@ -61,8 +62,14 @@ type peer struct {
 	owed bool
 	// replaying is from the peer's latest message.
 	replaying bool
+	// So is punctual.
+	punctual bool
 	// trusted is the peer's generation that this member's override covered.
 	trusted *wire.Generation
+	// predecessor is the seat's generation before its latest, if this replica was running when it heard of that.
+	predecessor *wire.Generation
+	// vouchesFor is what the peer's latest generation has called the predecessor of this replica's census.
+	vouchesFor *wire.Generation
 	// barrier was proposed after a Hello from the peer's latest generation.
 	barrier position
 	// The peer asked at tick heldAt that the entries after held be kept.
@@ -147,8 +154,10 @@ func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
 func (r *Replica) Tick(now time.Duration) {
 	r.ticks++
 	r.reads.now = now
+	r.lateness.tick(now)
 	r.tickRecovery()
 	r.tickArrival()
+	r.tickLateHandover()
 	r.tickSeats()
 	r.tickSnapshots()
 	switch {
@@ -170,7 +179,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	if p == nil || !r.admit(from, p, m) {
 		return
 	}
-	p.replaying = m.GetReplaying()
+	p.replaying, p.punctual = m.GetReplaying(), m.GetPunctual()
 	switch body := m.GetBody().(type) {
 	case *wire.ReplicaMessage_Raft:
 		r.receiveRaft(p, body.Raft)
@@ -266,6 +275,7 @@ func (r *Replica) peer(id uint64) *peer {
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
+		m.Punctual = r.lateness.punctual()
 	}
 	return envelope{to: p.member, message: m}
 }

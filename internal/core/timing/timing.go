@@ -25,6 +25,8 @@ const (
 	RepeatTicks = 4
 	// MaxRepeatedTicks is how long the node does so. After that the replica may be stuck.
 	MaxRepeatedTicks = 56
+	// SuddenRepeatedTicks replaces that for a leader that was prompt until it stopped, and so is more likely stuck than busy.
+	SuddenRepeatedTicks = 16
 )
 
 // Between a door and a shard's leader.

@@ -92,12 +92,15 @@ func TestJobsStartWithinASecondWhileALeaderIsPaused(t *testing.T) {
 // The leader's machine runs for a moment in every 280 ms, which is just often enough to keep its term.
 func TestJobsStartWithinASecondBesideOneStarvedMember(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, lateStart(t, 300, func(w *world) {
+	err := lateStart(t, 300, func(w *world) {
 		w.after(3*time.Second, func() {
 			n := w.leaderOf(w.groups[0]).node
 			for at := time.Duration(0); at < 4*time.Second; at += 280 * ms {
 				w.after(at, func() { w.after(277*ms, w.pause(n)) })
 			}
 		})
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
