@@ -8,9 +8,16 @@ Time is never bought with safety: a node that cannot vouch for its disk still wa
 **A worker that freezes just as it is granted a job holds it for the lease.** Take two runs. In one the worker freezes before the grant arrives. In the other it starts the job, and then pauses or loses its network for two seconds.
 The leader sees the same in both. Granting the job again within a second would end a sound lease early in the second run, and the brief reassigns a job only after its lease expires. A shorter `--lease` shortens the wait.
 `TestAJobStartsWithinASecondThoughItsWorkerFrozeAtTheGrant` shows it.
+Having the worker confirm the grant only moves the question to the last message. A session that polls and never reads is the same case (`TestASessionThatNeverReadsIsGivenNoJob`): its transport takes the grant, as that of a busy worker does.
+Both [get jobs last](bugs/lost-leases-made-jobs-wait.md) once they have lost a lease.
+
+**A job that has lost five leases is split, and a run that goes on losing them is quarantined.** Workers that die by chance and workers that the job kills leave the leader the same record. Granting it for ever would kill a worker with each lease.
 
 **No job starts within a second while a majority's disks stall.** The brief locks a job's inputs when it is assigned. A grant that was sent before a majority had synced it could be lost in a crash, and the next leader would grant the same inputs again.
 So a start takes at least one sync of a majority, and no bound holds when a sync has none. One slow disk of three is different, and is now checked: `TestJobsStartWithinASecondBesideOneSlowDisk`.
+
+**Nor always while each sync of a majority takes over half a second.** A sync covers only what was written before it began, and commits must be synced too. So a worker that becomes idle just after one has begun waits for it, and then for its grant's.
+On a disk that does one flush at a time nothing avoids that (`TestJobsStartWithinASecondWhileEverySyncIsSlow`). Holding entries back until claims arrive would help one shard, but a node's shards share its log.
 
 **With one of three members dead, a second that reboots waits.** Call the members A, B and C. A and B acknowledge a change that C has not got. A dies, and B comes back with a copy of its disk from before that change.
 B and C then hold exactly what they would if the change had never been made and B had merely rebooted. Serving in one case is serving in the other, which loses an acknowledged change although only B lost state.
@@ -31,9 +38,7 @@ The first is no longer an engine of sorted files with background merges. So "eve
 
 | Exception | What a fix would take | Shown by |
 | --- | --- | --- |
-| A start may take 3 s when a leader or a door fails | A leader that is paused is replaced in time in the simulator (`TestJobsStartWithinASecondWhileALeaderIsPaused`). One whose loop is stuck keeps its term for 1.4 s, since [deposing busy leaders made stalls ten times as long](copies-for-a-slow-leader.md). A client may also stay 750 ms with a silent door. | `TestALeaderWhoseLoopIsStuckIsReplacedWithinASecond` |
-| Syncs of 400 ms to a second make starts late | A start waits for the entry under way, and then for its own. Overlapping them would halve that. | `TestJobsStartWithinASecondWhileEverySyncIsSlow` |
-| One member that is short of CPU makes starts late until the balancer acts | A quicker handover, which [must not flap](bugs/balancer-flaps-beside-a-large-heap.md) | `TestJobsStartWithinASecondBesideOneStarvedMember` |
-| A job that lost four leases backs off, and after five it is split or quarantined | Telling a job that kills its workers from workers that die. Without a backoff, such a job would take down a worker with each lease. | `TestAJobIsReassignedWithinASecondThoughFourWorkersLostIt` |
+| A start may take 3 s when a leader or a door fails | A leader that is paused, [stuck or starved](bugs/a-stuck-or-starved-leader-made-jobs-late.md) is replaced in time. One that sticks just after a long turn keeps its term for 1.4 s, and a client may stay 750 ms with a silent door. | `TestALeaderThatHasLatelyBeenBusyOutlastsALongTurn` |
+| Syncs of half a second to a second make starts late, even on a disk that could overlap them | Several writes in flight, which the sync marker's proof does not allow for. | `TestJobsStartWithinASecondWhileEverySyncIsSlow` |
 | A pin [ends after an hour](bugs/a-long-read-lost-its-pin.md) even if it is renewed | Dropping the limit, which guards against a reader that leaks its pin. It is the setting `max-pin`. | `TestAPinLastsWhileItIsRenewed` |
-| Jobs started 1 to 26 s late with 20 million files, at 16 times the brief's rate | Not traced. The balancer's needless moves were a likely cause, since each new leader scans its tables. The run has not been repeated. | No deterministic test shows it |
+| A quiet cell's merge waits for a new leader's scan | [Timers on the followers](bugs/late-starts-after-a-change-of-leader.md) | `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds` |

@@ -144,7 +144,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 		dueGarbage:     newTimedSet(),
 		blockedGarbage: newTimedSet(),
 		spent:          newTimedSet(),
-		observer:       nobody{},
+		observer:       Nobody{},
 		backups:        backups{Backups: &wire.Backups{}},
 	}
 }
@@ -153,7 +153,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 func (c *Catalog) Observe(o Observer) {
 	c.observer = o
 	if o == nil {
-		c.observer = nobody{}
+		c.observer = Nobody{}
 	}
 }
 
@@ -223,14 +223,15 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()
 }
 
-type nobody struct{}
+// Nobody is an Observer that does nothing.
+type Nobody struct{}
 
-func (nobody) Prefetch(uint64)                       {}
-func (nobody) Ingested(*Table, Place, uint64, Facts) {}
-func (nobody) Freed(*Table, Span, []Run)             {}
-func (nobody) Reserved(*Table, []Position)           {}
-func (nobody) JobWaits(*Job)                         {}
-func (nobody) AttemptEnded(*Job, AttemptEnd)         {}
-func (nobody) RoundEnded(*Merge)                     {}
-func (nobody) TableChanged(*Table)                   {}
-func (nobody) Forced(*Table, *tampv1.Cells)          {}
+func (Nobody) Prefetch(uint64)                       {}
+func (Nobody) Ingested(*Table, Place, uint64, Facts) {}
+func (Nobody) Freed(*Table, Span, []Run)             {}
+func (Nobody) Reserved(*Table, []Position)           {}
+func (Nobody) JobWaits(*Job)                         {}
+func (Nobody) AttemptEnded(*Job, AttemptEnd)         {}
+func (Nobody) RoundEnded(*Merge)                     {}
+func (Nobody) TableChanged(*Table)                   {}
+func (Nobody) Forced(*Table, *tampv1.Cells)          {}

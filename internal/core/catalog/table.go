@@ -111,6 +111,9 @@ func (t *tableState) ID() TableID { return t.table }
 // Spec returns the table's spec, with defaults filled in. It must not be changed.
 func (t *tableState) Spec() *tampv1.TableSpec { return t.spec }
 
+// FanIn returns that of the table's policy, without reading the spec.
+func (t *tableState) FanIn() uint64 { return uint64(t.cached.fanIn) }
+
 // Dropped reports whether only the table's garbage is left.
 func (t *tableState) Dropped() bool { return t.dropped }
 

@@ -157,6 +157,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	if d.leading {
 		d.crowding.noteIngest(of)
 	}
+	d.recent.Ingested(of, at, bytes, facts)
 	tombstones := facts.Tombstones.NeedPurge(facts.First == 0)
 	if !planned(of) || (facts.First == 0 && !tombstones) {
 		return
@@ -178,6 +179,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && trySpace {
 		c.spaceUntried = true
 		d.makeReady(t, c)
+		d.noteFresh(t, c)
 	}
 	fanIn := uint64(policy.GetFanIn())
 	if facts.First%fanIn == 0 {
@@ -192,6 +194,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 			d.addHint(t, c, hint{position: at.Position, number: facts.First, size: size, endsBlock: true})
 		}
 		t.noteLatest(c)
+		d.noteFresh(t, c)
 	}
 	if pressed(of) {
 		t.enqueue()
@@ -203,6 +206,7 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 	if !planned(of) {
 		return
 	}
+	d.recent.note(of, s.Cell)
 	t := d.table(of)
 	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && restsAlone(of, &around[0])) {
 		if c := t.known[s.Cell]; c != nil {
@@ -238,8 +242,8 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 			d.hintOnce(t, c, hint{position: run.Position, number: facts.Last, size: fanIn})
 		}
 	}
-	if t.searching && len(c.hints) > 0 {
-		t.noteLatest(c)
+	if len(c.hints) > 0 {
+		d.noteFresh(t, c)
 	}
 }
 
@@ -310,12 +314,17 @@ func (t *table) makeUnready(c *cell) {
 	}
 }
 
-func (t *table) noteLatest(c *cell) {
-	const kept = 256
-	if len(t.latest) == 2*kept {
-		t.latest = slices.Delete(t.latest, 0, kept)
+func (t *table) noteLatest(c *cell) { t.latest = appendKept(t.latest, c) }
+
+// latestCell returns the cell that last filled a block, of those that still have a hint, or nil.
+func (t *table) latestCell() *cell {
+	for n := len(t.latest); n > 0; n-- {
+		if c := t.latest[n-1]; len(c.hints) > 0 {
+			return c
+		}
+		t.latest = slices.Delete(t.latest, n-1, n)
 	}
-	t.latest = append(t.latest, c)
+	return nil
 }
 
 // served sends a cell to the back of the turns.
@@ -326,24 +335,32 @@ func (t *table) served(c *cell) {
 
 // cellInTurn returns the ready cell that should have the table's next job, or nil.
 func (t *table) cellInTurn() *cell {
-	for n := len(t.latest); n > 0 && len(t.latest[n-1].hints) == 0; n-- {
-		t.latest = slices.Delete(t.latest, n-1, n)
-	}
-	switch turn := t.grants % 4; {
-	case (turn == 1 || t.searching) && len(t.latest) > 0:
-		return t.latest[len(t.latest)-1]
-	case t.turns.len == 0 || t.searching:
-		return nil
+	switch turn, latest := t.grants%4, t.latestCell(); {
+	case turn == 1 && latest != nil:
+		return latest
 	case turn == 2 && t.deepest.Len() > 0:
 		return t.deepest.top()
 	}
 	return t.turns.front
 }
 
-// nextInCells finds the table's next new merge, and puts the cells that have none to rest.
+// nextInCells finds the table's next new merge for a claim or an offer.
 func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
+	if t.searching {
+		return d.lookThrough(t, cuts, func() *cell { return d.freshest(t) })
+	}
+	c, found := d.lookThrough(t, cuts, t.cellInTurn)
+	if !found && d.misses >= maxMisses {
+		d.overruns, d.doubtUntil = d.overruns+1, d.now+freshFor
+		d.searchAtLength(t)
+	}
+	return c, found
+}
+
+// lookThrough finds a merge in the cells that next gives, and puts those that have none to rest.
+func (d *Dispatcher) lookThrough(t *table, cuts bool, next func() *cell) (choice, bool) {
 	for d.misses < maxMisses {
-		c := t.cellInTurn()
+		c := next()
 		if c == nil && pressed(t.Table) && !t.searching {
 			c = d.hurryCell(t)
 		}
@@ -354,7 +371,6 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 			return found, true
 		}
 	}
-	d.startSearch(t)
 	return choice{}, false
 }
 

@@ -1,7 +1,7 @@
 // Package dispatch decides which jobs start, and what becomes of those that fail.
 //
 // It runs only on a shard's leader, and nothing in it is replicated: the catalog checks each decision again. All
-// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go).
+// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go).
 //
 // As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
@@ -46,6 +46,7 @@ type Dispatcher struct {
 	ageBaseMs int64
 	ageBaseAt time.Duration
 	started   bool
+	recent    recent
 	plans
 	runs []catalog.Run // Scratch.
 	view []seenRun     // Scratch.
@@ -65,6 +66,8 @@ type plans struct {
 	scans      []*scan
 	cache      cellCache
 	searches   []*table
+	overruns   uint64 // How often claims have used up a step's looks.
+	doubtUntil time.Duration
 	retries    retries
 	failures   failures
 	crowding   crowding
@@ -103,19 +106,23 @@ type table struct {
 	cells
 	waiting waitingJobs
 	setAside
+	search
 	ready     workload
 	tentative catalog.Positions
 	unsettled int // Its share of its format's tentative grants.
 	timerSlot int
 	wakesMs   int64
-	searching bool   // See search.go.
 	fanIn     uint32 // That of its cells' hints.
 	// How many jobs it has been given, which decides where it looks for the next.
 	grants int
 }
 
 // New returns a dispatcher that does nothing until Lead.
-func New(c *catalog.Catalog) *Dispatcher { return &Dispatcher{catalog: c} }
+func New(c *catalog.Catalog) *Dispatcher {
+	d := &Dispatcher{catalog: c}
+	c.Observe(&d.recent)
+	return d
+}
 
 // Lead starts planning. The short delays of jobs that have failed start again.
 func (d *Dispatcher) Lead() {
@@ -125,6 +132,7 @@ func (d *Dispatcher) Lead() {
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 	}
 	d.catalog.Observe(d)
+	d.scanRecent()
 	for t := range d.catalog.TablesAfter(0) {
 		d.startScan(t, nil)
 	}
@@ -140,7 +148,7 @@ func (d *Dispatcher) Lead() {
 
 // Follow drops every plan.
 func (d *Dispatcher) Follow() {
-	d.catalog.Observe(nil)
+	d.catalog.Observe(&d.recent)
 	d.ageBaseMs, d.ageBaseAt = d.catalog.AgeMs(), d.now-time.Duration(d.ageMs()-d.catalog.AgeMs())*time.Millisecond
 	d.plans = plans{}
 }
@@ -160,9 +168,10 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	}
 	for range min(1+(now-before)/timeForEachStep, maxStepsAtOnce) {
 		d.scanStep()
+		d.searchStep()
 	}
+	d.misses = 0
 	d.wakeCells()
-	d.searchStep()
 	d.misses = 0 // Claims have looks of their own.
 	d.wakeRetries()
 	d.failures.prune(now)

@@ -16,6 +16,9 @@ import (
 // The backoff holds only for jobs that are failing themselves. Any other job is promised a start within a second,
 // so the worker gets it once other workers have had a moment to take it first. A broken worker thus costs a job at
 // most one attempt, beyond the one for each pause.
+//
+// A worker that has let a lease run out may be frozen, or poll and never read, and would hold each job for a whole lease.
+// So until it commits again, other workers have that moment at every job.
 
 const (
 	// Backoff starts after this many failures in a row, of a worker in one table or in all.
@@ -26,11 +29,14 @@ const (
 	headStart = 150 * time.Millisecond
 	// A worker that has not failed for this long is forgotten.
 	failureMemory = time.Minute
+	// One that has lost a lease is remembered for longer, since it has few chances to lose another.
+	lossMemory = 10 * time.Minute
 )
 
 // failures remembers the workers that have lately failed.
 type failures struct {
 	workers  map[string]*failingWorker
+	lostAt   map[string]time.Duration // When each last let a lease run out.
 	prunedAt time.Duration
 }
 
@@ -47,6 +53,9 @@ type pairBackoff struct {
 
 func (f *failures) note(now time.Duration, worker string, table catalog.TableID, end catalog.AttemptEnd) {
 	w := f.workers[worker]
+	if end.Committed {
+		delete(f.lostAt, worker)
+	}
 	if end.Committed && w != nil {
 		w.inARow = 0
 		delete(w.tables, table)
@@ -74,6 +83,13 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	}
 }
 
+func (f *failures) noteLoss(now time.Duration, worker string) {
+	if f.lostAt == nil {
+		f.lostAt = map[string]time.Duration{}
+	}
+	f.lostAt[worker] = now
+}
+
 // mayBeWorkersFault reports whether another worker might have done better. A bad input is no sign of that. A store that
 // does not serve is, since it may refuse only this worker.
 func mayBeWorkersFault(cause tampv1.ReleaseCause) bool {
@@ -86,11 +102,11 @@ func (w *failingWorker) paused(now time.Duration, table catalog.TableID) bool {
 	return w != nil && w.tables[table] != nil && now < w.tables[table].until
 }
 
-// jobIsFailing reports whether a job has failed twice, or once on a worker that keeps failing its table. A single lease
-// that ran out does not count, since promise 7 bounds the wait for the next.
+// jobIsFailing reports whether a job has failed twice, or once on a worker that keeps failing its table. A lease
+// that has just run out does not count, since promise 7 bounds the wait for the next.
 func (f *failures) jobIsFailing(now time.Duration, j *catalog.Job) bool {
 	failed := j.Trouble.GetFailures() + j.Trouble.GetOutages()
-	return failed > 1 || (failed == 1 && !j.LeaseRanOut() && f.workers[j.Worker()].paused(now, j.Table.ID()))
+	return !j.LeaseRanOut() && (failed > 1 || (failed == 1 && f.workers[j.Worker()].paused(now, j.Table.ID())))
 }
 
 // tries starts the next pause at a grant, so that only one slot of the worker is let through in each.
@@ -104,5 +120,6 @@ func (f *failures) prune(now time.Duration) {
 	if now-f.prunedAt >= failureMemory {
 		f.prunedAt = now
 		maps.DeleteFunc(f.workers, func(_ string, w *failingWorker) bool { return now-w.failedAt >= failureMemory })
+		maps.DeleteFunc(f.lostAt, func(_ string, at time.Duration) bool { return now-at >= lossMemory })
 	}
 }

@@ -135,3 +135,28 @@ func TestTheOnlyCutterGetsFullRunsWhileItBacksOffFromTheirTable(t *testing.T) {
 	}
 	t.Fatal("the full runs have not started")
 }
+
+// Such a worker may be frozen, or poll without reading. It would hold every job that it got for a whole lease.
+func TestAWorkerThatLostALeaseGetsOnlyJobsThatOthersLeave(t *testing.T) {
+	r := newRig(t, nil, "t", "other")
+	r.ingest("t", 0, ones(10)...)
+	expire := &wire.Expire{Counter: r.grant(r.plan("deaf")).GetLease().GetToken().GetCounter()}
+	r.catalog.Apply(&wire.Entry{TimeMs: 60_000, Commands: []*wire.Command{{Op: &wire.Command_Expire{Expire: expire}}}})
+	r.ingest("other", 0, ones(10)...)
+	if r.plan("deaf") != nil {
+		t.Fatal("it got a job before the others had their chance")
+	}
+	if r.grant(r.plan("sound")) == nil {
+		t.Fatal("another worker got no job")
+	}
+	r.SetTime(r.now + headStart)
+	job := r.grant(r.plan("deaf"))
+	if job == nil {
+		t.Fatal("it did not get a job that nobody else took")
+	}
+	r.merge(job)
+	r.ingest("other", 1, ones(10)...)
+	if r.plan("deaf") == nil {
+		t.Error("it is still held back after a commit")
+	}
+}

@@ -17,6 +17,7 @@ type taker struct {
 	cuts    bool
 	tables  string         // The prefix of its pool, if it is in one.
 	failing *failingWorker // Nil unless it has lately failed.
+	unheard bool           // It has let a lease run out, and committed nothing since.
 	// The table whose work for cutters this claim has brought back. Other workers have had their chance at that.
 	broughtBack *table
 }
@@ -53,10 +54,12 @@ func (c *choice) bytes() uint64 {
 func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
 	for t := f.queue.next(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.next(by.tables) {
+		d.searchIfInDoubt(t)
 		barred, paused := by.barred(), by.failing.paused(d.now, t.ID())
 		if paused {
 			barred |= isFailing
 		}
+		paused = paused || by.unheard
 		if !paused || t == by.broughtBack || d.longestWait(t, barred) >= headStart {
 			c, ok = d.nextOf(t, barred)
 		}
@@ -114,6 +117,7 @@ func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
 func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	poll := claim.GetPoll()
 	by := taker{cuts: poll.GetHonoursCuts(), tables: poll.GetTables(), failing: d.failures.workers[poll.GetWorker()]}
+	_, by.unheard = d.failures.lostAt[poll.GetWorker()]
 	d.turn++
 	d.passed = false
 	for n := range poll.GetFormats() {

@@ -46,13 +46,16 @@ func (r *retries) scheduled(job catalog.JobID) bool {
 
 // JobWaits implements catalog.Observer.
 func (d *Dispatcher) JobWaits(j *catalog.Job) {
+	if j.LeaseRanOut() && j.Trouble.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK {
+		d.failures.noteLoss(d.now, j.Worker())
+	}
 	if n := narrowing(j); n != nil {
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
 		return
 	}
-	due := d.now + backoff(j.Trouble)
+	due := d.now + backoff(j)
 	if since := j.Trouble.GetWaitsSinceMs(); since != 0 {
-		due -= min(backoff(j.Trouble), time.Duration(max(0, d.ageMs()-since))*time.Millisecond)
+		due -= min(backoff(j), time.Duration(max(0, d.ageMs()-since))*time.Millisecond)
 	}
 	d.retries.due[j.ID] = due
 	d.retries.timers.Set(timer{due, j.ID})
@@ -83,7 +86,8 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 	return &wire.Narrow{Job: uint64(j.ID)}
 }
 
-func backoff(trouble *wire.Trouble) time.Duration {
+func backoff(j *catalog.Job) time.Duration {
+	trouble := j.Trouble
 	doubling := func(n uint32) time.Duration {
 		if n <= freeRetries {
 			return 0
@@ -95,6 +99,8 @@ func backoff(trouble *wire.Trouble) time.Duration {
 		return quarantineRetry
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
 		return 0
+	case j.LeaseRanOut():
+		return 0 // The lease has spaced its attempts, and promise 7 allows no more.
 	case trouble.GetOutages() > 0:
 		return min(doubling(trouble.GetOutages()), maxOutageBackoff)
 	}

@@ -31,6 +31,8 @@ type scan struct {
 	lastNumber uint64
 	lastBytes  uint64
 	cell       *cell
+	// recent says that its one cell has lately changed.
+	recent bool
 }
 
 func onlyCell(c catalog.Cell) *tampv1.Cells {
@@ -180,7 +182,10 @@ func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 		s.lastCell, s.lastNumber, s.lastBytes = run.Cell, run.First, run.Bytes
 	}
 	if slices.ContainsFunc(c.hints, hint.isBlock) {
-		t.noteLatest(c) // It has a job, which must not wait for a search through the cells before it.
+		t.noteLatest(c)
+		d.noteFresh(t, c)
+	} else if s.recent && len(c.hints) > 0 {
+		d.noteFresh(t, c)
 	}
 	if d.needsLook(t, c) {
 		d.makeReady(t, c)

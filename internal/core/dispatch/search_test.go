@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -71,4 +73,68 @@ func TestABusyNewLeaderSoonFindsAJobAmongCellsThatAreNotAtRest(t *testing.T) {
 			t.Fatal("the last cell's job has not started")
 		}
 	}
+}
+
+// newStockedRig has tables whose cells all hold full runs that its workers may not merge. The last is named "t".
+func newStockedRig(t *testing.T, tables int, cells int64) *rig {
+	names := make([]string, tables)
+	for i := range names {
+		names[i] = fmt.Sprint("t", i)
+	}
+	names[tables-1] = "t"
+	r := newRig(t, &tampv1.Policy{FullRunBytes: 100, QuietMs: 60_000}, names...)
+	for _, name := range names {
+		for window := range cells {
+			r.ingest(name, window, 100, 100)
+		}
+	}
+	r.SetTime(time.Hour)
+	return r
+}
+
+// turnsUntilAJob counts the turns, each with one claim, until a job starts. A turn has one step of the scan and of the search.
+func (r *rig) turnsUntilAJob() (turns int) {
+	for ; r.claimOnce() == nil; turns++ {
+		if turns > 10_000 {
+			r.Fatal("no job starts")
+		}
+	}
+	return turns
+}
+
+func TestAJobWaitsBehindNoTablesThatHaveNone(t *testing.T) {
+	r := newStockedRig(t, 1000, 20)
+	for r.lead(); len(r.scans) > 0; {
+		r.SetTime(r.now)
+	}
+	r.ingest("t", -1, ones(10)...)
+	if turns := r.turnsUntilAJob(); turns > 2 {
+		t.Errorf("the job took %d round trips", turns)
+	}
+}
+
+func TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds(t *testing.T) {
+	const cells = 20_000
+	r := newStockedRig(t, 1, cells)
+	r.Follow()
+	r.ingest("t", cells, ones(10)...)
+	r.Lead()
+	if turns := r.turnsUntilAJob(); turns > 2 {
+		t.Errorf("the job took %d turns, which grows with the table", turns)
+	}
+}
+
+// No change says where a job is that time alone makes possible.
+func TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds(t *testing.T) {
+	const cells = 20_000
+	r := newStockedRig(t, 1, cells)
+	r.ingest("t", cells, 1, 1)
+	r.SetTime(r.now + time.Minute - time.Millisecond)
+	r.lead()
+	r.SetTime(r.now + time.Millisecond)
+	var late error
+	if turns := r.turnsUntilAJob(); turns > 20 {
+		late = fmt.Errorf("the job took %d turns, which grows with the table", turns)
+	}
+	known.Bug(t, late)
 }

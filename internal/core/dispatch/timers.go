@@ -139,5 +139,6 @@ func (d *Dispatcher) wake(t *table, c *cell) {
 	}
 	if found, ok := d.lookAt(t, c, t.format.lastClaimCuts); ok {
 		t.setReadyBytes(c, found.bytes())
+		d.noteFresh(t, c)
 	}
 }

@@ -44,11 +44,9 @@ func TestAJobIsReassignedWithinASecondThoughFourWorkersLostIt(t *testing.T) {
 			t.Fatalf("attempt %d did not start", attempt+1)
 		}
 	}
-	var wrong error
 	if l.grantWithin(t, 2*time.Second) == nil {
-		wrong = errors.New("a second after its lease ended, the job still backs off beside an idle slot")
+		t.Error("a second after its lease ended, the job still backs off beside an idle slot")
 	}
-	known.Bug(t, wrong)
 }
 
 func TestAPinLastsWhileItIsRenewed(t *testing.T) {

@@ -1,0 +1,28 @@
+# Jobs started seconds late after a change of leader in a large shard
+
+**Found by** a model, in a run with 20 million files, where starts were 1 to 26 s late and leaders moved often.
+
+**How it showed** in a quarter of that cluster, with shards of the same size: three nodes, 6 shards, and `tamp-lab bench scale --scale 0.25 --big-files 8000000 --rate 8000 --duration 100s`. One node was paused for 0.7 s every 30 s.
+Starts were late at the start of the load, and for seconds after each failover and each move of the balancer. Snapshots and Go's collector made none late.
+
+**Causes.** There were two, and neither was a stall of the loop.
+
+1. A new leader's scan makes every cell ready that may have a job. There, each had full runs that the workers could not merge. Only a table that used up a step's looks by itself was searched in the background.
+   So claims cleared thousands of small tables at 256 cells for each round trip, and real jobs queued behind them.
+2. A job that the last leader had left waiting was found only when the scan reached its cell.
+
+**Fix.** Once claims run out of looks, every table that they meet goes to the background search, and they look only at cells that have just changed.
+Every replica remembers its last 1,024 cells that filled a block or had runs freed, and a new leader scans those first.
+
+| One run each, on 20 shared cores | Start p99 | Slowest start |
+| --- | --- | --- |
+| Before | 1,090 ms | 3,931 ms |
+| After | 68 ms | 505 ms |
+
+**Failed attempts.** A search that began with a table's latest cells found one at every step, which handed the table back to the claims, to use up their looks again. And searching tables that had no ready cell never ended.
+
+**Still open.** A merge that time alone makes possible, in a cell that the scan has not reached, waits for it: `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds`. Followers would have to keep the leader's timers.
+
+**Cost.** Followers note two cells for each job.
+
+**Tests.** `TestAJobWaitsBehindNoTablesThatHaveNone` and `TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds`.
