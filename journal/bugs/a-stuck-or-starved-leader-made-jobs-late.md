@@ -10,6 +10,7 @@
 A leader that is late by 100 ms on average, which takes two long waits in a row, hands over to such a peer. Where all are late nothing changes, and a member that was starved takes no lead in this way for 30 s.
 
 **A first try** used Raft's own handover, and still failed 2 of 300 seeds: that waits for the last entry's acknowledgement, which is another turn or more. The leader now tells its successor to campaign straight after that entry.
+One more seed then failed at the starved member's door, where holding a claim for a beat of 10 ms cost a whole turn. A door whose ticks are late now holds nothing back. With that, 1,500 seeds passed.
 
 **Limits.** A leader that sticks within 10 s of a long turn still gets 1.4 s. From outside it looks the same as a busy one. Members of an earlier release are never chosen.
 

@@ -31,6 +31,9 @@ import (
 // Timers are checked this often.
 const sweepEvery = 100 * time.Millisecond
 
+// A door whose ticks are this far apart is starved. It then holds nothing back for a beat, since its next turn may be as far off.
+const starvedGap = 100 * time.Millisecond
+
 // Env is the outside world. No call blocks or calls back.
 type Env interface {
 	// Forward sends to a shard's replica on a member, which may be this member. It may be lost.
@@ -48,6 +51,8 @@ type Door struct {
 	env          Env
 	now          time.Duration
 	sweptAt      time.Duration
+	tickedAt     time.Duration
+	starved      bool
 	pacer        pace.Pacer
 	crowded      bool
 	steering     steering
@@ -185,7 +190,7 @@ func (d *Door) forward(s *Session, call Call) {
 
 // Tick is called every replica.TickInterval.
 func (d *Door) Tick(now time.Duration) {
-	d.now = now
+	d.now, d.tickedAt, d.starved = now, now, now-d.tickedAt > starvedGap
 	if now-d.sweptAt < sweepEvery {
 		return
 	}
@@ -206,7 +211,7 @@ func (d *Door) Advance(now time.Duration) (wakeAt time.Duration) {
 	d.claim()
 	unsent, sent := d.count()
 	_, wakeAt = d.pacer.Forward(now, unsent, sent)
-	if wakeAt == 0 {
+	if wakeAt == 0 || d.starved {
 		for _, l := range d.links {
 			d.flush(l)
 		}
