@@ -1,4 +1,5 @@
 import contextlib
+import os
 import threading
 import time
 
@@ -26,7 +27,7 @@ class Lease(Grant):
         # Why the cluster closed the lease, once it has.
         self._verdict: str | None = None
         self._safe_until = asked + max(int(self.granted.get(f, 0)) for f in ("duration_ms", "delete_delay_ms")) / 1000
-        self._nodes = nodes
+        self._nodes, self._process = nodes, os.getpid()
         self._closed = threading.Event()
         threading.Thread(target=self._renew, name="tamp-lease", daemon=True).start()
 
@@ -36,6 +37,9 @@ class Lease(Grant):
 
     @property
     def lost(self) -> str | None:
+        # A forked child has no thread that renews, and does not hear of its parent's renewals.
+        if os.getpid() != self._process and self._verdict is None and time.monotonic() > self._safe_until:
+            self._renew_once()
         if self._verdict is None and time.monotonic() > self._safe_until:
             return "the cluster has been out of reach for longer than a lease"
         return self._verdict
@@ -43,22 +47,27 @@ class Lease(Grant):
     def _renew(self) -> None:
         duration = int(self.granted["duration_ms"]) / 1000
         wait = duration / 3
-        while not self._closed.wait(wait):
-            request = {"token": self.granted["token"], "progress": self.progress}
-            asked = time.monotonic()
-            try:
-                verdict = self._nodes.call("POST", "/v1/renew", request, timeout=duration)
-            except Error:
-                wait = duration / 30
-                continue
-            if verdict["kind"] != "VERDICT_KIND_RENEWED":
-                self._verdict = verdict["reason"] or "it expired"
-                return
+        while self._verdict is None and not self._closed.wait(wait):
+            wait = duration / (3 if self._renew_once() else 30)
+
+    def _renew_once(self) -> bool:
+        """Reports whether the cluster answered."""
+        duration, asked = int(self.granted["duration_ms"]) / 1000, time.monotonic()
+        request = {"token": self.granted["token"], "progress": self.progress}
+        try:
+            verdict = self._nodes.call("POST", "/v1/renew", request, timeout=duration)
+        except Error:
+            return False
+        if verdict["kind"] == "VERDICT_KIND_RENEWED":
             self._safe_until = max(self._safe_until, asked + duration)
-            wait = duration / 3
+        else:
+            self._verdict = verdict["reason"] or "it expired"
+        return True
 
     def close(self) -> None:
-        if not self.closed:
-            self._closed.set()
+        if self.closed:
+            return
+        self._closed.set()
+        if os.getpid() == self._process:
             with contextlib.suppress(Error):
                 self._nodes.call("POST", "/v1/release", {"token": self.granted["token"]}, timeout=_RELEASE_TIMEOUT)

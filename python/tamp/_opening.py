@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 
 from . import _deltas, _mending, _seal, _thrift
 from ._errors import Error
-from ._ranges import for_pyarrow, read_range
+from ._ranges import for_pyarrow, read_range, read_whole
 
 # A file of up to this size takes one request, and is checked whole.
 WHOLE_BYTES = 1 << 20
@@ -50,7 +50,7 @@ class Opener:
         # The store has given a range of this many bytes whole.
         self._longest_read = 0
         # For each file with page checksums and no seal that was found whole: where its pages end, and the rest's checksum.
-        self._tails: OrderedDict[tuple[str, int], tuple[int, int]] = OrderedDict()
+        self._tails: OrderedDict[tuple[str, int | None], tuple[int, int]] = OrderedDict()
 
     def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
         fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
@@ -118,9 +118,18 @@ class Opener:
             elif _check_whole(file, source, file.checksum):
                 pages_end = _seal.end_of_pages(_footer_of(file, end))
                 self._remember(name, (pages_end, google_crc32c.value(since(pages_end, end))))
+        elif len(end) < file.bytes and isinstance(self.filesystem, pa.fs.S3FileSystem):
+            self._compare_with_store(file, source)
         return end, start is not None, headers
 
-    def _remember(self, name: tuple[str, int], tail: tuple[int, int]) -> None:
+    def _compare_with_store(self, file: File, source: pa.NativeFile) -> None:
+        """Is for an imported file, which declares no checksum."""
+        if (file.path, None) not in self._tails:
+            read_whole(source, file.bytes)
+            if _has_page_checksums(_read(file, source, 0, min(_END_BYTES, file.bytes))):
+                self._remember((file.path, None), (0, 0))
+
+    def _remember(self, name: tuple[str, int | None], tail: tuple[int, int]) -> None:
         with self._lock:
             self._tails[name] = tail
             if len(self._tails) > _REMEMBERED_FILES:
@@ -165,15 +174,18 @@ def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
 
 def _check_whole(file: File, source: pa.NativeFile, checksum: int) -> bool:
     """Reports whether the file's writer gives pages checksums of their own."""
-    crc = 0
-    first_page: _thrift.Struct = {}
+    crc, has_checksums = 0, False
     for number, piece in enumerate(_pieces(file, source, file.bytes)):
         crc = google_crc32c.extend(crc, piece)
-        if not number:
-            with contextlib.suppress(IndexError, ValueError, RecursionError):
-                first_page = _thrift.Reader(piece, len(_thrift.MAGIC)).struct()
+        has_checksums = has_checksums or (not number and _has_page_checksums(piece))
     _compare(file, crc, checksum)
-    return _PAGE_CHECKSUM in first_page
+    return has_checksums
+
+
+def _has_page_checksums(start: bytes) -> bool:
+    with contextlib.suppress(IndexError, ValueError, RecursionError):
+        return _PAGE_CHECKSUM in _thrift.Reader(start, len(_thrift.MAGIC)).struct()
+    return False
 
 
 def _footer_of(file: File, tail: bytes) -> pq.FileMetaData:

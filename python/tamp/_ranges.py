@@ -7,7 +7,9 @@ import atexit
 import contextlib
 import io
 import math
+import mmap
 import os
+import tempfile
 import threading
 import time
 import weakref
@@ -23,6 +25,8 @@ from ._seal import Headers
 # Each try of a read ends its buffer with another of these. One may be the true last byte.
 _MARKS = b"\xa7\xd3\x9b\xe5"
 _QUIET_SECONDS = 0.1
+# A larger object is read into TMPDIR.
+_MEMORY_BYTES = 16 << 20
 # The S3 client does not follow pyarrow.set_memory_pool.
 _ALLOCATOR = os.environ.get("ARROW_DEFAULT_MEMORY_POOL") or pa.default_memory_pool().backend_name
 
@@ -47,6 +51,21 @@ def _fill(source: pa.NativeFile, start: int, data: bytearray) -> bytearray:
         f"the store gave {len(_MARKS)} answers in a row without all of {len(data)} bytes. "
         "pyarrow cannot read through a gateway that shortens ranges"
     )
+
+
+def read_whole(source: pa.NativeFile, size: int) -> None:
+    """pyarrow's S3 client compares an answer that has all of an object with the store's checksum, of whatever kind."""
+    source.seek(0)
+    if size <= _MEMORY_BYTES:
+        source.readinto(bytearray(size))
+        return
+    with tempfile.TemporaryFile() as copy:
+        # A full disk is then an error, and not a signal.
+        if hasattr(os, "posix_fallocate"):
+            os.posix_fallocate(copy.fileno(), 0, size)
+        copy.truncate(size)
+        with mmap.mmap(copy.fileno(), size) as mapped:
+            source.readinto(mapped)
 
 
 def for_pyarrow(filesystem: pa.fs.FileSystem, headers: Headers | None) -> pa.fs.FileSystem:

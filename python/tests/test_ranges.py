@@ -1,5 +1,6 @@
 """An answer that lacks some of its bytes gives no wrong rows."""
 
+import base64
 import contextlib
 import http.server
 import io
@@ -8,6 +9,7 @@ import pickle
 import subprocess
 import sys
 import threading
+import zlib
 from collections.abc import Iterator
 from typing import Any
 
@@ -42,6 +44,8 @@ class Gateway(http.server.BaseHTTPRequestHandler):
         self.send_response(206)
         self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
         self.send_header("Content-Length", str(len(body)))
+        if len(body) == len(data) and self.path in self.server.checksums:
+            self.send_header("x-amz-checksum-crc32", self.server.checksums[self.path])
         self.end_headers()
         self.wfile.write(body)
 
@@ -50,6 +54,7 @@ class Store(http.server.ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Gateway)
         self.objects: dict[str, bytes] = {}
+        self.checksums: dict[str, str] = {}
         self.cap: int | None = None
         self.cuts = 0
         address = f"127.0.0.1:{self.server_port}"
@@ -143,3 +148,17 @@ def test_a_pickled_dataset_takes_no_other_footer() -> None:
             pickle.loads(sent).count_rows()
         store.objects["/b/k"] = own
         assert pickle.loads(sent).to_table() == rows
+
+
+@pytest.mark.parametrize("count", [200_000, 5_000_000])
+def test_an_imported_file_is_compared_with_the_stores_checksum(count: int) -> None:
+    rows = pa.table({"k": pa.repeat(-1, count)})
+    with serving() as store:
+        file = store.add("k", rows, has_checksum=False)
+        sound = store.objects["/b/k"]
+        store.checksums["/b/k"] = base64.b64encode(zlib.crc32(sound).to_bytes(4)).decode()
+        opener = _opening.Opener(store.filesystem)
+        assert opener.open(file, ds.ParquetFileFormat()).to_table() == rows
+        store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
+        with pytest.raises(OSError, match="(?i)checksum"):
+            opener.open(file, ds.ParquetFileFormat()).to_table()

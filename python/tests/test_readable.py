@@ -23,6 +23,7 @@ from test_values import create, read
 
 import tamp
 from tamp import _opening, _ranges, _run, _seal, _thrift
+from tamp._lease import Lease
 
 Command = Callable[..., str]
 PAIR = pa.list_(pa.float32(), 2)
@@ -500,3 +501,23 @@ def test_a_flipped_bit_in_a_pages_header_is_an_error(
             for dataset in whole, pickle.loads(sent), None:
                 with pytest.raises(tamp.Error, match="damaged"):
                     (dataset or one_key.dataset()).to_table(columns=["k"])
+
+
+def test_a_forked_process_shares_its_parents_pin(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1]}))
+    with client.snapshot(table) as snapshot:
+        pin = snapshot._hold
+        assert isinstance(pin, Lease)
+
+        def child() -> None:
+            # As if the delete delay had passed, with no thread here to renew the pin.
+            pin._safe_until = 0
+            assert snapshot.dataset().count_rows() == 1
+            snapshot.close()
+
+        process = multiprocessing.get_context("fork").Process(target=child)
+        process.start()
+        process.join()
+        assert process.exitcode == 0
+        verdict = client._nodes.call("POST", "/v1/renew", {"token": pin.granted["token"]})
+        assert verdict["kind"] == "VERDICT_KIND_RENEWED"
