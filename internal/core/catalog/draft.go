@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -13,7 +12,7 @@ const (
 	maxRunPackedBytes = rules.MaxCommandBytes * 5 / 8
 )
 
-// A draft is a run of a merge, unpacked so that its files can change.
+// A draft is a run of a merge, unpacked so that its files can be searched or moved.
 type draft struct {
 	Place
 	facts       Facts
@@ -21,14 +20,12 @@ type draft struct {
 	packedBytes int
 }
 
-func (c *Catalog) drafts(m *Merge) []draft { return c.draftsIn(m.Table, m.Span()) }
-
-func (c *Catalog) draftsIn(t *Table, s Span) []draft {
-	runs := t.Around(s, 0, nil)
+func (c *Catalog) drafts(m *Merge) []draft {
+	runs := m.Runs()
+	c.hiddenWork += workToUnpack(runs)
 	drafts := make([]draft, len(runs))
 	for i := range runs {
 		facts := runs[i].Facts()
-		c.hiddenWork += int(facts.Files) / filesPerWork
 		drafts[i] = draft{runs[i].Place, facts, runs[i].AppendFiles(make([]File, 0, facts.Files)), runs[i].PackedBytes()}
 	}
 	return drafts
@@ -39,19 +36,6 @@ func (d *draft) overlapping(minKey, maxKey string) (first, end int) {
 	first = sort.Search(len(d.files), func(i int) bool { return d.files[i].MaxKey >= minKey })
 	end = sort.Search(len(d.files), func(i int) bool { return d.files[i].MinKey > maxKey })
 	return first, max(first, end)
-}
-
-func (d *draft) remove(minKey, maxKey string) {
-	first, end := d.overlapping(minKey, maxKey)
-	d.files = slices.Delete(d.files, first, end)
-}
-
-// insert adds files that all belong between the same two of the draft's.
-func (d *draft) insert(files []File) {
-	if len(files) > 0 {
-		at, _ := d.overlapping(files[0].MinKey, files[0].MinKey)
-		d.files = slices.Insert(d.files, at, files...)
-	}
 }
 
 // Joinable reports whether two runs are small enough in metadata to become one by a move.
@@ -82,26 +66,4 @@ func (d *draft) absorb(next *draft) bool {
 	d.facts.MadeInParts = true
 	d.files, d.packedBytes, next.files = joined, d.packedBytes+next.packedBytes, nil
 	return true
-}
-
-// saveDrafts replaces the runs in a span of a merge. One that has no files left gives its numbers to the run before it,
-// so that the cell goes on counting from where it was.
-func (c *Catalog) saveDrafts(m *Merge, s Span, drafts []draft) {
-	var (
-		kept    []*draft
-		written Version
-	)
-	for i := range drafts {
-		written = max(written, drafts[i].facts.Written)
-		if d := &drafts[i]; len(d.files) > 0 {
-			kept = append(kept, d)
-		} else if len(kept) > 0 {
-			kept[len(kept)-1].facts.TakePlace(d.facts)
-		}
-	}
-	var packed []byte
-	for _, d := range kept {
-		packed = m.Table.appendLive(packed, d.Place, d.facts, d.files)
-	}
-	c.noteIfMergedAway(m.Table, s.Cell, written, c.replaceRuns(m.Table, s, packed))
 }

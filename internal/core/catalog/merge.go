@@ -231,19 +231,19 @@ func (m *Merge) dropPart(j *Job) {
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
 func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 	m, changed := j.merge, c.spanChangedBy(j)
-	drafts := c.draftsIn(j.Table, changed)
+	edits := c.editsIn(j.Table, changed)
 	at := func(position Position) int {
-		return slices.IndexFunc(drafts, func(d draft) bool { return d.Position == position })
+		return slices.IndexFunc(edits, func(e edit) bool { return e.Position == position })
 	}
 	if at(output.Position) < 0 {
 		// Earlier parts emptied the merge's oldest run.
 		first := m.saved.GetFirstNumber()
-		drafts = slices.Insert(drafts, 0, draft{Place: output, facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
+		edits = slices.Insert(edits, 0, edit{Place: output, facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
 	}
-	target := &drafts[at(output.Position)]
+	target := &edits[at(output.Position)]
 	for run := range runstore.Each(j.inputs) {
-		source, taken := &drafts[at(run.Position)], sumRuns(run.Record)
-		source.remove(taken.minKey, taken.maxKey)
+		source, taken := &edits[at(run.Position)], sumRuns(run.Record)
+		source.Removes, source.MinKey, source.MaxKey = true, taken.minKey, taken.maxKey
 		target.facts.TakeRows(source.facts)
 		if !m.onlyJoinsFiles() {
 			source.facts.MadeInParts, target.facts.MadeInParts = true, true
@@ -251,8 +251,8 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 			target.facts.MadeInParts = false // This merger makes no fewer files, so another try would never end.
 		}
 	}
-	target.insert(outputs)
-	c.saveDrafts(m, changed, drafts)
+	target.Inserts = outputs
+	c.saveEdits(m.Table, changed, edits)
 	if m.BetweenRounds() {
 		c.observer.RoundEnded(m)
 	}
@@ -269,7 +269,11 @@ func (c *Catalog) finishMerge(m *Merge) {
 		}
 	}
 	if moved {
-		c.saveDrafts(m, m.Span(), drafts)
+		edits := make([]edit, len(drafts))
+		for i, d := range drafts {
+			edits[i] = edit{Place: d.Place, Edit: runstore.Edit{Inserts: d.files}, facts: d.facts}
+		}
+		c.saveEdits(m.Table, m.Span(), edits)
 	}
 	c.giveUp(m)
 }

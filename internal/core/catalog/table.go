@@ -284,6 +284,14 @@ func (c *Catalog) setSize(t *Table, s size, pairs int64) {
 // replaceRuns is how live runs change, except in a drop: those in s go, and packed ones come. It returns the
 // new runs with up to one neighbour on each side, which last until it is next called.
 func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
+	added := string(packed)
+	runs := c.accountFor(t, s, added)
+	t.runs.Splice(s.FirstPlace(), s.LastPlace(), added)
+	return runs
+}
+
+// accountFor is replaceRuns for a caller that then changes the table's list itself.
+func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 	c.runs = t.runs.Around(s, 1, c.runs)
 	old := c.runs
 	c.raiseVersion(t)
@@ -295,19 +303,19 @@ func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
 	if first < end && old[end-1].Position > s.Last {
 		end--
 	}
-	added := string(packed)
 	runs := c.newRuns[:0]
 	runs = append(runs, old[:first]...)
-	for rest := added; rest != ""; {
-		runs = append(runs, Run{})
-		rest = runs[len(runs)-1].Cut(rest)
+	for _, rest := range added {
+		for rest != "" {
+			runs = append(runs, Run{})
+			rest = runs[len(runs)-1].Cut(rest)
+		}
 	}
 	runs = append(runs, old[end:]...)
 	sizeBefore, pairsBefore := t.measureRuns(old)
 	sizeAfter, pairsAfter := t.measureRuns(runs)
 	// The difference may wrap around, and the sum is right all the same.
 	c.setSize(t, t.size.minus(sizeBefore.minus(sizeAfter)), t.pairs-pairsBefore+pairsAfter)
-	t.runs.Splice(s.FirstPlace(), s.LastPlace(), added)
 	c.newRuns = runs
 	return runs
 }

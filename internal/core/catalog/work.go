@@ -12,6 +12,8 @@ import (
 const (
 	// So many files can be unpacked and packed again for one unit of work, so many jobs or leases visited, and so many runs read.
 	filesPerWork, jobsPerWork, leasesPerWork, runsPerWork = 25, 10, 200, 100
+	// So many files can be read past where they lie, and so many bytes copied and hashed.
+	editedFilesPerWork, bytesPerWork = 100, 8 << 10
 	// Finding the next partition costs as much as reading this many runs.
 	runsPerSeek = 25
 	// A guard is tried this far to see whether it is small.
@@ -36,7 +38,7 @@ func (c *Catalog) Work(cmd *wire.Command) int {
 		work += c.workOfRound(step.GetTable(), cell, positions, step.GetRound())
 	case *wire.Command_Narrow:
 		if j := c.waiting[JobID(op.Narrow.GetJob())]; j != nil && j.merge != nil {
-			work += j.Table.filesIn(j.merge.Span()) / filesPerWork
+			work += workToUnpack(j.merge.Runs())
 		}
 	case *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CancelJob, *wire.Command_SubmitJob:
 		if t := c.byName[cmd.TableName()]; t != nil {
@@ -59,7 +61,7 @@ func (c *Catalog) workOfResult(cmd *wire.Command) int {
 		if l.job.merge == nil {
 			return 0
 		}
-		return l.table.filesIn(c.spanChangedBy(l.job)) / filesPerWork
+		return workToEdit(l.table.Around(c.spanChangedBy(l.job), 0, nil))
 	} else if l != nil {
 		id = l.table.table
 	}
@@ -91,12 +93,19 @@ func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round
 	if t == nil || len(positions) == 0 || round == nil {
 		return 0
 	}
-	return len(round.GetParts()) + t.filesIn(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})/filesPerWork
+	s := Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])}
+	return len(round.GetParts()) + workToUnpack(t.Around(s, 0, nil))
 }
 
-func (t *Table) filesIn(s Span) (files int) {
-	for _, run := range t.Around(s, 0, nil) {
-		files += int(run.Facts().Files)
+func workToUnpack(runs []Run) int { return workOn(runs, filesPerWork) }
+
+func workToEdit(runs []Run) int { return workOn(runs, editedFilesPerWork) }
+
+// workOn counts bytes as well as files, since keys can make one file's metadata a hundred times another's.
+func workOn(runs []Run, perWork int) int {
+	files, bytes := 0, 0
+	for i := range runs {
+		files, bytes = files+int(runs[i].Facts().Files), bytes+runs[i].PackedBytes()
 	}
-	return files
+	return files/perWork + bytes/bytesPerWork
 }

@@ -95,8 +95,8 @@ func (r *Replica) Apply() bool {
 		a.restoring, a.state = false, nil
 	}
 	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
-		if heavy := r.applyNext(); heavy {
-			r.snapshots.heavyEntries++
+		if extra := r.applyNext(); extra > 0 {
+			r.snapshots.extraBytes += extra
 			break
 		}
 	}
@@ -119,12 +119,12 @@ func (r *Replica) Apply() bool {
 	return donating || a.index < r.log.commit
 }
 
-func (r *Replica) applyNext() (heavy bool) {
+func (r *Replica) applyNext() (extraBytes uint64) {
 	r.applier.index++
 	entry := r.log.entry(r.applier.index)
 	data := entry.GetData()
 	if len(data) == 0 {
-		return false
+		return 0
 	}
 	switch data[0] {
 	case kindMachine:

@@ -117,9 +117,9 @@ type Env interface {
 
 // Machine is the replicated state.
 type Machine interface {
-	// Apply gets each committed entry that a Machine proposed, in order. It reports whether that took far longer
-	// than the entry's size suggests, so that the driver has a turn before the next.
-	Apply(term uint64, data []byte) (heavy bool)
+	// Apply gets each committed entry that a Machine proposed, in order. If that took far longer than the entry's size
+	// suggests, it returns how much ordinary log would take as long. The driver then has a turn before the next.
+	Apply(term uint64, data []byte) (extraBytes uint64)
 	// Freeze returns the state as it is now, cheaply. It is written off the loop.
 	// It may instead do a step towards that and return nil, and is then asked again at each Apply.
 	Freeze() io.WriterTo

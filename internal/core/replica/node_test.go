@@ -280,7 +280,7 @@ type toyState struct {
 // WriteTo is never called: the fake disk keeps the value.
 func (toyState) WriteTo(io.Writer) (int64, error) { return 0, errors.ErrUnsupported }
 
-func (t *toy) Apply(term uint64, data []byte) (heavy bool) {
+func (t *toy) Apply(term uint64, data []byte) (extraBytes uint64) {
 	if t.term != 0 {
 		if term != t.term || len(t.proposed) == 0 || !bytes.HasPrefix(data, t.proposed[0]) {
 			violate("member %d led while it applied an entry that was not its next", t.node.id)
@@ -296,7 +296,7 @@ func (t *toy) Apply(term uint64, data []byte) (heavy bool) {
 	s.count++
 	s.hash = (s.hash+term)*1099511628211 + uint64(crc32.ChecksumIEEE(data[:min(len(data), 9)]))
 	t.node.world.record(t.node.id, *s)
-	return false
+	return 0
 }
 
 func (t *toy) Freeze() io.WriterTo { return t.state }

@@ -15,8 +15,6 @@ const (
 	defaultSnapshotFloor = 64 << 20
 	// maxSnapshotGap bounds the log that a boot replays.
 	maxSnapshotGap = 1 << 30
-	// A heavy entry takes at least as long to replay as this much of an ordinary log.
-	heavyEntryBytes = 64 << 10
 	// For members that are catching up, a replica keeps this much log, or four snapshots' worth if that is more.
 	minHeldBytes = 256 << 20
 	// A leader repeats an offer that no Hold has followed for this long.
@@ -28,8 +26,8 @@ type snapshots struct {
 	saving   *wire.Snapshot
 	unwanted bool
 	saved    uint64
-	// heavyEntries counts those that were applied since the last was begun.
-	heavyEntries uint64
+	// extraBytes sums what the machine's Apply has returned since the last was begun.
+	extraBytes uint64
 	// requested says that the driver wants one, however little the log has grown.
 	requested bool
 	fetch     *fetch
@@ -50,7 +48,7 @@ func (r *Replica) saveSnapshotIfDue() {
 	s, l := &r.snapshots, &r.log
 	gap := max(r.cfg.SnapshotFloor, min(l.snapshot.GetBytes()/2, maxSnapshotGap))
 	gap += gap * uint64(r.self) / uint64(2*len(r.log.seats))
-	grown := l.bytesThrough(r.applier.index) - l.bytesThrough(l.snapshot.GetIndex()) + s.heavyEntries*heavyEntryBytes
+	grown := l.bytesThrough(r.applier.index) - l.bytesThrough(l.snapshot.GetIndex()) + s.extraBytes
 	if s.requested {
 		gap = 1
 	}
@@ -59,7 +57,7 @@ func (r *Replica) saveSnapshotIfDue() {
 	}
 	if snapshot, state := r.freeze(); state != nil {
 		s.saving, s.unwanted, s.requested, snapshot.File = snapshot, false, false, r.newFile()
-		s.heavyEntries = 0
+		s.extraBytes = 0
 		r.chores = append(r.chores, func() { r.env.SaveSnapshot(snapshot.GetFile(), state) })
 	}
 }
@@ -100,7 +98,7 @@ func (r *Replica) retireSnapshot() {
 // replaceLog starts the log and the machine again from a snapshot, or from nothing if that is nil.
 func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 	r.retireSnapshot()
-	r.snapshots.unwanted, r.snapshots.heavyEntries = true, 0
+	r.snapshots.unwanted, r.snapshots.extraBytes = true, 0
 	r.log.reset(s)
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state

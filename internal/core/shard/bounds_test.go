@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -94,13 +95,12 @@ func (l *lone) wantATurn(t *testing.T) {
 	}
 }
 
-func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
-	const runs, files, workers = 4, 5000, 200
-	l, _ := newLone(t, 0)
+// startPurge fills a cell of the table "t" with runs of the same keys, and returns results for some parts of their purge.
+func (l *lone) startPurge(t *testing.T, runs, files, keyBytes, workers int) (results []*wire.Command) {
 	for n := range runs {
 		run := &tampv1.Run{}
 		for i := range files {
-			key := fmt.Appendf(nil, "%06d", i)
+			key := fmt.Appendf(nil, "%0*d", keyBytes, i)
 			run.Files = append(run.Files, &tampv1.File{Bytes: 128 << 20, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64(n / (runs - 1)))})
 		}
 		wantCommitted(t, l.do(t, commitRuns(l.do(t, beginIngest("t")), &tampv1.CommitRequest{Runs: []*tampv1.Run{run}})))
@@ -118,9 +118,39 @@ func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
 		for _, run := range catalog.Unpack(job.GetPackedInputs(), "", 0) {
 			out.Rows, out.MinKey, out.MaxKey = out.Rows+uint64(len(run.Files)), run.Files[0].MinKey, run.Files[len(run.Files)-1].MaxKey
 		}
-		l.send(commitRuns(job, &tampv1.CommitRequest{Runs: []*tampv1.Run{{Files: []*tampv1.File{out}}}}))
+		results = append(results, commitRuns(job, &tampv1.CommitRequest{Runs: []*tampv1.Run{{Files: []*tampv1.File{out}}}}))
+	}
+	return results
+}
+
+func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
+	l, _ := newLone(t, 0)
+	for _, result := range l.startPurge(t, 4, 5000, 6, 200) {
+		l.send(result)
 	}
 	l.wantATurn(t)
+}
+
+func TestThePartsOfAPurgeWithLongKeysCopyLittleAndGoOneAtATime(t *testing.T) {
+	const runs, files, keyBytes, parts = 12, 900, 1000, 4
+	l, _ := newLone(t, 0)
+	results := l.startPurge(t, runs, files, keyBytes, 2*parts)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, result := range results[:parts] {
+		wantCommitted(t, l.do(t, result))
+	}
+	runtime.ReadMemStats(&after)
+	if copies := float64(after.TotalAlloc-before.TotalAlloc) / (parts * runs * files * 2 * keyBytes); copies > 1.5 {
+		t.Errorf("each part allocated %.1f times the metadata of its cell", copies)
+	}
+	for _, result := range results[parts:] {
+		l.send(result)
+	}
+	l.Advance(l.now)
+	if n := len(l.leader.proposed[0].requests); n != 1 {
+		t.Errorf("one entry has %d parts", n)
+	}
 }
 
 // fillPartitions gives the table "t" a run in window 0 of each.
@@ -166,6 +196,17 @@ func TestHeavyEntriesAreAppliedOneAtATimeAndBringOnASnapshot(t *testing.T) {
 		}
 	}
 	for _, lease := range leases[3:] {
+		wantCommitted(t, l.do(t, l.replaceWindow(lease, 1)))
+	}
+	if l.snapshots != 1 {
+		t.Errorf("%d snapshots were begun", l.snapshots)
+	}
+}
+
+func TestTheHeavierTheEntriesTheSoonerASnapshot(t *testing.T) {
+	l, _ := newLone(t, 0)
+	l.fillPartitions(t, 9000)
+	for _, lease := range l.all(t, 150, func(int) *wire.Command { return beginIngest("t") }) {
 		wantCommitted(t, l.do(t, l.replaceWindow(lease, 1)))
 	}
 	if l.snapshots != 1 {

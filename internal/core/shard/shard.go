@@ -190,14 +190,17 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 // heavyWork takes about a millisecond. An entry with this much that its size does not show ends a step of the loop.
 const heavyWork = 256
 
+// So much of an ordinary log replays in the time of one unit of work.
+const logBytesPerWork = 256
+
 // machine is the shard as its replica sees it.
 type machine struct{ *Shard }
 
-func (m machine) Apply(_ uint64, data []byte) (heavy bool) {
+func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
 	if m.leader != nil {
 		m.leader.applyNext()
-		return m.catalog.HiddenWork() >= heavyWork
+		return m.extraBytes()
 	}
 	commands, declines, err := m.replayEntry(data)
 	if err != nil {
@@ -207,7 +210,14 @@ func (m machine) Apply(_ uint64, data []byte) (heavy bool) {
 		m.declined.add(m.now, cmd.GetDecline())
 	}
 	m.appliedCommands += uint64(commands)
-	return m.catalog.HiddenWork() >= heavyWork
+	return m.extraBytes()
+}
+
+func (m machine) extraBytes() uint64 {
+	if work := m.catalog.HiddenWork(); work >= heavyWork {
+		return uint64(work) * logBytesPerWork
+	}
+	return 0
 }
 
 func (m machine) Freeze() io.WriterTo { return m.freeze() }
