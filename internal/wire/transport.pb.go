@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Each lane has its own connection, so that neither kind of message waits behind the other.
+// Each lane has its own connection, so that no kind of message waits behind another.
 type Lane int32
 
 const (
@@ -30,6 +30,7 @@ const (
 	Lane_LANE_UNSPECIFIED Lane = 0
 	Lane_LANE_REPLICA     Lane = 2
 	Lane_LANE_DOOR        Lane = 3
+	Lane_LANE_HEARTBEAT   Lane = 4
 )
 
 // Enum value maps for Lane.
@@ -38,11 +39,13 @@ var (
 		0: "LANE_UNSPECIFIED",
 		2: "LANE_REPLICA",
 		3: "LANE_DOOR",
+		4: "LANE_HEARTBEAT",
 	}
 	Lane_value = map[string]int32{
 		"LANE_UNSPECIFIED": 0,
 		"LANE_REPLICA":     2,
 		"LANE_DOOR":        3,
+		"LANE_HEARTBEAT":   4,
 	}
 )
 
@@ -429,7 +432,11 @@ type Receipt struct {
 	// In the first receipt only: the moves that the receiver knows of.
 	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
 	// In the first receipt only. An earlier release drops pieces.
-	TakesPieces   bool `protobuf:"varint,2,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
+	TakesPieces bool `protobuf:"varint,2,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
+	// In the first receipt only. An earlier release refuses that lane, and counts no parcels.
+	HasHeartbeatLane bool `protobuf:"varint,3,opt,name=has_heartbeat_lane,json=hasHeartbeatLane,proto3" json:"has_heartbeat_lane,omitempty"`
+	// How many whole parcels have followed the greeting.
+	Parcels       uint64 `protobuf:"varint,4,opt,name=parcels,proto3" json:"parcels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +483,20 @@ func (x *Receipt) GetTakesPieces() bool {
 		return x.TakesPieces
 	}
 	return false
+}
+
+func (x *Receipt) GetHasHeartbeatLane() bool {
+	if x != nil {
+		return x.HasHeartbeatLane
+	}
+	return false
+}
+
+func (x *Receipt) GetParcels() uint64 {
+	if x != nil {
+		return x.Parcels
+	}
+	return 0
 }
 
 type CopySnapshotRequest struct {
@@ -996,10 +1017,12 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"S\n" +
+	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"\x9b\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12!\n" +
-	"\ftakes_pieces\x18\x02 \x01(\bR\vtakesPieces\"\x91\x01\n" +
+	"\ftakes_pieces\x18\x02 \x01(\bR\vtakesPieces\x12,\n" +
+	"\x12has_heartbeat_lane\x18\x03 \x01(\bR\x10hasHeartbeatLane\x12\x18\n" +
+	"\aparcels\x18\x04 \x01(\x04R\aparcels\"\x91\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1030,11 +1053,12 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x04Move\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number*C\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number*W\n" +
 	"\x04Lane\x12\x14\n" +
 	"\x10LANE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLANE_REPLICA\x10\x02\x12\r\n" +
-	"\tLANE_DOOR\x10\x03\"\x04\b\x01\x10\x012\xf3\x01\n" +
+	"\tLANE_DOOR\x10\x03\x12\x12\n" +
+	"\x0eLANE_HEARTBEAT\x10\x04\"\x04\b\x01\x10\x012\xf3\x01\n" +
 	"\x04Peer\x122\n" +
 	"\x05Carry\x12\x11.tamp.wire.Parcel\x1a\x12.tamp.wire.Receipt(\x010\x01\x12B\n" +
 	"\fCopySnapshot\x12\x1e.tamp.wire.CopySnapshotRequest\x1a\x10.tamp.wire.Chunk0\x01\x127\n" +

@@ -376,6 +376,21 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Parcels != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parcels))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.HasHeartbeatLane {
+		i--
+		if m.HasHeartbeatLane {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TakesPieces {
 		i--
 		if m.TakesPieces {
@@ -1059,6 +1074,12 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.TakesPieces {
 		n += 2
+	}
+	if m.HasHeartbeatLane {
+		n += 2
+	}
+	if m.Parcels != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Parcels))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2069,6 +2090,45 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesPieces = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHeartbeatLane", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHeartbeatLane = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parcels", wireType)
+			}
+			m.Parcels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parcels |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,7 @@ func (r *Replica) sendRaft(p *peer, m *pb.Message) {
 			p.notice = m
 			return
 		}
+		r.lightenProbe(p, m)
 	case pb.MsgHeartbeat:
 		// A heartbeat commits only as far as the follower has acknowledged.
 		if m.GetCommit() >= p.notice.GetCommit() {

@@ -31,7 +31,7 @@ const (
 	// time, keeps this process's own pauses from being blamed on the peer.
 	maxSilentPings = timing.SilentLinkPings
 
-	// A connection that falls silent may only have been too slow for a large message. If one of this many next attempts succeeds, it sends small pieces.
+	// A connection that falls silent may only have been too slow for a large message. If one of this many next attempts succeeds, it sends all but small parcels in pieces.
 	maxSlowAttempts = 3
 
 	minRedialWait = 10 * time.Millisecond
@@ -51,6 +51,10 @@ type link struct {
 	logger *slog.Logger
 	wake   chan struct{}
 	redial chan struct{}
+	// heartbeats is set on the replicas' lane. That link runs while this one is connected.
+	heartbeats *link
+	connected  atomic.Bool
+	backlog    backlog
 
 	mu          sync.Mutex
 	queue       []queuedParcel
@@ -86,6 +90,7 @@ func (l *link) enqueue(size int, overtake bool, add func(*wire.Parcel)) {
 	case place < 0 || l.queue[place].bytes+size > maxParcelBytes:
 		l.queue, place = append(l.queue, queuedParcel{Parcel: &wire.Parcel{}}), place+1
 		l.unflushed.Store(true)
+		l.backlog.queued.Add(1)
 	}
 	add(l.queue[place].Parcel)
 	l.queue[place].bytes += size
@@ -114,6 +119,7 @@ func (l *link) discardQueue() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue, l.queuedBytes = nil, 0
+	l.backlog.reset()
 }
 
 // run keeps the link connected until ctx ends. It calls failed when a connection is lost, or an attempt meets silence.
@@ -180,11 +186,19 @@ func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
 	}
 	if err == nil {
 		accepted()
-		wg.Go(func() { l.send(ctx, stream, slow && first.TakesPieces) })
+		l.connected.Store(true)
+		defer l.connected.Store(false)
+		wg.Go(func() { l.send(ctx, stream, largestWhole(first.TakesPieces, slow)) })
+		if l.heartbeats != nil && first.HasHeartbeatLane {
+			l.heartbeats.discardQueue()
+			wg.Go(func() { l.heartbeats.run(ctx, func(bool) {}) })
+		}
 	}
 	for err == nil {
 		silentPings.Store(0)
-		_, err = stream.Recv()
+		var receipt *wire.Receipt
+		receipt, err = stream.Recv()
+		l.backlog.arrived.Store(receipt.GetParcels())
 	}
 	cancel(err)
 	return context.Cause(ctx)
@@ -205,6 +219,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 		if l.peer.address() != address {
 			return errMoved
 		}
+		l.backlog.ping()
 		if !l.used.Load() {
 			l.enqueue(0, false, func(*wire.Parcel) {})
 			l.flush()
@@ -213,14 +228,10 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 	}
 }
 
-func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient, slow bool) {
-	send := sendParcel
-	if slow {
-		send = sendSlowly
-	}
+func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient, wholeBytes int) {
 	for {
 		for parcel := l.take(); parcel != nil; parcel = l.take() {
-			if send(stream.Send, parcel) != nil {
+			if sendParcel(stream.Send, parcel, wholeBytes) != nil {
 				return
 			}
 		}

@@ -10,24 +10,24 @@ import (
 // Every parcel passes through here, so no message is too large to arrive. One that a peer refused would be sent
 // again for ever, and if it were an entry, its shard would commit nothing more.
 
-// sendParcel sends a parcel whole if the peer will take it, and otherwise in pieces.
-func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
-	if parcel.SizeVT() <= wire.MaxMessageBytes {
-		return send(parcel)
+// A receipt can follow each piece, so a link of 300 kbit/s does not seem silent.
+const pieceBytes = 32 << 10
+
+// largestWhole returns the size above which a connection sends a parcel in pieces.
+func largestWhole(takesPieces, slow bool) int {
+	switch {
+	case !takesPieces:
+		return wire.MaxMessageBytes
+	case slow:
+		return pieceBytes
 	}
-	return sendPieces(send, parcel, maxParcelBytes)
+	return maxParcelBytes
 }
 
-// sendSlowly is sendParcel for a slow link. A receipt can follow each piece, so a link of 300 kbit/s does not seem silent.
-func sendSlowly(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
-	const pieceBytes = 32 << 10
-	if parcel.SizeVT() <= pieceBytes {
+func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel, wholeBytes int) error {
+	if parcel.SizeVT() <= wholeBytes {
 		return send(parcel)
 	}
-	return sendPieces(send, parcel, pieceBytes)
-}
-
-func sendPieces(send func(*wire.Parcel) error, parcel *wire.Parcel, pieceBytes int) error {
 	data, err := parcel.MarshalVT()
 	if err != nil {
 		return err

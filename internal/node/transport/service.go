@@ -39,7 +39,8 @@ type streamKey struct {
 }
 
 type inbound struct {
-	end chan error
+	process uint64
+	end     chan error
 
 	mu    sync.Mutex
 	ended bool
@@ -94,7 +95,7 @@ func (s *Service) Carry(stream wire.Peer_CarryServer) error {
 	if _, known := wire.Lane_name[int32(first.Lane)]; !known {
 		return status.Errorf(codes.Unimplemented, "that node knows no lane %d; run the same version on all members", first.Lane)
 	}
-	in := &inbound{end: make(chan error, 1)}
+	in := &inbound{process: first.Greeting.Process, end: make(chan error, 1)}
 	s.supersede(streamKey{first.Greeting.From, first.Lane}, in)
 	t.redial(first.Greeting.From)
 	// Only returning ends a stream, so a blocked Recv needs a goroutine other than this one.
@@ -102,14 +103,16 @@ func (s *Service) Carry(stream wire.Peer_CarryServer) error {
 	return <-in.end
 }
 
-// supersede ends a member's earlier stream on a lane. Nothing from that stream is delivered after
+// supersede ends a member's earlier stream on a lane, and those of its earlier process on all. Nothing from them is delivered after
 // anything from the new one. A sender waits for its first receipt, so a dead process's stream that
 // is accepted late carries nothing.
 func (s *Service) supersede(key streamKey, in *inbound) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if old := s.streams[key]; old != nil {
-		old.close(status.Error(codes.Aborted, "a newer stream from this member has replaced this one; check that only one process runs as this member"))
+	for other, old := range s.streams {
+		if other == key || other.from == key.from && old.process != in.process {
+			old.close(status.Error(codes.Aborted, "a newer stream from this member has replaced this one; check that only one process runs as this member"))
+		}
 	}
 	s.streams[key] = in
 }
@@ -127,11 +130,12 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 	var (
 		confirmed time.Time
 		pieces    assembly
+		parcels   uint64
 	)
-	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves(), TakesPieces: true}
+	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves(), TakesPieces: true, HasHeartbeatLane: true}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
-			confirmed = time.Now()
+			confirmed, receipt.Parcels = time.Now(), parcels
 			if err := stream.Send(receipt); err != nil {
 				return err
 			}
@@ -147,6 +151,7 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 		in.mu.Lock()
 		if !in.ended && parcel != nil {
 			s.receiver.Deliver(from, parcel)
+			parcels++
 		}
 		in.mu.Unlock()
 	}

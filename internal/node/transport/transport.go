@@ -111,8 +111,9 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	}
 	p.calls.peer = p
 	p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
-	// The two lanes fail together, and one report of it is enough.
+	// The lanes fail together, and one report of it is enough.
 	p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
+	p.replica.heartbeats = newLink(p, wire.Lane_LANE_HEARTBEAT, p.door.logger)
 	t.wg.Go(func() { p.replica.run(ctx, func(broken bool) { t.lost(m.Id, broken) }) })
 	t.wg.Go(func() { p.door.run(ctx, func(bool) { p.calls.drop() }) })
 	return p
@@ -168,11 +169,15 @@ func ServerOptions() []grpc.ServerOption {
 	}
 }
 
-// Send queues a message for another replica of a shard. Heartbeats overtake what waits, so that one shard's backlog
-// of entries does not cost another its leader.
+// Send queues a message for another replica of a shard. Heartbeats overtake what waits, so that a backlog
+// of entries costs no shard its leader.
 func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 	if p := t.peer(to); p != nil {
-		p.replica.enqueue(m.SizeVT(), replica.IsHeartbeat(m), func(parcel *wire.Parcel) {
+		l, beats := p.replica, replica.IsHeartbeat(m)
+		if beats {
+			l = l.forHeartbeats()
+		}
+		l.enqueue(m.SizeVT(), beats, func(parcel *wire.Parcel) {
 			parcel.ShardMessages = append(parcel.ShardMessages, &wire.ShardMessage{Shard: shard, Message: m})
 		})
 	}
@@ -204,6 +209,7 @@ func (t *Transport) Broadcast(load *wire.Load) {
 // Flush sends what is queued, in one frame for each peer and lane unless it is large.
 func (t *Transport) Flush() {
 	for _, p := range t.allPeers() {
+		p.replica.heartbeats.flush()
 		p.replica.flush()
 		p.door.flush()
 	}

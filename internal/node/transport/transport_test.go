@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const cluster = 7
 
-// far is member 2. It records the ids of the forwards that reach it.
+// far is member 2. It records the ids of the forwards, and the shards of the messages, that reach it.
 type far struct {
 	genesis  *tampv1.Genesis
 	address  string
@@ -43,6 +43,9 @@ func (f *far) expect(process uint64) { f.peers.peer(1).admission.admitted.Store(
 func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
 	for _, forward := range parcel.Forwards {
 		f.ids <- forward.Ids[0]
+	}
+	for _, m := range parcel.ShardMessages {
+		f.ids <- uint64(m.Shard)
 	}
 }
 

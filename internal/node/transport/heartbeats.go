@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/timing"
+)
+
+// Nothing overtakes what a connection has taken, and on a slow link one large entry takes longer than an election
+// timeout. So heartbeats have a connection of their own. But a leader whose links cannot carry its load should lose
+// its place to one whose links can, so they wait behind the entries once those have long been late.
+
+const (
+	// Parcels are late if those that were queued this many pings ago have not all arrived.
+	latePings = int(time.Second / timing.LinkPing)
+	// The largest entry crosses a link of 10 Mbit/s in less than this.
+	maxLatePings = int32(10 * time.Second / timing.LinkPing)
+)
+
+// A backlog follows how far a connection is behind its queue.
+type backlog struct {
+	queued, arrived atomic.Uint64     // Counts of parcels.
+	lateFor         atomic.Int32      // In pings.
+	queuedBefore    [latePings]uint64 // At the last pings, oldest first.
+}
+
+func (b *backlog) ping() {
+	if b.arrived.Load() < b.queuedBefore[0] {
+		b.lateFor.Add(1)
+	} else {
+		b.lateFor.Store(0)
+	}
+	copy(b.queuedBefore[:], b.queuedBefore[1:])
+	b.queuedBefore[latePings-1] = b.queued.Load()
+}
+
+// reset is called between connections.
+func (b *backlog) reset() {
+	b.queued.Store(0)
+	b.arrived.Store(0)
+	b.lateFor.Store(0)
+	clear(b.queuedBefore[:])
+}
+
+// forHeartbeats returns the link that a heartbeat takes, given that of the entries.
+func (l *link) forHeartbeats() *link {
+	if h := l.heartbeats; h != nil && h.connected.Load() && l.backlog.lateFor.Load() < maxLatePings {
+		return h
+	}
+	return l
+}
