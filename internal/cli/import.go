@@ -68,6 +68,8 @@ type importing struct {
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
+	// unfinished is set if an earlier import into the table has not ended.
+	unfinished bool
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -213,6 +215,9 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 	if err != nil || t.id == 0 {
 		return err
 	}
+	if err := t.checkGoesOn(ctx, conn); err != nil {
+		return err
+	}
 	return t.checkFit(ctx, conn)
 }
 
@@ -237,7 +242,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.
-	t.id, t.retention = table.GetId(), table.GetRetention()
+	t.id, t.retention, t.unfinished = table.GetId(), table.GetRetention(), table.GetImporting()
 	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
 	t.spec, t.declared = table.GetSpec(), table.GetSpec().GetFormatOptions()
 	return err

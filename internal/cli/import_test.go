@@ -231,3 +231,20 @@ func TestADigestDoesNotVouchForACopyWhoseTypesAreUnknown(t *testing.T) {
 		t.Error("a copy with other bytes was taken without --yes")
 	}
 }
+
+func TestAnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	earlier := manifestOf("t", -2, 0)
+	r.expect("Imported 2 files", earlier, "import", "-")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	text := manifestOf("t", 0, 3*importBatchFiles)
+	_ = Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(text), io.Discard, interrupter{cancel})
+	next := manifestOf("t", 10_000, 10_002)
+	for _, other := range []string{next, earlier} {
+		r.expect("an unfinished import of another manifest", other, "import", "-")
+		r.expect("unfinished", "", "files", "t")
+	}
+	r.expect("Imported 0 files", manifestOf("t", 0, 0), "import", "-")
+	r.expect("Imported 2 files", next, "import", "-")
+}

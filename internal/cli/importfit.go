@@ -35,6 +35,30 @@ func eachLiveRun(ctx context.Context, conn *connection, table string, visit func
 	})
 }
 
+// checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
+// The right one names the run that came last. One with no runs gives the import up.
+func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
+	if !t.unfinished || len(t.Runs) == 0 {
+		return nil
+	}
+	var last *tampv1.Run
+	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
+		if run.Position > last.GetPosition() && !conn.isOwn(run.Files[0]) {
+			last = run
+		}
+		return nil
+	})
+	if err != nil || last == nil {
+		return err
+	}
+	isLast := func(f *tampv1.File) bool { return f.Path == last.Files[0].Path }
+	if slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
+		return nil
+	}
+	return fmt.Errorf("table %q has an unfinished import of another manifest, which names %q. Import that one again first, "+
+		"or give up on its rest by importing a manifest with only the table's spec", t.Name, last.Files[0].Path)
+}
+
 // checkRetention refuses a table that would drop windows which the manifest's would keep.
 func (t *importing) checkRetention() error {
 	span := func(r *tampv1.Retention) uint64 { return r.GetSeconds() + r.GetWindowSeconds() }

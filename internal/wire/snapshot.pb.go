@@ -658,8 +658,10 @@ type TableHeader struct {
 	// Oldest first, and the greatest "written" among those that are no longer listed.
 	Emptied          []*EmptiedCell `protobuf:"bytes,161,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	ForgottenWritten uint64         `protobuf:"varint,162,opt,name=forgotten_written,json=forgottenWritten,proto3" json:"forgotten_written,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The table's version when the shard rose to level 2. No cell that was emptied until then is listed.
+	Level1Version uint64 `protobuf:"varint,163,opt,name=level1_version,json=level1Version,proto3" json:"level1_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -877,6 +879,13 @@ func (x *TableHeader) GetEmptied() []*EmptiedCell {
 func (x *TableHeader) GetForgottenWritten() uint64 {
 	if x != nil {
 		return x.ForgottenWritten
+	}
+	return 0
+}
+
+func (x *TableHeader) GetLevel1Version() uint64 {
+	if x != nil {
+		return x.Level1Version
 	}
 	return 0
 }
@@ -2003,7 +2012,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe3\a\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x8b\b\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
@@ -2032,7 +2041,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05marks\x18? \x03(\v2\x14.tamp.wire.SavedMarkR\x05marks\x12#\n" +
 	"\rlowest_window\x18@ \x01(\x12R\flowestWindow\x121\n" +
 	"\aemptied\x18\xa1\x01 \x03(\v2\x16.tamp.wire.EmptiedCellR\aemptied\x12,\n" +
-	"\x11forgotten_written\x18\xa2\x01 \x01(\x04R\x10forgottenWritten\"\xa6\x01\n" +
+	"\x11forgotten_written\x18\xa2\x01 \x01(\x04R\x10forgottenWritten\x12&\n" +
+	"\x0elevel1_version\x18\xa3\x01 \x01(\x04R\rlevel1Version\"\xa6\x01\n" +
 	"\vEmptiedCell\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x12R\x06window\x12\x18\n" +

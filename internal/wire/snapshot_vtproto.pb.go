@@ -590,6 +590,13 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Level1Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level1Version))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.ForgottenWritten != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenWritten))
 		i--
@@ -2143,6 +2150,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.ForgottenWritten != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenWritten))
+	}
+	if m.Level1Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level1Version))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4627,6 +4637,25 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForgottenWritten |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level1Version", wireType)
+			}
+			m.Level1Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level1Version |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -56,6 +56,7 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		c.cancelReordering()
 		for t := range c.TablesAfter(0) {
 			c.touch(t) // Its digest now covers more.
+			t.emptied.level1 = t.version
 		}
 	}
 	c.cluster = next

@@ -24,7 +24,8 @@ const (
 type emptiedCells struct {
 	latest    []*wire.EmptiedCell // Oldest first. Images share it, so it is only appended to or cut at the front.
 	forgotten Version
-	sum       uint64 // See digest.go.
+	level1    Version // The table's last version at that level, which notes no emptied cell.
+	sum       uint64  // See digest.go.
 }
 
 func (e *emptiedCells) add(cell *wire.EmptiedCell) {

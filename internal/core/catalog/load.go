@@ -90,7 +90,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), c.builds.names
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
-	t.forgetMs, t.emptied.forgotten = h.GetForgetMs(), Version(h.GetForgottenWritten())
+	t.forgetMs, t.emptied.forgotten, t.emptied.level1 = h.GetForgetMs(), Version(h.GetForgottenWritten()), Version(h.GetLevel1Version())
 	for _, cell := range h.GetEmptied() {
 		t.emptied.add(cell)
 	}

@@ -56,6 +56,9 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	if unsure && r.Version == nil { // Reading again would not help.
 		return invalid(`these cells may have been written to and emptied since the read: add the listing's "version" to "replace", or upgrade the client`)
 	}
+	if r.Version != nil && Version(r.GetVersion()) < t.emptied.level1 {
+		return conflict("the table changed between the read and the end of an upgrade, so a write to these cells cannot be ruled out: read them again")
+	}
 	if unsure {
 		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
 	}

@@ -221,6 +221,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
 		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
+		Level1Version: uint64(t.emptied.level1),
 	}
 }
 

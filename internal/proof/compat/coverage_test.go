@@ -32,6 +32,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD", "tamp.wire.Identity.founding",
 	// A replica in the middle of a move serves nothing either. records_test.go freezes these, and the next two.
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
+	// Only a table that has lived through an upgrade has this. records_test.go freezes it.
+	"tamp.wire.TableHeader.level1_version",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

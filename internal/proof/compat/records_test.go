@@ -24,6 +24,7 @@ func TestOldRecordsOfMovesAndUpgradesKeepTheirMeaning(t *testing.T) {
 		{"b00901", &tampv1.Settings{BalancerPaused: new(true)}},
 		{"b00902", &wire.Command{Level: 2}},
 		{"b00902", &wire.CatalogHeader{Level: 2}},
+		{"980a05", &wire.TableHeader{Level1Version: 5}},
 	} {
 		data, err := hex.DecodeString(record.stored)
 		must(t, err)

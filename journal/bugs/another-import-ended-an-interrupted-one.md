@@ -1,0 +1,15 @@
+# Another import ended an interrupted one
+
+**Found by** a model that tried to break [the guard of an unfinished import](readers-saw-part-of-an-import.md) on real processes.
+
+**How it showed.** One day's import was killed, and the next day's manifest was imported into the same table. Readers then saw 2,000 of the first one's 30,000 files as all of them, and after one write the rest could never be imported.
+
+**Cause.** The end of any import lifts the guard, and `tamp import` did not check that it was going on with the unfinished one.
+
+**Fix.** While a table's import is unfinished, `tamp import` takes only a manifest that names the run which came last, or one with no runs, which gives the import up.
+
+**Rejected.** A fingerprint of the manifest in the catalog: a manifest that was mended, or made again from a folder, could not go on.
+
+**Left.** The API has no name for an import. So two that begin at once, or a program that calls `Import` itself, can still lift the other's guard, until that one's next request.
+
+**Test.** `TestAnotherManifestDoesNotEndAnInterruptedImport`.
