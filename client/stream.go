@@ -213,7 +213,7 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 			for pause := tick; ctx.Err() == nil; sleep(ctx, pause) {
 				if !st.elsewhere.Load() {
 					pause = tick
-				} else if state, _ := n.Status(ctx, &tampv1.StatusRequest{}); state.GetReady() && st.elsewhere.Load() {
+				} else if state, _ := n.Status(ctx, &tampv1.StatusRequest{}); st.isBetter(ctx, state, pause == pingInterval) && st.elsewhere.Load() {
 					st.end(errElsewhere)
 				} else {
 					pause = min(pause+tick, pingInterval)
@@ -221,6 +221,16 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 			}
 		})
 	}
+}
+
+// isBetter reports whether another node would serve better. While a shard is down everywhere, none is ready. One that
+// reaches the most shards will then do, if the stream's own node does not, and its doubt has lasted.
+func (st *stream) isBetter(ctx context.Context, other *tampv1.NodeStatus, lasted bool) bool {
+	if other.GetReady() || !other.GetServing() || !lasted {
+		return other.GetReady()
+	}
+	own, err := st.node.Status(ctx, &tampv1.StatusRequest{})
+	return err == nil && !own.GetServing()
 }
 
 func signal(c chan<- struct{}) {
