@@ -19,6 +19,9 @@ Every replica remembers its last 1,024 cells that filled a block or had runs fre
 | Before | 1,090 ms | 3,931 ms |
 | After | 68 ms | 505 ms |
 
+After the fix, one node with all 20 million files, 24 shards and a heap of 7.8 GiB carried 5,000 jobs/s for two minutes. Its slowest start was 464 ms, so a heap of that size makes none late by itself.
+That run was stopped before its final check, at the disk space that it was allowed. The run on three machines has not been repeated.
+
 **Failed attempts.** A search that began with a table's latest cells found one at every step, which handed the table back to the claims, to use up their looks again. And searching tables that had no ready cell never ended.
 
 **Still open.** A merge that time alone makes possible, in a cell that the scan has not reached, waits for it: `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds`. Followers would have to keep the leader's timers.
