@@ -146,5 +146,11 @@ func (c *codec) openNew(file io.ReaderAt, size int64) (*input, error) {
 	if in.rows == 0 {
 		return nil, ErrNoRows
 	}
+	// Its readers would take it for damaged.
+	if _, err := openSealed(file, size); errors.Is(err, errSealBroken) {
+		return nil, fmt.Errorf("%w; if its footer was edited after Tamp wrote it, write its rows to a new file", err)
+	} else if err != nil && !errors.Is(err, format.ErrCannotSeek) {
+		return nil, err
+	}
 	return in, nil
 }

@@ -75,3 +75,14 @@ func TestAFlippedBitInAPagesHeaderNeverChangesWhatASeekFinds(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWhoseFooterWasEditedUnderItsSealIsRefused(t *testing.T) {
+	tb := newTable("name")
+	file := parquet.Sealed(fileWith(t, []sample{{}}, pq.KeyValueMetadata("owner", "before")))
+	for owner, want := range map[string]bool{"before": true, "edited": false} {
+		edited := bytes.Replace(file, []byte("before"), []byte(owner), 1)
+		if _, _, err := parquet.Describe(tb.spec, bytes.NewReader(edited), int64(len(edited))); (err == nil) != want {
+			t.Errorf("%s: got %v", owner, err)
+		}
+	}
+}

@@ -13,3 +13,5 @@
 **Test.** `test_a_flipped_bit_is_an_error`, `TestAFlippedBitInAFooterNeverChangesWhatASeekFinds`.
 
 **What did not work.** Checking every file whole was rejected, since a read of one key would fetch all of a file.
+
+**A second try.** A model saw, by reading, that a tool which edits a footer in place leaves a false seal, so that `tamp put` took a file which its readers then called damaged. Such a file is now refused (`TestAFileWhoseFooterWasEditedUnderItsSealIsRefused`).

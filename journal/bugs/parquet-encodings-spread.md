@@ -13,3 +13,5 @@
 **Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, which also compares the encodings.
 
 **What did not work.** The first fix kept deltas for integers, since pyarrow, DuckDB, polars and Spark read them. A list of known readers was the mistake.
+
+No narrower rule keeps the promise: for any type there is a reader of plain and dictionary pages that lacks deltas, and a file does not say who reads it. A writer whose readers have deltas gets them in every merge by using them in every file.

@@ -13,3 +13,4 @@
 **Test.** `TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs`, cases `far-int96` and `fine-int96`.
 
 **What did not work.** A mark for the zone would refuse at ingest, but would also refuse the next file of every table that has such a column.
+A mark on new tables alone would make an older worker quarantine their files, whose marks it cannot make. Comparing each new file with stored ones costs a listing for every put of Spark's files, misses a writer beside it, and needs the values of all of them to judge units.

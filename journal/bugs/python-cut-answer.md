@@ -17,3 +17,5 @@ with the usual mimalloc it was an error in all of 640 reads, as is to be expecte
 (`test_an_answer_that_ends_in_its_headers_gives_no_other_files_rows`). That is slower. Such a file hung the process at its exit when it was tried before, so reads are stopped, and awaited, before Python ends.
 
 A pickled dataset fetched its footers again, unchecked. It now carries their checksums (`test_a_pickled_dataset_takes_no_other_footer`). A fragment that is pickled by itself is pyarrow's own object, and cannot.
+
+The columns of a table that declares none were read with no such guard, as a model saw by reading (`test_a_cut_answer_changes_no_columns_that_are_taken_from_files`).

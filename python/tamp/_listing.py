@@ -6,10 +6,9 @@ from dataclasses import dataclass, replace
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from ._columns import Columns, admit, columns_in
-from ._errors import BadDataError, Error
+from ._errors import Error
 from ._keys import Key, KeyRange
 from ._nodes import Message
 from ._opening import File
@@ -77,8 +76,8 @@ def columns_of_files(files: Sequence[File], store: Store) -> Columns:
     columns: Columns = {}
     for file in files:
         try:
-            columns = admit(columns, columns_in(pq.read_metadata(file.path, filesystem=store.filesystem)))
-        except (BadDataError, OSError, pa.ArrowInvalid) as error:
+            columns = admit(columns, columns_in(store.opener.footer(file)))
+        except (Error, OSError, pa.ArrowInvalid) as error:
             raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
     return columns
 

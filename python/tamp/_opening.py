@@ -77,6 +77,14 @@ class Opener:
             fragment = with_footer(parquet, file.path, for_pyarrow(self.filesystem, headers), file.bytes, footer.equals)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 
+    def footer(self, file: File) -> pq.FileMetaData:
+        """Guards against a cut answer, but compares nothing with a checksum."""
+        with self.filesystem.open_input_file(file.path) as source:
+            end = _read(file, source, max(file.bytes - _END_BYTES, 0), min(file.bytes, _END_BYTES))
+            if len(end) < (length := _seal.footer_bytes(end)) <= file.bytes:
+                end = _read(file, source, file.bytes - length, length)
+        return _footer_of(file, end)
+
     def _try_longest_read(
         self, file: File, source: pa.NativeFile, footer: pq.FileMetaData, parquet: ds.ParquetFileFormat
     ) -> None:

@@ -11,6 +11,7 @@ import sys
 import threading
 import zlib
 from collections.abc import Iterator
+from types import SimpleNamespace
 from typing import Any
 
 import google_crc32c
@@ -22,6 +23,7 @@ import pytest
 import tamp
 from tamp import _opening, _ranges
 from tamp._dataset import files_dataset
+from tamp._listing import columns_of_files
 from tamp._options import Options
 
 
@@ -162,3 +164,13 @@ def test_an_imported_file_is_compared_with_the_stores_checksum(count: int) -> No
         store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
         with pytest.raises(OSError, match="(?i)checksum"):
             opener.open(file, ds.ParquetFileFormat()).to_table()
+
+
+def test_a_cut_answer_changes_no_columns_that_are_taken_from_files() -> None:
+    with serving() as store:
+        files = [store.add(name, pa.table({name: range(20_000)})) for name in "ab"]
+        stored: Any = SimpleNamespace(filesystem=store.filesystem, opener=_opening.Opener(store.filesystem))
+        for _ in range(10):
+            assert list(columns_of_files(files[:1], stored)) == ["a"]
+            store.cuts = 1
+            assert list(columns_of_files(files[1:], stored)) == ["b"]
