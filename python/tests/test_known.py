@@ -1,6 +1,8 @@
 """Each of these shows one of the README's known issues, and fails once that is gone."""
 
+import contextlib
 import io
+import pickle
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from test_ranges import serving
 from test_readable import stored
 from test_types import merged
 from test_values import create
@@ -38,3 +41,24 @@ def test_int96_times_that_cannot_be_merged_are_refused(
         pq.write_table(rows, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
         outcome = command("put", table, f"{tmp_path}/a.parquet")
     assert outcome.startswith("failed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow pickles a fragment without its footer")
+def test_a_fragment_that_is_pickled_alone_takes_no_other_footer() -> None:
+    with serving() as store:
+        store.add("other", pa.table({"k": [1]}))
+        sent = pickle.dumps(store.open(store.add("k", pa.table({"k": [1, 2]}))))
+        # This stands for a buffer that still has the footer that was read before.
+        store.objects["/b/k"] = store.objects["/b/other"]
+        with contextlib.suppress(tamp.Error, OSError):
+            assert pickle.loads(sent).count_rows() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow fetches the pages again after their check")
+def test_damage_after_the_check_of_a_file_with_no_seal_is_an_error() -> None:
+    rows = pa.table({"k": pa.repeat(-1, 200_000)})
+    with serving() as store:
+        fragment, sound = store.open(store.add("k", rows)), store.objects["/b/k"]
+        store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
+        with contextlib.suppress(tamp.Error, OSError):
+            assert fragment.to_table() == rows
