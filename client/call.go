@@ -75,8 +75,8 @@ func (c *call) encode(request *tampv1.Call) {
 		if ms := poll.GetWaitMs(); ms > 0 {
 			c.pollWait = time.Duration(min(ms, uint64(maxPollWait.Milliseconds()))) * time.Millisecond
 		}
-	} else if request.GetRenew() != nil {
-		c.kind = renewKind
+	} else if renew := request.GetRenew(); renew != nil {
+		c.kind, c.hasShard, c.shard = renewKind, true, renew.GetToken().GetShard()
 	} else if release := request.GetRelease(); release != nil {
 		c.hasShard, c.shard = true, release.GetToken().GetShard()
 	} else if block := request.GetTakeBlock(); block != nil {

@@ -12,6 +12,8 @@ const (
 	// would otherwise wait behind the results of the very leases that they are to keep.
 	maxOwedCalls = 8 << 10
 	maxOwedBytes = 8 << 20
+	// Renewals wait too while this many are unanswered, which leaves room for the calls that overtake.
+	maxRenewing = 6 << 10
 	// Calls were made on other cores, so this many are fetched at once for a frame.
 	prefetchedCalls = 256
 )
@@ -40,7 +42,9 @@ func (s *session) take(st *stream, frame []sending) []sending {
 			c.news = news
 		}
 		sent := sending{call: c, id: c.id, lostAt: s.talked + c.allowance()}
-		if c.kind != pollKind && c.kind != renewKind {
+		if c.kind == renewKind {
+			s.renewing++
+		} else if c.kind != pollKind {
 			sent.owedBytes = len(c.encoded) + 1
 			s.owed.calls++
 			s.owed.bytes += sent.owedBytes
@@ -63,12 +67,12 @@ func (s *session) take(st *stream, frame []sending) []sending {
 }
 
 func (s *session) hasNext() bool {
-	return len(s.renewals)+len(s.ahead) > 0 || len(s.queue) > 0 && !s.owedTooMuch()
+	return s.mayRenew() || len(s.ahead) > 0 || len(s.queue) > 0 && !s.owedTooMuch()
 }
 
 func (s *session) pop() *call {
 	from := &s.queue
-	if len(s.renewals) > 0 {
+	if s.mayRenew() {
 		from = &s.renewals
 	} else if len(s.ahead) > 0 {
 		from = &s.ahead
@@ -79,6 +83,8 @@ func (s *session) pop() *call {
 	return c
 }
 
+func (s *session) mayRenew() bool { return len(s.renewals) > 0 && s.renewing < maxRenewing }
+
 func (s *session) owedTooMuch() bool {
 	return s.owed.calls >= maxOwedCalls || s.owed.bytes >= maxOwedBytes
 }
@@ -86,6 +92,11 @@ func (s *session) owedTooMuch() bool {
 // forget removes a copy that was sent.
 func (s *session) forget(sent sending) {
 	delete(s.sent, sent.id)
+	if sent.isRenewal() {
+		if s.renewing--; s.mayRenew() {
+			s.signal()
+		}
+	}
 	if sent.owedBytes == 0 {
 		return
 	}

@@ -75,3 +75,39 @@ func TestALostShardsWaitingCallsStayInTheClientWhileOthersPass(t *testing.T) {
 		}
 	})
 }
+
+// A node stops reading a session at 16,384 unanswered calls, and renewals are among them.
+func TestALostShardsRenewalsLeaveRoomForOtherShards(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		const lost, healthy, nodeLimit = 12_000, 300, 16 << 10
+		ask := func(shard uint32, leases uint64) {
+			for counter := range leases {
+				token := &tampv1.Token{Shard: shard, Counter: counter}
+				c.Send(func(*tampv1.Call, *tampv1.Answer) {},
+					&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}},
+					&tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: token}}})
+			}
+		}
+		unanswered, answered := 0, 0
+		ask(0, lost)
+		ask(1, healthy)
+		for end := time.Now().Add(time.Minute); time.Now().Before(end) && unanswered < nodeLimit; {
+			frame, _ := cluster.Within(100 * time.Millisecond)
+			all := len(frame.Calls)
+			frame.Calls = slices.DeleteFunc(frame.Calls, func(call *tampv1.Call) bool {
+				return call.GetCommit().GetToken().GetShard()+call.GetRenew().GetToken().GetShard() == 0
+			})
+			unanswered, answered = unanswered+all-len(frame.Calls), answered+len(frame.Calls)
+			var answers []*tampv1.Answer
+			for range frame.Calls {
+				answers = append(answers, scripted.Verdict(tampv1.VerdictKind_VERDICT_KIND_LATE))
+			}
+			if len(answers) > 0 {
+				frame.Answer(answers...)
+			}
+		}
+		if unanswered >= nodeLimit || answered != 2*healthy {
+			t.Errorf("%d calls for the healthy shard were sent, and %d for the lost one", answered, unanswered)
+		}
+	})
+}

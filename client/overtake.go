@@ -10,7 +10,7 @@ import (
 // lets a few calls of every other shard go ahead of the queue. That stays under what stops a node from reading the session.
 var (
 	shardReserve = owing{calls: 128, bytes: 128 << 10}
-	totalReserve = owing{calls: maxOwedCalls * 3 / 2, bytes: maxOwedBytes * 3 / 2}
+	totalReserve = owing{calls: 2*maxOwedCalls - 512, bytes: maxOwedBytes * 3 / 2}
 )
 
 type owing struct{ calls, bytes int }
@@ -32,33 +32,53 @@ func (c *call) shardAmong(shards int) uint32 {
 	return noShard
 }
 
-// overtake keeps the order of each shard's calls. Polls are not owed, so they always go.
+// overtake keeps the order of each shard's calls. Renewals have a reserve of their own. Polls are not owed, so they always go.
 func (s *session) overtake() {
-	if !s.owedTooMuch() || len(s.queue) == 0 || len(s.ahead) > 0 {
+	holdsRenewals, holdsOthers := len(s.renewals) > 0 && !s.mayRenew(), len(s.queue) > 0 && s.owedTooMuch()
+	if !holdsRenewals && !holdsOthers || len(s.ahead) > 0 {
 		return
 	}
-	shards, total := min(len(s.client.blocks.credits()), maxShards), s.owed
-	var byShard [noShard + 1]owing
+	shards, total := min(len(s.client.blocks.credits()), maxShards), owing{s.owed.calls + s.renewing, s.owed.bytes}
+	var renewals, others [noShard + 1]owing
 	for _, sent := range s.sent {
-		if sent.owedBytes > 0 {
-			byShard[sent.call.shardAmong(shards)].add(sent.owedBytes)
+		if sent.isRenewal() {
+			renewals[sent.call.shardAmong(shards)].add(0)
+		} else if sent.owedBytes > 0 {
+			others[sent.call.shardAmong(shards)].add(sent.owedBytes)
 		}
 	}
-	s.queue = slices.DeleteFunc(s.queue, func(c *call) bool {
-		switch own := &byShard[c.shardAmong(shards)]; {
-		case c.over:
+	pass := func(calls []*call, byShard []owing) []*call {
+		return slices.DeleteFunc(calls, func(c *call) bool {
+			switch own := &byShard[c.shardAmong(shards)]; {
+			case c.over:
+				return true
+			case c.kind == pollKind:
+			case own.reaches(shardReserve) || total.reaches(totalReserve):
+				return false
+			default:
+				own.add(len(c.encoded))
+				total.add(len(c.encoded))
+			}
+			s.ahead = append(s.ahead, c)
 			return true
-		case c.kind == pollKind:
-		case own.reaches(shardReserve) || total.reaches(totalReserve):
-			return false
-		default:
-			own.add(len(c.encoded))
-			total.add(len(c.encoded))
-		}
-		s.ahead = append(s.ahead, c)
-		return true
-	})
+		})
+	}
+	if holdsRenewals {
+		s.renewals = pass(s.renewals, renewals[:])
+	}
+	if holdsOthers {
+		s.queue = pass(s.queue, others[:])
+	}
 	if len(s.ahead) > 0 {
 		s.signal()
 	}
+}
+
+// takeBackAhead returns the calls that were to overtake to the heads of their queues.
+func (s *session) takeBackAhead() {
+	n := 0
+	for n < len(s.ahead) && s.ahead[n].kind == renewKind {
+		n++
+	}
+	s.renewals, s.queue, s.ahead = slices.Concat(s.ahead[:n], s.renewals), slices.Concat(s.ahead[n:], s.queue), nil
 }

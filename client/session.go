@@ -38,6 +38,8 @@ type sending struct {
 	lostAt time.Duration
 }
 
+func (s sending) isRenewal() bool { return s.call != nil && s.call.kind == renewKind }
+
 // A session keeps calls until they are answered, over as many streams as that takes.
 //
 // Invariant: a poll has at most one copy in sent, and a copy leaves sent either with its answer or with a
@@ -60,6 +62,7 @@ type session struct {
 	renewals []*call
 	ahead    []*call // So do these, after the renewals. See overtake.
 	owed     owing
+	renewing int // The renewals in sent.
 	sent     map[uint64]sending
 	resting  restingCalls
 	trouble  error // Why the last stream ended, until a node serves again.
@@ -276,7 +279,7 @@ func (s *session) detach(st *stream, why error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stream, s.trouble = nil, why
-	s.queue, s.ahead = append(s.ahead, s.queue...), nil
+	s.takeBackAhead()
 	var ids []uint64
 	for id, sent := range s.sent {
 		if sent.call.id == id && !sent.call.over {
@@ -285,7 +288,7 @@ func (s *session) detach(st *stream, why error) {
 	}
 	s.requeue(st, ids)
 	clear(s.sent)
-	s.owed.calls, s.owed.bytes = 0, 0
+	s.owed, s.renewing = owing{}, 0
 	// Calls that were given up must not pile up while no node takes the queue.
 	s.queue, s.renewals = slices.DeleteFunc(s.queue, isOver), slices.DeleteFunc(s.renewals, isOver)
 }
@@ -338,7 +341,7 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 	}
 	s.queue, s.ahead, s.renewals = nil, nil, nil
 	clear(s.sent)
-	s.owed.calls, s.owed.bytes = 0, 0
+	s.owed, s.renewing = owing{}, 0
 	s.resting = restingCalls{}
 	s.mu.Unlock()
 	finish(open, answer)
