@@ -91,7 +91,7 @@ func TestALostShardsRenewalsLeaveRoomForOtherShards(t *testing.T) {
 		unanswered, answered := 0, 0
 		ask(0, lost)
 		ask(1, healthy)
-		for end := time.Now().Add(time.Minute); time.Now().Before(end) && unanswered < nodeLimit; {
+		for end := time.Now().Add(2 * time.Second); time.Now().Before(end) && unanswered < nodeLimit; {
 			frame, _ := cluster.Within(100 * time.Millisecond)
 			all := len(frame.Calls)
 			frame.Calls = slices.DeleteFunc(frame.Calls, func(call *tampv1.Call) bool {

@@ -8,7 +8,7 @@
 
 **Fix.** Each table keeps its version at the rise. A replacement that was read at an earlier one is a conflict.
 
-**Rejected.** Counting that version as a forgotten write: a client of the earlier release gives no version, and could then never replace an older cell. For such a client, writes at level 1 are guarded only as they were then.
+**Rejected.** Counting that version as a forgotten write: a client of the earlier release gives no version, and could then never replace an older cell. For such a client, writes at level 1 are guarded only as they were then: `TestKnownBugAReplacementWithNoVersionMissesAWriteAtLevel1`.
 
 **Cost.** A replacement that is under way at the finish may have to read again.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** A fingerprint of the manifest in the catalog: a manifest that was mended, or made again from a folder, could not go on.
 
-**Left.** The API has no name for an import. So two that begin at once, or a program that calls `Import` itself, can still lift the other's guard, until that one's next request.
+**Left.** The API has no name for an import. So two that begin at once, or a program that calls `Import` itself, can still lift the other's guard, until that one's next request: `TestKnownBugOneOfTwoImportsAtOnceLiftsTheOthersGuard`.
 
 **Test.** `TestAnotherManifestDoesNotEndAnInterruptedImport`.

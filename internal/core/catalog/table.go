@@ -272,6 +272,7 @@ func (c *Catalog) raiseVersion(t *Table) {
 	if t.changedIn != c.entries {
 		t.changedIn = c.entries
 		t.version++
+		t.history.wake()
 	}
 }
 
