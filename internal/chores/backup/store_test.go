@@ -34,15 +34,23 @@ func (r *rig) front(answer func(http.ResponseWriter, *http.Request) bool) string
 	return server.URL
 }
 
-func (r *rig) objectionTo(id string) string {
+func (r *rig) survivorsOf(id string, shard uint32) *backup.Survivors {
 	parsed, err := backup.ParseID(id)
 	must(r.t, err)
 	in, err := r.vault.FindComplete(r.ctx, parsed)
 	must(r.t, err)
-	disk, err := r.vault.Load(r.ctx, in, catalog.BackupShard)
+	disk, err := r.vault.Load(r.ctx, in, shard)
 	must(r.t, err)
 	survivors := backup.NewSurvivors(parsed.Cluster)
 	survivors.Add(disk)
+	return survivors
+}
+
+func (r *rig) objectionTo(id string) string {
+	return r.objectionOf(r.survivorsOf(id, catalog.BackupShard))
+}
+
+func (r *rig) objectionOf(survivors *backup.Survivors) string {
 	objection, err := survivors.Objection(r.ctx)
 	must(r.t, err)
 	return objection
@@ -62,6 +70,34 @@ func TestAnOverrideIsRefusedIfTheClusterHasGoneOnElsewhere(t *testing.T) {
 	})
 	if objection := r.objectionTo(id); !strings.Contains(objection, "older than a move of the store") {
 		t.Errorf("the objection is %q", objection)
+	}
+}
+
+func TestAnOverrideOfAnotherShardThanTheFirstIsCheckedAlike(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	id := r.tamp("backup", "create")
+	survivors := r.survivorsOf(id, 1)
+	r.await("an objection while shard 0 runs out of reach", func() bool { return strings.Contains(r.objectionOf(survivors), "still running") })
+	survivors.ReachesFirstShard = func() bool { return true }
+	if objection := r.objectionOf(survivors); objection != "" {
+		t.Errorf("beside its own shard 0 the objection is %q", objection)
+	}
+	moved := r.front(func(http.ResponseWriter, *http.Request) bool { return false })
+	r.await("the old store to note a move", func() bool {
+		r.tamp("config", "set", "--store-endpoint", r.Settings.Store.Endpoint)
+		r.tamp("config", "set", "--store-endpoint", moved)
+		return r.objectsUnder("tamp/stamps/"+id[:16]+"/left-") > 0
+	})
+	if objection := r.objectionOf(survivors); !strings.Contains(objection, "older than a move of the store") {
+		t.Errorf("after a move the objection is %q", objection)
+	}
+	// With another shard's word for the settings, the disks are compared with the present store.
+	r.tamp("backup", "create")
+	state, err := r.Client.Status(r.ctx)
+	must(t, err)
+	survivors.Learn(state.GetSettings())
+	if objection := r.objectionOf(survivors); !strings.Contains(objection, "older than the newest backup") {
+		t.Errorf("with the present settings the objection is %q", objection)
 	}
 }
 

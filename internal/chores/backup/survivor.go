@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,6 +19,9 @@ import (
 // merged and deleted. Going on from it loses their rows for good, because it also remembers that they were
 // committed, and so turns down a writer's replay. A backup's files are kept, so a restore has no such hole.
 type Survivors struct {
+	// ReachesFirstShard reports whether shard 0 serves beside these disks, so that its stamps are no sign of another cluster.
+	ReachesFirstShard func() bool
+
 	cluster  uint64
 	settings *tampv1.Settings
 	// The size of each live file, and 0 for every other known path.
@@ -30,14 +34,19 @@ type Survivors struct {
 
 // NewSurvivors starts with no catalog.
 func NewSurvivors(cluster uint64) *Survivors {
-	return &Survivors{cluster: cluster, sizes: map[string]uint64{}, heardOf: math.MaxUint64}
+	return &Survivors{ReachesFirstShard: func() bool { return false }, cluster: cluster, sizes: map[string]uint64{}, heardOf: math.MaxUint64}
+}
+
+// Learn takes settings that may be newer than the disks', and so name the present store.
+func (s *Survivors) Learn(settings *tampv1.Settings) {
+	if s.settings == nil || settings.GetRevision() > s.settings.GetRevision() {
+		s.settings = settings
+	}
 }
 
 // Add takes one shard's catalog.
 func (s *Survivors) Add(c *catalog.Catalog) {
-	if s.settings == nil || c.Settings().GetRevision() > s.settings.GetRevision() {
-		s.settings = c.Settings()
-	}
+	s.Learn(c.Settings())
 	s.heardOf = min(s.heardOf, c.Backups().GetLast())
 	if c.Shard() == catalog.BackupShard {
 		s.stamps = c.Stamps()
@@ -49,18 +58,27 @@ func (s *Survivors) Add(c *catalog.Catalog) {
 
 // objectToStamps looks for signs that the cluster has gone on without these disks.
 func (s *Survivors) objectToStamps(ctx context.Context, v *Vault) (string, error) {
-	if s.stamps == nil {
-		return "", nil
-	}
 	records := v.records(s.cluster)
 	if left, err := records.Left(ctx, s.settings.GetStoreAccepted()); left || err != nil {
 		return `the surviving disks are older than a move of the store, and so may be older than the newest backup. ` +
 			`A restore from the new store loses less: see "tamp backup list --store-endpoint"`, err
 	}
-	if runs, err := records.StillRuns(ctx, chores.Machine{}, s.stamps); runs || err != nil {
+	if runs, err := s.runsElsewhere(ctx, records); runs || err != nil {
 		return "the cluster is still running elsewhere, and stamps the store. These disks are copies, or are cut off from it, and would delete its files", err
 	}
 	return "", nil
+}
+
+func (s *Survivors) runsElsewhere(ctx context.Context, records stamp.Records) (bool, error) {
+	if s.stamps != nil {
+		return records.StillRuns(ctx, chores.Machine{}, s.stamps)
+	}
+	if s.ReachesFirstShard() {
+		return false, nil
+	}
+	// It may come within reach during the wait, as just after its own override.
+	runs, err := records.StillRuns(ctx, chores.Machine{}, nil)
+	return runs && !s.ReachesFirstShard(), err
 }
 
 // Objection says why the catalogs should not be used, and what to do instead. It is empty if nothing speaks against them.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,8 +25,15 @@ func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*t
 // checkSurvivors refuses an override that would lose more than it must.
 func (s *Service) checkSurvivors(ctx context.Context) error {
 	survivors := backup.NewSurvivors(s.node.Genesis().GetClusterId())
-	if err := s.node.PreviewOverride(ctx, survivors.Add); err != nil {
+	var waiting bool
+	if err := s.node.PreviewOverride(ctx, func(c *catalog.Catalog) { survivors.Add(c); waiting = true }); err != nil || !waiting {
 		return statusOfFault(err)
+	}
+	survivors.ReachesFirstShard = func() bool { return s.node.Reaches(catalog.BackupShard) }
+	if s.node.Reaches(s.settingsShard(ctx, s.node.Genesis().GetShards())) {
+		if settings, err := s.currentSettings(ctx); err == nil {
+			survivors.Learn(settings)
+		}
 	}
 	objection, err := survivors.Objection(ctx)
 	switch {
