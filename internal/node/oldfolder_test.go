@@ -111,6 +111,7 @@ func TestTheRightDiskServesAfterAStartOnAWrongOne(t *testing.T) {
 			c.needMarkers()
 			majority := c.nodes[:test.replicas/2+1]
 			c.write(c.nodes[0], 5)
+			c.check(c.nodes...)
 			c.crash(c.nodes...)
 			var wrong, right []func()
 			for _, n := range majority {
@@ -138,6 +139,50 @@ func TestTheRightDiskServesAfterAStartOnAWrongOne(t *testing.T) {
 			}
 			c.start(c.nodes...)
 			c.check(c.nodes...)
+		})
+	}
+}
+
+// startAlone runs some nodes, which are too few for a census, until each has written.
+func (c *testCluster) startAlone(nodes ...*testNode) {
+	c.start(nodes...)
+	for _, n := range nodes {
+		c.eventually("it has written", func() bool { return len(n.Status().Shards) > 0 && n.Status().Shards[0].Syncs > 0 })
+	}
+	c.crash(nodes...)
+}
+
+func TestAfterARebootTheMarkerTellsTheLaterOfTwoDisksThatHaveStarted(t *testing.T) {
+	for name, rightFirst := range map[string]bool{"the right disks first": true, "the old ones first": false} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyCluster(t, 3, 1, 3).found()
+			c.needMarkers()
+			majority := c.nodes[:2]
+			c.write(c.nodes[0], 5)
+			c.check(c.nodes...)
+			c.crash(c.nodes...)
+			old := []func(){c.copyFolder(majority[0]), c.copyFolder(majority[1])}
+			c.start(majority...)
+			c.write(c.nodes[0], 5)
+			c.crash(majority...)
+			for _, n := range c.nodes {
+				c.reboot(n)
+			}
+			second := old
+			if !rightFirst {
+				second = []func(){c.copyFolder(majority[0]), c.copyFolder(majority[1])}
+				old[0]()
+				old[1]()
+			}
+			c.startAlone(majority...)
+			c.startAlone(majority...)
+			second[0]()
+			second[1]()
+			if c.start(c.nodes...); rightFirst {
+				c.checkNeedsOverride(c.nodes[0], 0)
+			} else {
+				c.check(c.nodes...)
+			}
 		})
 	}
 }

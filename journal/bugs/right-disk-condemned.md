@@ -4,8 +4,9 @@
 
 **Cause.** [An earlier fix](old-folder-forgotten.md) made a log that lacks the marker's last record call itself old. The process on the wrong folder had written its census, and so had put its own record in the marker.
 
-**Fix.** The marker keeps the record that it named, or none, until a replica has started from the doubtful log. Before that the member has neither voted nor acknowledged.
+**Fix.** Until a replica has started, the member has neither voted nor acknowledged. So the marker goes on naming the last record from which one ran: its own, or the end of the log that the boot found, if that has it.
+A first fix named no record after a reboot. A second model showed that old copies then passed for good ones, although the right disks had been started since.
 
-**Test.** `TestTheRightDiskServesAfterAStartOnAWrongOne`, with old copies, empty folders and a reboot.
+**Test.** `TestTheRightDiskServesAfterAStartOnAWrongOne`, with old copies, empty folders and a reboot, and `TestAfterARebootTheMarkerTellsTheLaterOfTwoDisksThatHaveStarted`.
 
 **What is left.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard.

@@ -49,13 +49,17 @@ func (l *Log) findLoss() error {
 		return err
 	}
 	// A disk that has all that the marker names, and does not match it, has been in use on another machine since.
-	includesMarked := slices.ContainsFunc(l.index.Writers, func(w *wire.LogWriter) bool {
+	place := slices.IndexFunc(l.index.Writers, func(w *wire.LogWriter) bool {
 		return w.Id == writer.GetId() && w.LastRecord >= writer.GetLastRecord()
 	})
+	includesMarked := place >= 0
 	// A marker that a migration has carried over names no writer, and speaks only for single shards.
 	lacksRecords := writer.GetId() != 0 && !includesMarked
-	if l.marked = l.writer; !includesMarked {
-		l.marked = cmp.Or(writer, &wire.LogWriter{})
+	l.marked = cmp.Or(writer, &wire.LogWriter{})
+	// A log that a replica last ran from raises the marker to its end. So does one that may soon forget the marked writer.
+	ran := slices.ContainsFunc(l.shards, func(s stored) bool { return s.state.GetMarker() != nil })
+	if n := len(l.index.Writers); n > 0 && !lacksRecords && (ran || includesMarked && n-place > rememberedWriters/2) {
+		l.marked = proto.CloneOf(l.index.Writers[n-1])
 	}
 	l.evidence = "its sync marker names a later write"
 	if synced > l.writer.LastRecord {
@@ -80,8 +84,8 @@ func (l *Log) findLoss() error {
 	return nil
 }
 
-// setMarker follows the sync of a record. A log that may be the wrong one takes the marker's name of a writer only once
-// a replica has started from it. Until then it has promised nothing, and the right log may still be put back.
+// setMarker follows the sync of a record. The marker names this process's records only once a replica has started.
+// Until then it has promised nothing, and if its log is the wrong one, the right one may still be put back.
 func (l *Log) setMarker() error {
 	if l.cfg.Marker == nil {
 		return nil
