@@ -16,6 +16,8 @@
 | A read that missed an object while the store was empty | If the last inventory lacks the object, it counts as deleted by then. |
 | Tests of the store's journal, of failing syncs and of sync markers skipped themselves where they could not run | On Linux they fail, and say what is missing. |
 
+A second model found that the first timing of purges let any job of such a table wait for one. Only a job that may be a purge does now.
+
 **Cost.** The store's and the node's tests need `O_TMPFILE`, seccomp and a tmpfs at `/dev/shm`.
 
 **Tests.** `TestAnExcuseCoversOnlyWhatItExplains`, `TestEachRuleFires`, `TestJobsStartWithinASecondBesideOneSlowDisk` and `TestDeletedRowsLeaveWithinThePurgePeriod`.

@@ -282,6 +282,13 @@ func TestEachRuleFires(t *testing.T) {
 			s.idleBeside(time.Minute)
 			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{a}})
 		}},
+		{9, "late job start", func(s *script) { // It keeps its tombstones, so it did not wait for a purge.
+			s.spec.Policy.PurgeMs, s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 10_000, 1000, 10
+			s.ingest()
+			a, b := s.ingest(), s.ingest()
+			s.idleBeside(9200 * time.Millisecond)
+			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 1, Inputs: []*tampv1.Run{a, b}})
+		}},
 		{10, "slow commits", func(s *script) {
 			for i := range 100 {
 				l := s.poll(s.ingest())

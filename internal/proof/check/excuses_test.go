@@ -57,6 +57,18 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			}
 			s.renew(l, late)
 		}},
+		{"an erasure keeps the version only if its cell has merged to nothing", "version went back", func(s *script, excused bool) {
+			a := s.ingestKeys("a=")
+			read := []*tampv1.CellVersion{{Written: s.version}}
+			if excused {
+				l := s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{a}})
+				s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Drops: &tampv1.Drops{Tombstones: 1}}), committed)
+			}
+			s.read(&Read{Request: &Read_Get{&tampv1.GetTableRequest{Table: "t"}}})
+			s.version--
+			cells := &tampv1.Replacement{TableId: s.id, Incarnation: 1, Cells: &tampv1.Cells{}, Read: read}
+			s.answer(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken(), Replace: cells}), committed)
+		}},
 		{"a removal ends no lease that outlived it", "lease ended early", func(s *script, excused bool) {
 			a, b := s.ingest(), s.ingest()
 			l := s.poll(b)

@@ -38,7 +38,7 @@ func (c *Checker) checkLinearizable(t *table) {
 		if l.result != nil && l.version != 0 {
 			at := stamp{l.acknowledged.event, l.result.first.sent, l.acknowledged.received}
 			// A result without files may leave the version as it is.
-			accesses = append(accesses, access{at, l.version, len(l.inputs)+len(l.result.runs) > 0 || l.result.swap != nil && len(l.result.swap.read) > 0})
+			accesses = append(accesses, access{at, l.version, len(l.inputs)+len(l.result.runs) > 0 || t.erasesRuns(l)})
 		}
 	}
 	c.report.Verified["linearized calls"] += len(accesses)

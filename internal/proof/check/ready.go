@@ -37,7 +37,7 @@ func (c *Checker) readySince(l *lease) moment {
 		// merge's own parts can have held it up.
 		upTo = ^uint64(0)
 		past.ingests.advance(&ready, l.merge.began, nil)
-		waits = advanceToWaits(&ready, l.table, past, l.merge.began)
+		waits = advanceToWaits(&ready, l, past, l.merge.began)
 		past.ends.advance(&ready, l.merge.began, nil)
 		past.ends.advance(&ready, granted, func(other *lease) bool { return other.merge == l.merge })
 	case past.isFullBlock(l) && !l.mayBePurge():
@@ -49,7 +49,7 @@ func (c *Checker) readySince(l *lease) moment {
 	default:
 		// A quiet cell merges only once no job holds any of its runs.
 		inputsCame := ready.at
-		waits = advanceToWaits(&ready, l.table, past, granted)
+		waits = advanceToWaits(&ready, l, past, granted)
 		if ready.at > inputsCame {
 			upTo = ^uint64(0)
 		}
@@ -76,9 +76,13 @@ func (c *Checker) readySince(l *lease) moment {
 
 // advanceToWaits moves m on to the last moment before a time at which a cell may have become quiet or due for a purge,
 // or its table may have got too many runs to wait for quiet. It returns the ends of the last waits of the first two kinds.
-func advanceToWaits(m *moment, t *table, past *cellPast, before time.Duration) []moment {
-	waits := make([]moment, 2)
-	for i, times := range []timeline{past.quiet, past.purges} {
+func advanceToWaits(m *moment, l *lease, past *cellPast, before time.Duration) []moment {
+	t, timelines := l.table, []timeline{past.quiet}
+	if l.mayBePurge() {
+		timelines = append(timelines, past.purges)
+	}
+	waits := make([]moment, len(timelines))
+	for i, times := range timelines {
 		times.advance(&waits[i], before, nil)
 		m.advanceTo(waits[i])
 	}

@@ -180,3 +180,19 @@ func (c *Checker) checkConflict(l *lease, u use) {
 		c.violate(5, "false conflict", by(u.stamp), "%v got a conflict, although nothing but merges changed its cells", l.token)
 	}
 }
+
+// erasesRuns reports whether a result surely took runs away. The cells that its writer read may since have merged to nothing.
+func (t *table) erasesRuns(l *lease) bool {
+	if l.result.swap == nil {
+		return false
+	}
+	emptied := func(job *lease) bool {
+		return job.result != nil && len(job.result.files) == 0 && job.result.first.sent < l.acknowledged.received
+	}
+	for cell := range l.result.swap.read {
+		if !slices.ContainsFunc(t.attempts[cell], emptied) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,9 @@
+# The checker wanted a new version for an erasure of nothing
+
+**Found** by a model, in 1 of 3,400 seeds of the simulator, as "version went back".
+
+**Cause.** At level 2 a cell that merges to nothing is no conflict. An erasure of it then commits and changes nothing, but the checker took every erasure of a cell that was read for a write.
+
+**Fix.** It counts as a read only if each such cell had a merge with no outputs before the answer.
+
+**Test.** `TestAnExcuseCoversOnlyWhatItExplains`.
