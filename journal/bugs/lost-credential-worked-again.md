@@ -4,7 +4,7 @@
 
 **Cause.** The other shards kept their copies, and nothing removed one that shard 0 had lost. A revocation goes to the copies by digest, so not even one of that name ended it.
 
-**Fix.** Shard 0's leader compares each copy with its own list, once for each incarnation, and revokes what it lacks. It reads the copy first, so that a credential that is being made never seems lost.
+**Fix.** Shard 0's leader compares each copy with its own list, once for each incarnation, and suspends what it lacks. A first fix revoked it, and a second model showed that the same secret, made again, was then refused whenever the copies stood in. It reads the copy first, so that a credential that is being made never seems lost.
 
 **Test.** `TestScripts/lost-credential`.
 

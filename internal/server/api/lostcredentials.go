@@ -16,7 +16,8 @@ import (
 
 const lostCredentialsEvery = 250 * time.Millisecond
 
-// EndLostCredentials revokes such copies while this node leads shard 0, until ctx ends.
+// EndLostCredentials suspends such copies while this node leads shard 0, until ctx ends. A revocation would outlast
+// the making of the same credential again.
 func (s *Service) EndLostCredentials(ctx context.Context, log *slog.Logger) {
 	// By shard, the incarnation of shard 0 with which its copy has been compared.
 	compared := map[uint32]uint32{}
@@ -59,15 +60,15 @@ func (s *Service) endLostCopies(ctx context.Context, id uint32, log *slog.Logger
 		known[string(c.Digest)] = true
 	}
 	for _, c := range copies.GetCredentials() {
-		if c.Revoked || known[string(c.Digest)] {
+		if c.Revoked || c.Suspended || known[string(c.Digest)] {
 			continue
 		}
-		revoked := &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Revoked: true}
-		call := door.Call{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: revoked}}}
+		lost := &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Suspended: true}
+		call := door.Call{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: lost}}}
 		if _, err := s.exchange(ctx, 0, []door.Call{call}); err != nil {
 			return false
 		}
-		log.Warn("revoked the copy of a credential that shard 0 has lost", "name", c.Name, "shard", id)
+		log.Warn("suspended the copy of a credential that shard 0 has lost", "name", c.Name, "shard", id)
 	}
 	return true
 }
