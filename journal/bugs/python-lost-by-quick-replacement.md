@@ -6,4 +6,4 @@
 
 **Fix.** Every HTTP answer has the header `tamp-members`, and the client asks as soon as that changes. Asking more often would only have made the gap smaller.
 
-**Test.** `test_a_client_learns_the_member_that_replaces_its_own`, which now gets no help from the timer.
+**Test.** `test_a_client_learns_the_member_that_replaces_its_own`, once with the header alone and once with the timer alone.

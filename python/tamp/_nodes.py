@@ -26,6 +26,7 @@ _MAX_PATIENCE = 16.0
 _MAX_IDLE_CONNECTIONS = 8
 # A client that is in use asks this often where the members are, and at once if an answer says that they have changed.
 _LEARN_EVERY = 5.0
+_MEMBERS_HEADER = "Tamp-Members"
 _CREATE = "/v1/tables?dropped_id="
 # No table has this id, so a request that names it makes none, and only learns the last drop.
 _NO_TABLE = 2**64 - 1
@@ -244,7 +245,7 @@ class Nodes:
                 raise Error(f"{address} is not trusted: {error.verify_message}. Give the cluster's ca.crt") from error
             raise _TryAgainError(str(error) or type(error).__name__) from error
         with self._lock:
-            if (members := response.getheader("Tamp-Members", self._members)) != self._members:
+            if (members := response.getheader(_MEMBERS_HEADER, self._members)) != self._members:
                 self._members, self._learn_at = members, 0
             idle = self._idle.setdefault((os.getpid(), address), [])
             if len(idle) < _MAX_IDLE_CONNECTIONS:

@@ -370,12 +370,16 @@ def test_a_filesystem_that_leads_to_another_store_commits_nothing(
         assert count(current, events) == 2
 
 
+@pytest.mark.parametrize("told", [True, False])
 def test_a_client_learns_the_member_that_replaces_its_own(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, command: Command
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, command: Command, told: bool
 ) -> None:
     for name in ("TAMP_CLUSTER", "TAMP_CREDENTIAL", "TAMP_CA"):
         monkeypatch.delenv(name)
-    monkeypatch.setattr(_nodes, "_LEARN_EVERY", 3600)  # The answers themselves must tell it.
+    # Either the answers tell it, or they are as an earlier release's and it asks when it is time.
+    monkeypatch.setattr(_nodes, "_LEARN_EVERY", 3600 if told else 0)
+    if not told:
+        monkeypatch.setattr(_nodes, "_MEMBERS_HEADER", "None")
     with contextlib.ExitStack() as stack:
 
         def start(name: str) -> str:
