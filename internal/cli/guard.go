@@ -21,10 +21,15 @@ import (
 // a scan that fails replaces nothing.
 //
 // Its first line is the replacement. A second has the sum of the keys that were printed, by which put knows that a pipe lost no row.
+// A third may say that they were plain.
 type guard struct {
 	read *tampv1.Replacement
 	keys string
+	// plain is set if rows were printed, and none named a partition or a window.
+	plain bool
 }
+
+const plainLine = `{"plain":true}`
 
 // A keySum is the same for the same keys, in any order.
 type keySum struct{ rows, hashes uint64 }
@@ -33,7 +38,7 @@ func (s *keySum) add(key []byte) { s.rows, s.hashes = s.rows+1, s.hashes+xxhash.
 
 func (s *keySum) String() string { return fmt.Sprintf(`{"rows":%d,"keys":"%016x"}`, s.rows, s.hashes) }
 
-// inputFacts is what a guard needs to know of the rows that are to replace its cells.
+// inputFacts is what a guard needs to know of the rows that were printed, or are to replace its cells.
 type inputFacts struct {
 	// piped is set if any input was no file. keys sums all the rows.
 	piped               bool
@@ -55,6 +60,9 @@ func (g guard) check(input inputFacts) error {
 	// With no cell to go by, there is what the scan asked for.
 	if asked := g.read.GetCells(); len(windows) == 0 {
 		partitions, windows = []string{asked.GetPartition()}, []int64{cmp.Or(asked.GetMinWindow(), asked.GetMaxWindow())}
+	}
+	if g.plain {
+		partitions, windows = nil, nil // Any other cells have only deletes.
 	}
 	if other := strayFrom(input.partitions, partitions); other != "" {
 		return fmt.Errorf("a row names no partition, but the scan read %q; give --partition, or --no-partition for rows that have none", other)
@@ -107,12 +115,16 @@ func removeGuard(path string) error {
 	return os.Remove(path)
 }
 
-func writeGuard(path string, snapshot *client.Snapshot, cells *tampv1.Cells, printed *keySum) error {
+func writeGuard(path string, snapshot *client.Snapshot, cells *tampv1.Cells, printed *inputFacts) error {
 	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(client.CellsRead(snapshot.Table, cells, snapshot.Runs))
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, fmt.Appendf(text, "\n%s\n", printed), 0o666)
+	text = fmt.Appendf(text, "\n%s\n", &printed.keys)
+	if printed.keys.rows > 0 && !printed.partitions.given && !printed.windows.given {
+		text = append(text, plainLine+"\n"...)
+	}
+	return os.WriteFile(path, text, 0o666)
 }
 
 func readGuard(path string) (guard, error) {
@@ -121,7 +133,8 @@ func readGuard(path string) (guard, error) {
 		return guard{}, fmt.Errorf(`reading the guard, which "tamp scan --guard" writes once it has succeeded: %w`, err)
 	}
 	first, keys, _ := strings.Cut(string(text), "\n")
-	g := guard{&tampv1.Replacement{}, strings.TrimSpace(keys)}
+	keys, plain := strings.CutSuffix(strings.TrimSpace(keys), plainLine)
+	g := guard{&tampv1.Replacement{}, strings.TrimSpace(keys), plain}
 	if err := protojson.Unmarshal([]byte(first), g.read); err != nil || g.read.GetTableId() == 0 {
 		return guard{}, fmt.Errorf(`%s is not a guard from "tamp scan --guard"`, path)
 	}

@@ -127,7 +127,7 @@ type scanCmd struct {
 	Guard string `placeholder:"FILE" commandLineOnly:"" help:"Note in this file which cells were read, for \"tamp put --replace\"."`
 	connectFlags
 	jsonFlag
-	printed keySum
+	printed inputFacts
 }
 
 func (*scanCmd) Help() string {
@@ -205,7 +205,9 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
 	err = format.ScanRange(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, keys, func(cell *tampv1.Run, row *format.Row) error {
 		if c.Guard != "" {
-			c.printed.add(row.Key)
+			c.printed.keys.add(row.Key)
+			c.printed.partitions.add(cell.Partition != "")
+			c.printed.windows.add(cell.Window != 0)
 		}
 		return c.count(&rows, printRow(cell, row))
 	})
