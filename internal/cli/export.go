@@ -21,7 +21,7 @@ type exportCmd struct {
 	Tables      []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
 	Backup      string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
 	Unpaused    bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
-	ClusterGone bool     `commandLineOnly:"" help:"With --backup: the cluster that made it can never run again, so do not wait for it to confirm the mark."`
+	ClusterGone bool     `commandLineOnly:"" help:"The cluster that made the backup, or that this one was restored from, can never run again, so do not wait for it to confirm the mark."`
 	vaultFlags
 	connectFlags
 }
@@ -33,9 +33,6 @@ func (*exportCmd) Help() string {
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
 	if c.Backup != "" {
 		return c.exportBackup(ctx, out)
-	}
-	if c.ClusterGone {
-		return usageError{errors.New("--cluster-gone needs --backup")}
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		tables, err := tableChoice{Tables: c.Tables}.find(ctx, conn)
@@ -75,7 +72,7 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
 	}
 	// Those that have the mark get it again, in case the store has no record of it yet.
-	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, tables); err != nil {
+	if _, _, err := (switches{exported: new(true), clusterGone: c.ClusterGone}).setAll(ctx, conn, tables); err != nil {
 		return fmt.Errorf("marking the tables as exported: %w", err)
 	}
 	return nil

@@ -122,7 +122,7 @@ func (c *switchFlags) set(ctx context.Context, out *console, paused bool, export
 	if err := c.check(); err != nil {
 		return err
 	}
-	what, want := "Merging and deleting are", switches{&paused, &paused, exported}
+	what, want := "Merging and deleting are", switches{mergingPaused: &paused, deletingPaused: &paused, exported: exported}
 	if !c.Deleting {
 		what, want.deletingPaused = "Merging is", nil
 	} else if !c.Merging {
@@ -161,7 +161,10 @@ func switchWord(paused bool) string {
 }
 
 // switches are changes to a table. Nil leaves one as it is.
-type switches struct{ mergingPaused, deletingPaused, exported *bool }
+type switches struct {
+	mergingPaused, deletingPaused, exported *bool
+	clusterGone                             bool
+}
 
 // setAll counts the tables that still exist, and those of them whose deleting is then paused.
 func (s switches) setAll(ctx context.Context, conn *connection, tables []*tampv1.Table) (int64, int64, error) {
@@ -194,7 +197,7 @@ func (s switches) set(ctx context.Context, conn *connection, t *tampv1.Table) (*
 	for {
 		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{
 			Table: t.Spec.Name, Id: t.Id, Revision: t.Revision,
-			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported,
+			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported, ClusterGone: s.clusterGone,
 		})
 		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 			return nil, nil

@@ -8,9 +8,9 @@
 
 **Fix.** While the backup that it came from exists, a restored cluster answers an export only after its parent's next stamp, and only if the record is still there.
 
-**What is left.** If no stamp comes in 9 s, the export succeeds. [Nothing could record it](export-unconfirmed.md) for a parent that is stopped, so the only cure is to refuse.
-But every real restore has a silent parent, and would then refuse exports until the old cluster's backups are deleted, although its own catalog keeps them safe. That was judged the greater harm.
+If no stamp comes in 9 s, the export is refused, unless the operator says `--cluster-gone`. [Nothing could record it](export-unconfirmed.md) for a parent that is stopped.
+A first fix let it succeed then, since every real restore has a silent parent. That left the loss open for a parent that was only stopped.
 
-**Cost.** Such an export takes up to 4 s more for every 256 tables, or 9 s once if the parent is gone.
+**Cost.** Such an export takes up to 4 s more for every 256 tables. After a real restore it needs the flag until the old cluster's backups are deleted.
 
-**Tests.** `TestARollbackThatTakesADrillsExportIsNoticed`. `TestARollbackThatTakesADrillsExportBesideAStoppedClusterFreesNoFile` is the expected failure.
+**Tests.** `TestARollbackThatTakesADrillsExportIsNoticed`, `TestADrillsExportIsRefusedBesideAStoppedCluster` and `TestScripts/backup`.

@@ -11,6 +11,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// ErrSilentParent means that a drill's export cannot be confirmed. Nothing tells a parent that is stopped from one that is lost.
+var ErrSilentParent = errors.New("the cluster that this one was restored from has not confirmed the export, so it could yet delete the files")
+
 // A ParentWatch confirms a drill's exports. Once the drill is gone, only their records keep the cluster that it was restored
 // from off the files, and only a later stamp of that cluster shows if a rollback has taken one. The zero value is ready.
 type ParentWatch struct {
@@ -20,7 +23,7 @@ type ParentWatch struct {
 	silent bool
 }
 
-// Confirm follows the record of a table's export. Calls share their waits. A silent parent fails none, since that is what every real restore has.
+// Confirm follows the record of a table's export. Calls share their waits.
 func (w *ParentWatch) Confirm(ctx context.Context, env chores.Env, vault *Vault, genesis *tampv1.Genesis, table *tampv1.Table) error {
 	recordedAt := env.Now()
 	source, err := ParseID(genesis.GetRestoredFrom())
@@ -41,17 +44,20 @@ func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, s
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	began := env.Now()
-	if w.began.After(since) || w.silent && began.Sub(w.began) < time.Minute {
-		return nil
-	}
-	// An operator who deletes that backup says that only one of the two clusters can run again.
-	in, err := vault.Find(ctx, source)
-	stamped := false
-	if err == nil && len(in.paths) > 0 {
-		stamped, err = vault.records(source.Cluster).AwaitStamp(ctx, env, stamp.UsualSilence)
-	}
-	if err == nil {
+	if !w.began.After(since) {
+		// An operator who deletes that backup says that only one of the two clusters can run again.
+		in, err := vault.Find(ctx, source)
+		stamped := true
+		if err == nil && len(in.paths) > 0 {
+			stamped, err = vault.records(source.Cluster).AwaitStamp(ctx, env, stamp.UsualSilence)
+		}
+		if err != nil {
+			return err
+		}
 		w.began, w.silent = began, !stamped
 	}
-	return err
+	if w.silent {
+		return ErrSilentParent
+	}
+	return nil
 }

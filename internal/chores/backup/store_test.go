@@ -143,6 +143,21 @@ func TestARevocationIsNotAcknowledgedInAnEmptyStore(t *testing.T) {
 	}
 }
 
+func TestACopyThatEndsAnExportLeavesItsOriginalsRecord(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.createTables(1)
+	id := r.tamp("backup", "create")
+	r.tamp("pause", "t0", "--deleting")
+	r.tamp("export", "t0")
+	othersStamp := "tamp/stamps/" + id[:16] + "/0/09999999999999999999-0000000000000001"
+	must(t, r.store.PutStream(r.ctx, othersStamp, strings.NewReader(""), 0))
+	r.await("the other's stamp to be found", func() bool { return strings.Contains(r.tamp("status"), "did not write") })
+	_, err := servertest.Dial(t, r.Addresses()[0]).AlterTable(r.ctx, &tampv1.AlterTableRequest{Table: "t0", Exported: new(false)})
+	if records := r.objectsUnder("tamp/exports/"); err == nil || records != 1 {
+		t.Errorf("ending the export gave %v, and left %d records", err, records)
+	}
+}
+
 func TestClearingAClustersBackupsKeepsAnExportedOne(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	exported := r.tamp("backup", "create")

@@ -27,13 +27,14 @@ func TestAStoreThatLacksEveryFileIsFoundInARequestForEachTable(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "access")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	s := NewSurvivors(1)
+	s.ReachesFirstShard = func() bool { return true }
 	s.settings = &tampv1.Settings{Root: "tamp", Store: &tampv1.Store{Endpoint: empty.URL, Bucket: "bucket"}}
 	for i := range tables * files {
 		s.sizes[fmt.Sprintf("tamp/000000a1/%d/%d-x", i%tables, i)] = 100
 	}
 	s.sizes["tamp/000000a1/9/1-garbage"] = 0
 	objection, err := s.Objection(t.Context())
-	if err != nil || !strings.Contains(objection, fmt.Sprint("lacks ", tables*files)) || requests.Load() > tables+1 {
+	if err != nil || !strings.Contains(objection, fmt.Sprint("lacks ", tables*files)) || requests.Load() > tables+2 { // One for the backups, and one for a move.
 		t.Errorf("%d requests gave %q, %v", requests.Load(), objection, err)
 	}
 }

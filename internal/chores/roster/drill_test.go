@@ -1,12 +1,12 @@
 package roster_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func (c *cluster) confirmExport(watch *backup.ParentWatch) error {
@@ -35,29 +35,33 @@ func TestARollbackThatTakesADrillsExportIsNoticed(t *testing.T) {
 	})
 }
 
-func TestARollbackThatTakesADrillsExportBesideAStoppedClusterFreesNoFile(t *testing.T) {
+func TestADrillsExportIsRefusedBesideAStoppedCluster(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		files, id := c.ingest(2), c.backUp()
+		id := c.backUp()
 		c.stop()
-		c.loseADrillsExport(id)
-		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
-		c.merge()
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
+		drill := c.restore(id).settled()
+		drill.setExported(true)
+		var watch backup.ParentWatch
+		if err := drill.confirmExport(&watch); !errors.Is(err, backup.ErrSilentParent) {
+			t.Fatalf("the export gave %v", err)
+		}
+		start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot()).settled()
+		c.must(drill.confirmExport(&watch))
 	})
 }
 
-func TestARestoredClusterWaitsOnceForALostParentAndNoticesALostRecord(t *testing.T) {
+func TestARestoredClusterWaitsForNoParentThatIsGoneAndNoticesALostRecord(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		id := c.backUp()
 		c.stop()
 		c = c.restore(id).settled()
+		c.deleteBackup(id)
 		c.setExported(true)
 		var watch backup.ParentWatch
-		c.must(c.confirmExport(&watch))
 		began := time.Now()
 		c.must(c.confirmExport(&watch))
 		if waited := time.Since(began); waited != 0 {
-			t.Errorf("the second export waited %v", waited)
+			t.Errorf("the export waited %v", waited)
 		}
 		c.stop()
 		if c.remove("exports/"); c.confirmExport(&watch) == nil {

@@ -39,6 +39,8 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
+	parentGone := req.ClusterGone
+	req.ClusterGone = false // It is not for the log.
 	cmd, err := s.alteration(ctx, req)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,7 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	s.locateRemoval(ctx, req)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {
-		if err = s.recordExport(ctx, outcome.GetTable()); err == nil {
+		if err = s.recordExport(ctx, outcome.GetTable()); err == nil && !parentGone {
 			err = s.confirmExport(ctx, outcome.GetTable())
 		}
 	}

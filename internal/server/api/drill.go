@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,7 +25,9 @@ func (s *Service) confirmExport(ctx context.Context, table *tampv1.Table) error 
 	if err == nil {
 		err = s.parent.Confirm(ctx, chores.Machine{}, backup.NewVault(store, settings), s.node.Genesis(), table)
 	}
-	if err != nil {
+	if errors.Is(err, backup.ErrSilentParent) {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error()+". Start it, and repeat this. If it can never run again, add --cluster-gone")
+	} else if err != nil {
 		return status.Errorf(codes.Unavailable, "the export's mark holds, but the cluster that this one was restored from may not know; repeat it until it succeeds: %v", err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,7 +149,15 @@ func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) e
 }
 
 func (s *Service) recordExport(ctx context.Context, table *tampv1.Table) error {
-	return s.record(ctx, "the change of the export's mark", func(ctx context.Context, r stamp.Records) error { return r.NoteExport(ctx, table) })
+	return s.record(ctx, "the change of the export's mark", func(ctx context.Context, r stamp.Records) error {
+		// A copy of a cluster must not delete its original's record.
+		if !table.GetExported() {
+			if trouble, err := s.storeTrouble(ctx); trouble != "" || err != nil {
+				return cmp.Or(err, errors.New(trouble))
+			}
+		}
+		return r.NoteExport(ctx, table)
+	})
 }
 
 func (s *Service) recordRevocation(ctx context.Context, revoked *tampv1.Credential) error {

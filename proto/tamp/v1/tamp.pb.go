@@ -1087,6 +1087,8 @@ type AlterTableRequest struct {
 	Merge *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	// A request that would leave a table exported, and its deleting on, is a conflict.
 	Exported *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
+	// With exported, in a restored cluster: the one that it came from can never run again, so need not confirm the mark.
+	ClusterGone bool `protobuf:"varint,13,opt,name=cluster_gone,json=clusterGone,proto3" json:"cluster_gone,omitempty"`
 	// Ends the table's restore, so that anyone may read and write it.
 	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1203,6 +1205,13 @@ func (x *AlterTableRequest) GetMerge() *Cells {
 func (x *AlterTableRequest) GetExported() bool {
 	if x != nil && x.Exported != nil {
 		return *x.Exported
+	}
+	return false
+}
+
+func (x *AlterTableRequest) GetClusterGone() bool {
+	if x != nil {
+		return x.ClusterGone
 	}
 	return false
 }
@@ -2468,7 +2477,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01B\r\n" +
-	"\v_dropped_id\"\x9a\x04\n" +
+	"\v_dropped_id\"\xbd\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2482,7 +2491,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
-	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12\x1a\n" +
+	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12!\n" +
+	"\fcluster_gone\x18\r \x01(\bR\vclusterGone\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestoredB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\v\n" +
