@@ -2,22 +2,29 @@
 
 One file for each. Models found them all. [The README](../../README.md#known-issues) lists those that are open.
 
+- [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
 - [A `Batch` was carried out and answered 429](a-batch-applied-and-refused.md)
+- [A `replace` without `version` could miss a write](a-replace-without-a-version-missed-a-write.md)
 - [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
 - [A blocked build's result could commit](a-blocked-build-commits.md)
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
+- [A busy Python client was lost when all members were replaced quickly](python-lost-by-quick-replacement.md)
 - [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
 - [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
 - [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
+- [A client stayed 5 s at a door that reached fewer shards](a-client-stayed-at-a-door-that-reached-fewer-shards.md)
 - [A client with no credential could exhaust a secured node's memory](requests-decoded-before-the-check.md)
+- [A client's calls for a lost shard held up its others](calls-for-a-lost-shard-held-up-the-others.md)
 - [A cluster deleted files that a related cluster's backup or export named](related-clusters-backups-and-exports.md)
 - [A column named `__filename` made every query fail](parquet-reserved-column-name.md)
 - [A completion that raced with an abort reported success](store-completion-races-abort.md)
 - [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
+- [A copy of a cluster could delete its original's record of an export](copy-ended-its-originals-export.md)
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
+- [A credential that an override had lost worked again](lost-credential-worked-again.md)
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
 - [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
 - [A dataset lost NaN rows once it was passed on](python-nan-passed-on.md)
@@ -26,48 +33,73 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
 - [A delete that a later row of the same put hid led to no purge](delete-hidden-within-a-put.md)
 - [A deleted row was never purged if its key was written again](an-overwritten-tombstone-cancels-its-purge.md)
+- [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
 - [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
+- [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
 - [A file that was written for old format options committed under new ones](a-write-under-changed-options.md)
 - [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
 - [A forked client read another file's rows](python-forked-client.md)
 - [A fresh export doubled rows](second-export-doubles-rows.md)
+- [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
+- [A full store could not be freed by deleting or expiring backups](full-store-not-freed.md)
 - [A key with nanoseconds selected another row](python-key-cut.md)
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
+- [A large entry on a slow link silenced its leader](a-large-entry-on-a-slow-link-silenced-its-leader.md)
 - [A large imported run could not be restored](table-restore-large-run.md)
+- [A leak of leases under many names stopped every table](a-leak-under-many-names-stopped-every-table.md)
 - [A limited credential restored another team's table, and saw its formats](limited-credential-and-backups.md)
 - [A listing never got through a slow link](plain-calls-on-a-slow-link.md)
 - [A listing that was cut short passed for whole over HTTP/1.0](cut-listing-over-http-1-0.md)
 - [A lone replica took a damaged last record for a torn write](lone-log-loses-its-last-record.md)
+- [A long read loses its pin after an hour](a-long-read-lost-its-pin.md)
+- [A lower delete delay took files that were promised at level 1](a-lower-delay-took-files-promised-at-level-1.md)
+- [A lower delete delay took the files of a cut-off snapshot](a-lower-delay-took-a-cut-off-snapshots-files.md)
 - [A member that an override had forgotten went on under another's id](forgotten-member-shares-an-id.md)
 - [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
+- [A member without shard 0 confirmed records in the wrong store](wrong-store-through-another-member.md)
 - [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
 - [A merge changed far INT96 dates for polars](parquet-int96-units.md)
+- [A merge dropped the filter and compression of a run's later file](sstable-later-file-loses-its-filter.md)
 - [A merge gave rows an encoding that their reader lacks](parquet-encodings-spread.md)
 - [A merge kept a count of rows that was false of its output](parquet-row-count-in-metadata.md)
+- [A merge left nested categories in two row groups](parquet-nested-categories-in-two-groups.md)
 - [A merge made a pandas category unreadable](parquet-categories-in-deltas.md)
 - [A merge made a polars Categorical unreadable for polars](parquet-polars-categorical.md)
 - [A merge rounded integers for pandas, or made floats unreadable](parquet-pandas-types.md)
 - [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
+- [A missing backup held its files, and could be neither listed nor deleted](missing-backup-could-not-be-deleted.md)
+- [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
 - [A null in a list of fixed size made its column unreadable](parquet-null-vector.md)
 - [A part that ended after its abort stayed for ever](store-part-after-abort.md)
+- [A partly copied cluster deleted the original's files](partly-copied-cluster.md)
 - [A proxy's 404 made sound objects count as missing](proxys-404.md)
+- [A purge with long keys stalled its shard](a-purge-with-long-keys-stalled-its-shard.md)
 - [A range that the server cut short was taken for the object's end](capped-ranges.md)
 - [A read crashed a shard's only holder](read-panics-lone-holder.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
+- [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
+- [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
 - [A repeated init made a lost shard anew, and could not finish an interrupted restore](init-made-a-lost-shard-anew.md)
+- [A replacement across the end of an upgrade missed a write](a-replacement-across-an-upgrade-missed-a-write.md)
+- [A replacement that was read from a first-release backup lost later rows](guard-from-a-first-release-backup.md)
 - [A replica that differed went on answering](a-replica-that-differs-goes-on-answering.md)
+- [A restart replayed a whole purge](a-restart-replayed-a-whole-purge.md)
 - [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
-- [A seat that falls back on a census needs both other members (open)](census-in-a-move-needs-both-others.md)
+- [A rollback could take a drill's export unnoticed](drills-export-unconfirmed.md)
+- [A seat that fell back on a census needed both other members](census-in-a-move-needs-both-others.md)
 - [A seat that moved during a long read crashed the node, or cut a list short](reads-while-a-seat-moves.md)
+- [A seat was granted to a request for another](a-seat-was-granted-to-a-request-for-another.md)
 - [A second `import --prefix` hid newer values behind older ones](second-folder-hides-values.md)
 - [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
+- [A store's slow clock stopped a lone member's retention for good](slow-store-clock-stopped-retention.md)
+- [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
 - [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)
 - [A tab-separated list was read with its tabs in the keys](csv-tabs-in-keys.md)
 - [A table made while the store was wrong stopped all backups](first-stamp-in-the-wrong-store.md)
@@ -75,26 +107,39 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A table sorted by a UUID could not be read by key](python-uuid-key.md)
 - [A table with string views could not be filtered](python-string-views.md)
 - [A test's store lost its port to another test](test-store-loses-its-port.md)
+- [A version with no new rows woke no follower](a-version-with-no-rows-woke-no-follower.md)
 - [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
 - [A writer could change a table's version column and types, by naming a JSON key twice](options-with-a-repeated-key.md)
 - [A writer heard the verdict of another result](verdicts-of-another-result.md)
 - [A writer with a block of tokens passed a table's backlog limit](a-block-passed-the-backlog-limit.md)
 - [After a cut connection, Python took another file's footer](python-cut-answer.md)
+- [After a merge, pandas read intervals in rows that had none](parquet-invented-intervals.md)
+- [After one start on a wrong folder, the right disk was refused for good](right-disk-condemned.md)
 - [An append committed files that no worker could merge](python-appends-that-cannot-merge.md)
 - [An append dropped an index that shared a column's name](python-index-dropped.md)
 - [An append made up values for a required struct or list](python-null-in-a-required-group.md)
 - [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
 - [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
+- [An export from a backup carried a running retention](exported-backup-keeps-an-old-retention.md)
+- [An export from a backup succeeded although its cluster could not know of it](export-unconfirmed.md)
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
 - [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
 - [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
+- [An image of a stopped cluster deleted its files](image-of-a-stopped-cluster.md)
 - [An import took Parquet files that were out of order](parquet-import-out-of-order.md)
 - [An import took an sstable with deletes into an append-only table](import-deletes-into-append-only.md)
 - [An ingest into a dropped table declared its columns in the new one](columns-declared-in-a-successor.md)
+- [An old Python writer repeated an append for ever](an-old-python-writer-repeated-an-append-for-ever.md)
 - [An old data folder passed for a sound one](old-folder-forgotten.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
+- [An override on a copy deleted the original's files](override-on-a-copy.md)
+- [An override was barely checked on a member without shard 0](override-unchecked-without-shard-0.md)
+- [An unrelated cluster's old export stopped a table's deleting, and its writes after a restore](old-strangers-export.md)
 - [An upload hid the columns of imported files](parquet-upload-hides-columns.md)
+- [Another import ended an interrupted one](another-import-ended-an-interrupted-one.md)
+- [At level 1, a resent duplicate was late](a-resent-duplicate-was-late-at-level-1.md)
+- [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
 - [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
 - [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
@@ -104,41 +149,57 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Files ended far below a small target size](sstable-small-target.md)
 - [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
 - [Inputs were deleted behind a damaged output that declared no checksum](output-without-a-checksum.md)
+- [Inputs were deleted behind a large output that had rotted](large-output-rots-behind-its-checksum.md)
+- [Jobs started seconds late after a change of leader in a large shard](late-starts-after-a-change-of-leader.md)
 - [Large polls made a healthy member look down, and could fill memory](large-polls.md)
 - [Large rows made sstables that Tamp could not read](sstable-block-too-large.md)
 - [Leases ran out while the session was silent](renewals-behind-a-silent-session.md)
+- [Lost leases made jobs wait](lost-leases-made-jobs-wait.md)
+- [Old nodes refused the new Python `replace`](old-nodes-refused-the-new-python-replace.md)
 - [One client's released blocks stopped every table's ingests](released-blocks-fill-memory.md)
+- [One flipped bit in a page's header gave wrong rows](parquet-damaged-page-header.md)
 - [One flipped bit made a read by key give a wrong value](sstable-footer-version.md)
 - [One frozen worker hung `tamp store` for everybody](store-hangs-behind-frozen-senders.md)
 - [One log entry that was too large stopped its shard](an-entry-too-large-stops-its-shard.md)
 - [One long name kept `tamp store` from starting again](store-long-name.md)
 - [One malformed part failed a whole flush](python-one-part-sinks-a-flush.md)
+- [One unreadable backup of an unrelated cluster stopped all deleting](strangers-unreadable-backup.md)
 - [Overwritten bytes, stranded tombstones and broken workers](merging-that-does-not-settle.md)
 - [Parts of a large merge, its cancelling, and wide replacements stalled a shard](small-commands-that-stall-a-shard.md)
 - [Past 1,000 unfinished uploads, none was ever aborted](store-pages-of-uploads.md)
 - [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
+- [Python called a sound file damaged](python-wrong-total-of-rows.md)
+- [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
+- [Readers saw part of an import](readers-saw-part-of-an-import.md)
 - [Retention believed a clock that ran fast](fast-clock-drops-live-windows.md)
 - [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
+- [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
+- [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
+- [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)
 - [The collector deleted the only copy of rows behind two missing outputs](only-copy-behind-two-missing-outputs.md)
+- [The digest left out much of the state](the-digest-left-out-much-of-the-state.md)
+- [The example engine confirmed a row that made its table unreadable](example-engine-long-row.md)
 - [The fresh manifest of a two-step move was refused](a-fresh-manifest-refused-for-its-sequences.md)
 - [The last step of a restore advised deleting an exported backup](advice-freed-an-exported-backup.md)
 - [The manual's pipe for corrections erased rows when one of its programs failed](pipe-replaces-a-cell-with-part-of-it.md)
 - [The migration dropped the end of a damaged old log in silence](migration-drops-a-damaged-tail.md)
 - [The only replica was set aside for a damaged member file](lone-replica-set-aside.md)
+- [The roll-up example made rows expire up to 23 hours early](rolled-up-rows-expire-early.md)
 - [The simulator took a cell for settled while its only cutter was busy](three-full-runs-seem-settled.md)
 - [The store's replay could drop a confirmed put](store-replay-order.md)
 - [Timers that were already due crashed the race detector](due-timers-crash-the-race-detector.md)
 - [Two bad requests were carried out](bad-requests-carried-out.md)
-- [What trying the fixes found, and is still open](open-after-the-fixes.md)
+- [What an override forgot was never deleted](garbage-that-an-override-forgot.md)
 - [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
+- [Writers failed during a move of the store](writers-failed-during-a-move-of-the-store.md)
 - [`BeginIngest` denied a table that had just been made](a-refusal-older-than-its-call.md)
 - [`CancelJob` claimed a job that may have committed](a-cancel-claimed-a-job-that-committed.md)
 - [`duckdb()` cut nanoseconds](duckdb-nanoseconds.md)
@@ -146,11 +207,13 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`import --undo --prefix` dropped other folders' imports too](undo-of-one-folder.md)
 - [`remove-file` brought back a superseded value without `--force`](remove-file-with-a-version-column.md)
 - [`replace-file` took a Parquet copy with other values](replace-file-changes-values.md)
+- [`replace-file` took a copy with equal keys in another order](replace-file-reorders-equal-keys.md)
 - [`replace` of an empty cell wrote elsewhere](python-replace-of-an-empty-cell.md)
 - [`table restore` forgot producers whose names begin with "restore "](table-restore-forgets-producers.md)
 - [`table restore` restored nothing, and said that it had](table-restore-claims-success.md)
 - [`tamp import` died of SIGSEGV on a sound file of RocksDB](rocksdb-hash-index.md)
 - [`tamp import` took a file of RocksDB with blob values](rocksdb-blob-values.md)
+- [`tamp put --replace` moved rows that named no cell to window 0](replace-moved-rows-to-window-zero.md)
 - [`tamp put` committed a file that changed during its upload](file-changes-during-upload.md)
 - [`tamp put` held its whole input in memory if rows were large](put-holds-large-rows.md)
 - [`tamp scan --key` found nothing for a key as it was printed](parquet-binary-key.md)
@@ -158,4 +221,3 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
 - [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
-- [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
