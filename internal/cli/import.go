@@ -68,8 +68,10 @@ type importing struct {
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
-	// unfinished is set if an earlier import into the table has not ended.
-	unfinished bool
+	// unfinished is set if an earlier import into the table has not ended, and givesUp if the manifest is meant to end it as it is.
+	unfinished, givesUp bool
+	// uncompared is set if an export adds nothing to a table that has been in use, and so may have other rows by now.
+	uncompared bool
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -96,8 +98,10 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		if err == nil && c.Undo {
 			return c.undo(ctx, out, conn, tables)
 		}
+		givesUp := onlySpecs(tables)
 		for _, t := range tables {
 			all += filesIn(t.Runs)
+			t.givesUp = givesUp
 		}
 		if err == nil {
 			err = eachTable(ctx, conn, tables, newProgressBar(out.stderr, "checked", all), (*importing).judge)
@@ -130,6 +134,12 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
 		for _, t := range tables {
+			if t.unfinished && t.givesUp {
+				fmt.Fprintf(out.stdout, "Gave up on the rest of the unfinished import into %q.\n", t.Name)
+			}
+			if t.uncompared {
+				fmt.Fprintf(out.stdout, "Table %q has been merged or written to since it took these runs, so its rows were not compared with the export's.\n", t.Name)
+			}
 			if t.Retention != nil && t.retention == nil {
 				fmt.Fprintf(out.stdout, "Table %q had a retention of %v, which is off here. To drop what has expired since, use \"tamp table retain\".\n", t.Name, period(t.Retention.GetSeconds()))
 			} else if t.retention.GetPaused() {
@@ -218,7 +228,10 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 	if err := t.checkGoesOn(ctx, conn); err != nil {
 		return err
 	}
-	return t.checkFit(ctx, conn)
+	if err := t.checkRetention(); err != nil || !t.Whole {
+		return err
+	}
+	return t.checkExport(ctx, conn)
 }
 
 // find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.

@@ -248,3 +248,35 @@ func TestAnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
 	r.expect("Imported 0 files", manifestOf("t", 0, 0), "import", "-")
 	r.expect("Imported 2 files", next, "import", "-")
 }
+
+func TestAManifestWithOtherTablesRunsGivesUpNoImport(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_ = Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(manifestOf("t", 0, 3*importBatchFiles)), io.Discard, interrupter{cancel})
+	r.expect("an unfinished import of another manifest", manifestOf("t", 0, 0)+manifestOf("u", -2, 0), "import", "-")
+	r.expect("unfinished", "", "files", "t")
+	r.expect(`Gave up on the rest of the unfinished import into "t"`, manifestOf("t", 0, 0), "import", "-")
+}
+
+func TestARunThatAnExportLacksDoesNotStandInForOneThatTheTableLacks(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	r.expect("Imported 2 files", exportOf(nil, 1, 1), "import", "-")
+	r.expect("Removed", "", "table", "remove-file", "t", "other/0000abcd/64/0-0", "--yes", "--force")
+	r.expect("does not name", exportOf(nil, 1, 0, 5), "import", "-")
+	r.expect("Removed", "", "table", "remove-file", "t", "other/0000abcd/64/1-0", "--yes", "--force")
+	r.expect("Imported 1 file", exportOf(nil, 0, 0, 5), "import", "-")
+}
+
+func TestTheUndoThatARefusedExportAdvisesWorks(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	r.expect("Imported 3 files", exportOf(nil, 1, 1, 1), "import", "-")
+	merged := exportOf(nil, 0, 0, 0, 3)
+	_, err := r.run(merged, "import", "-")
+	advice := regexp.MustCompile(`"tamp (.*)" on a manifest with only the line (.*)`).FindStringSubmatch(fmt.Sprint(err))
+	if advice == nil {
+		t.Fatalf("no command in %v", err)
+	}
+	r.expect("Dropped 1 table", advice[2], append(strings.Fields(advice[1]), "-")...)
+	r.expect("Imported 1 file", merged, "import", "-")
+}

@@ -35,10 +35,15 @@ func eachLiveRun(ctx context.Context, conn *connection, table string, visit func
 	})
 }
 
+// onlySpecs reports whether a manifest is one that gives up its tables' unfinished imports. One that has something for another table is not.
+func onlySpecs(tables []*importing) bool {
+	return !slices.ContainsFunc(tables, func(t *importing) bool { return len(t.Runs) > 0 || len(t.Sequences) > 0 || t.Whole })
+}
+
 // checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
-// The right one names the run that came last. One with no runs gives the import up.
+// The right one names the run that came last.
 func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
-	if !t.unfinished || len(t.Runs) == 0 {
+	if !t.unfinished || t.givesUp {
 		return nil
 	}
 	var last *tampv1.Run
@@ -77,76 +82,8 @@ func (t *importing) checkRetention() error {
 	return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, period(span(has)), keeps)
 }
 
-// checkFit is for a table that exists. It may have been filled from an earlier export of the same table.
-func (t *importing) checkFit(ctx context.Context, conn *connection) error {
-	if err := t.checkRetention(); err != nil || !t.Whole {
-		return err
-	}
-	// Merges here only lessen a cell's rows. So one with more than its runs that are already imported has others, which the export no longer names.
-	spare := map[catalog.Cell]int64{}
-	for sign, runs := range map[int64][]manifest.Run{1: t.Runs, -1: t.fresh} {
-		for _, encoded := range runs {
-			run := encoded.Decode()
-			spare[cellOf(run)] += sign * rowsIn(run)
-		}
-	}
-	namesAll, err := t.namesAllImported(ctx, conn)
-	if err != nil {
-		return err
-	}
-	merged := map[catalog.Cell]bool{}
-	err = eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
-		expired := t.Retention != nil && run.Window < t.Retention.Cutoff
-		// Nothing says which imported runs a merge here has taken in, so none may be missing.
-		isOwn := slices.ContainsFunc(run.Files, conn.isOwn)
-		if isOwn {
-			merged[cellOf(run)] = true
-		}
-		// A table that has been written to takes no new run, so a manifest that adds none is all that meets its own files.
-		if expired || isOwn && namesAll && len(t.fresh) == 0 {
-			return nil
-		}
-		if spare[cellOf(run)] -= rowsIn(run); spare[cellOf(run)] >= 0 && (namesAll || !isOwn) {
-			return nil
-		}
-		return fmt.Errorf("table %q may have rows in partition %q and window %d that this export does not name. They may have been merged or removed since an earlier export, "+
-			"and would then count twice or come back: undo the earlier import, or import into a new table", t.Name, run.Partition, run.Window)
-	})
-	if err != nil {
-		return err
-	}
-	// A run counts as imported even once it has been dropped, and its path is never imported again.
-	for _, encoded := range t.Runs {
-		if cell := cellOf(encoded.Decode()); spare[cell] > 0 && !merged[cell] && !t.expiresInBoth(cell.Window) {
-			return fmt.Errorf("table %q no longer has rows in partition %q and window %d that this export names. They were imported, "+
-				"and have since been dropped, removed or merged away: undo the earlier import, or import into a new cluster", t.Name, cell.Partition, cell.Window)
-		}
-	}
-	return nil
-}
-
-// expiresInBoth reports whether the manifest's retention drops a window, or is about to. A running one here is no shorter.
-func (t *importing) expiresInBoth(window int64) bool {
-	return t.Retention != nil && window < t.Retention.Cutoff || t.retention != nil && !t.retention.Paused && window < t.retention.Cutoff
-}
-
-// namesAllImported reports whether the manifest has every run that was ever imported into the table.
-func (t *importing) namesAllImported(ctx context.Context, conn *connection) (bool, error) {
-	ctx, cancel := conn.bound(ctx)
-	defer cancel()
-	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: true})
-	return judged.GetTable().GetImportedRuns() <= uint64(len(t.Runs)-len(t.fresh)), err
-}
-
 func (c *connection) isOwn(f *tampv1.File) bool {
 	return strings.HasPrefix(f.Path, c.node.GetSettings().GetRoot()+"/")
-}
-
-func rowsIn(run *tampv1.Run) (rows int64) {
-	for _, f := range run.Files {
-		rows += int64(f.Rows)
-	}
-	return rows
 }
 
 // checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.

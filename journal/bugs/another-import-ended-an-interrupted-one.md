@@ -6,10 +6,10 @@
 
 **Cause.** The end of any import lifts the guard, and `tamp import` did not check that it was going on with the unfinished one.
 
-**Fix.** While a table's import is unfinished, `tamp import` takes only a manifest that names the run which came last, or one with no runs, which gives the import up.
+**Fix.** While a table's import is unfinished, `tamp import` takes only a manifest that names the run which came last, or one with nothing but specs, which gives the import up and says so. At first a manifest gave up each table for which it had no runs, so the next day's still did, if it listed every table's spec.
 
 **Rejected.** A fingerprint of the manifest in the catalog: a manifest that was mended, or made again from a folder, could not go on.
 
 **Left.** The API has no name for an import. So two that begin at once, or a program that calls `Import` itself, can still lift the other's guard, until that one's next request: `TestKnownBugOneOfTwoImportsAtOnceLiftsTheOthersGuard`.
 
-**Test.** `TestAnotherManifestDoesNotEndAnInterruptedImport`.
+**Tests.** `TestAnotherManifestDoesNotEndAnInterruptedImport` and `TestAManifestWithOtherTablesRunsGivesUpNoImport`.
