@@ -33,6 +33,14 @@ type call struct {
 // errAbsent is how a try reports that the server said the object is not there.
 var errAbsent = errors.New("absent")
 
+type beforeRetryKey struct{}
+
+// BeforeRetry returns a context under which a call runs check before each try but its first, and fails if that does.
+// A store that comes back after an outage may not be the one of which the call was decided.
+func BeforeRetry(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, beforeRetryKey{}, check)
+}
+
 // do tries a call until it works, fails for good or has had its tries.
 func (s *Store) do(ctx context.Context, c call, try func(context.Context) error) error {
 	pace := &s.reads
@@ -45,6 +53,11 @@ func (s *Store) do(ctx context.Context, c call, try func(context.Context) error)
 	for tries := 0; ; tries++ {
 		asked := time.Now()
 		pace.wait(ctx)
+		if check, set := ctx.Value(beforeRetryKey{}).(func() error); set && tries > 0 {
+			if err := check(); err != nil {
+				return s.giveUp(c, err)
+			}
+		}
 		tryCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := try(tryCtx)
 		if err != nil && tryCtx.Err() != nil {

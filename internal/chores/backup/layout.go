@@ -331,7 +331,12 @@ func (v *Vault) expire(ctx context.Context, in Info, checkStore func(context.Con
 	if in.Claimed() {
 		return false, nil
 	}
-	if err := v.withdraw(ctx, in.ID); err != nil {
+	// Earlier backups may have taken long, and withdrawing this one from a store that was rolled back meanwhile may leave that none.
+	if err := checkStore(ctx); err != nil {
+		return false, err
+	}
+	guarded := s3store.BeforeRetry(ctx, func() error { return checkStore(ctx) })
+	if err := v.withdraw(guarded, in.ID); err != nil {
 		return false, err
 	}
 	if in, err = v.Find(ctx, in.ID); err != nil || in.Claimed() {
@@ -340,7 +345,7 @@ func (v *Vault) expire(ctx context.Context, in Info, checkStore func(context.Con
 	if err := checkStore(ctx); err != nil {
 		return false, err
 	}
-	return true, v.delete(ctx, in.paths...)
+	return true, v.delete(guarded, in.paths...)
 }
 
 // claim stops the backup's own cluster, should it still be running, from letting go of its files.

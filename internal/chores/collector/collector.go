@@ -70,14 +70,19 @@ func mayDelete(c *catalog.Catalog) bool {
 
 // inspect runs f on this replica's catalog, and returns the store that its settings name. That is nil
 // in a cluster that holds only metadata.
-func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (Store, error) {
+func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (*site, error) {
 	var config *tampv1.Store
+	var now terms
 	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
-		config = cat.Settings().GetStore()
+		config, now = cat.Settings().GetStore(), termsOf(cat)
 		f(cat)
 	})
 	if err != nil || config.GetEndpoint() == "" {
 		return nil, err
 	}
-	return c.open(config)
+	store, err := c.open(config)
+	if err != nil {
+		return nil, err
+	}
+	return &site{store, now}, nil
 }

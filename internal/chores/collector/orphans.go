@@ -127,7 +127,7 @@ func (c *collector) ofWholeTables(ctx context.Context, store Store, seen *Seen, 
 
 // deleteOrphans fails only if it could not judge. An orphan that the store keeps is met again by a later
 // sweep, and must not stop this one.
-func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) error {
+func (c *collector) deleteOrphans(ctx context.Context, store *site, seen *Seen) error {
 	if len(seen.paths) == 0 {
 		return nil
 	}
@@ -139,13 +139,20 @@ func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) 
 	if len(orphans) == 0 {
 		return nil
 	}
+	paused, err := c.pausedOf(ctx, slices.Collect(maps.Keys(seen.tables)))
+	if err != nil {
+		return err
+	}
 	// The objects may have come back together with a backup that names them, so no earlier look will do.
 	needed, err := c.guard.Needed(ctx, true)
 	if err != nil {
 		return err
 	}
-	orphans = slices.DeleteFunc(orphans, func(orphan string) bool { return needed(orphan) != nil })
-	undeleted, err := deleteAll(ctx, c.env, store, orphans)
+	orphans = slices.DeleteFunc(orphans, func(orphan string) bool {
+		name, _ := rules.ParsePath(seen.root, orphan)
+		return paused[name.Table] || needed(orphan) != nil
+	})
+	undeleted, err := c.deleteAll(ctx, store, orphans)
 	for _, cause := range undeleted {
 		err = cause
 	}
@@ -158,7 +165,7 @@ func (c *collector) deleteOrphans(ctx context.Context, store Store, seen *Seen) 
 }
 
 // abortUploads ends the multipart uploads of closed tokens, whose parts no listing of objects shows.
-func (c *collector) abortUploads(ctx context.Context, store Store, root, folder string) error {
+func (c *collector) abortUploads(ctx context.Context, store *site, root, folder string) error {
 	uploads, err := store.ListMultiparts(ctx, folder)
 	if err != nil || len(uploads) == 0 {
 		return err
@@ -173,7 +180,7 @@ func (c *collector) abortUploads(ctx context.Context, store Store, root, folder 
 	}
 	uploads = slices.DeleteFunc(uploads, func(upload s3store.Multipart) bool { return !sweep.Closed(upload.Path) })
 	if len(uploads) > 0 {
-		err = c.guard.Check(ctx)
+		err = c.checkSite(ctx, store)
 	}
 	for _, upload := range uploads {
 		if err == nil {

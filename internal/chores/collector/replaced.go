@@ -113,20 +113,40 @@ func (r *replaced) checkOutputs(ctx context.Context, store Store, round *Round) 
 	return unsound, r.checkHeirs(ctx, store, round.Heirs(), unsound)
 }
 
+// checkAndDelete returns the cause for each path that it could not delete.
+func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round) (map[string]error, error) {
+	spare := func() error {
+		needed, err := r.guard.Needed(ctx, false)
+		if err == nil {
+			round.Spare(needed)
+		}
+		return err
+	}
+	if err := spare(); err != nil {
+		return nil, err
+	}
+	unsound, err := r.checkOutputs(ctx, store, round)
+	if err != nil {
+		return nil, err
+	}
+	// Reading the outputs may have taken minutes, so the catalog and the guard are asked again.
+	paused, err := r.pausedOf(ctx, round.tables())
+	if err != nil {
+		return nil, err
+	}
+	round.leaveOut(paused)
+	if err := spare(); err != nil {
+		return nil, err
+	}
+	return r.deleteAll(ctx, store, round.Deletable(unsound))
+}
+
 // carryOut takes a round through its steps. Without a store, every output counts as present.
-func (r *replaced) carryOut(ctx context.Context, store Store, round *Round) error {
+func (r *replaced) carryOut(ctx context.Context, store *site, round *Round) error {
 	var undeleted map[string]error
 	if store != nil {
-		needed, err := r.guard.Needed(ctx, false)
-		if err != nil {
-			return err
-		}
-		round.Spare(needed)
-		unsound, err := r.checkOutputs(ctx, store, round)
-		if err != nil {
-			return err
-		}
-		if undeleted, err = deleteAll(ctx, r.env, store, round.Deletable(unsound)); err != nil {
+		var err error
+		if undeleted, err = r.checkAndDelete(ctx, store, round); err != nil {
 			return err
 		}
 	}

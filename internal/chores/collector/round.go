@@ -15,8 +15,7 @@ const outputBytesPerFile = 256 << 10
 const heirsPerFile = 100
 
 // A Round decides the fate of some replaced files. It does no I/O. Its user checks Outputs and Heirs in the store,
-// deletes what Deletable then returns, and logs what Reports then returns. Any time may pass between the
-// steps, and a round may be abandoned after any of them.
+// deletes what Deletable then returns, and logs what Reports then returns. A round may be abandoned after any step.
 type Round struct {
 	// Each table's removals are adjacent, and in order.
 	removals []removal
@@ -89,15 +88,29 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 	r.files += len(rm.Heirs()) / heirsPerFile
 }
 
-// Spare keeps each removal that has a file which something still needs.
+// tables returns the round's tables.
+func (r *Round) tables() []catalog.TableID {
+	var tables []catalog.TableID
+	for i := range r.removals {
+		tables = append(tables, r.removals[i].table.Table())
+	}
+	return slices.Compact(tables)
+}
+
+// leaveOut gives up these tables' removals, of which nothing is then reported.
+func (r *Round) leaveOut(tables map[catalog.TableID]bool) {
+	r.removals = slices.DeleteFunc(r.removals, func(rm removal) bool { return tables[rm.table.Table()] })
+}
+
+// Spare keeps each removal that has a file which something still needs. One that was kept stays so, since its outputs are not checked.
 func (r *Round) Spare(needed func(path string) error) {
 	for i := range r.removals {
 		rm := &r.removals[i]
 		for _, path := range append(rm.Paths, rm.Imported()...) {
-			rm.kept = needed(path)
 			if rm.kept != nil {
 				break
 			}
+			rm.kept = needed(path)
 		}
 	}
 }

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -117,30 +114,4 @@ func compareSize(ctx context.Context, store Store, file *tampv1.File) error {
 		return fmt.Errorf("%w: it has %d bytes, not %d", s3store.ErrDiffers, size, file.Bytes)
 	}
 	return err
-}
-
-// deleteAll returns the cause for each path that may remain. It fails if none went: the store is down.
-func deleteAll(ctx context.Context, env chores.Env, store Store, paths []string) (map[string]error, error) {
-	var (
-		mu        sync.Mutex
-		undeleted = map[string]error{}
-		deletes   errgroup.Group
-	)
-	deletes.SetLimit(env.Parallel(parallelDeletes))
-	// Whole pages keep one request in flight until the collector falls behind. A store works through
-	// a request's objects in turn, so each further one is a further queue at its disk, ahead of writes.
-	for batch := range slices.Chunk(paths, s3store.PageSize) {
-		deletes.Go(func() error {
-			failed := store.Delete(ctx, batch)
-			mu.Lock()
-			defer mu.Unlock()
-			maps.Copy(undeleted, failed)
-			return nil
-		})
-	}
-	_ = deletes.Wait()
-	if len(paths) > 0 && len(undeleted) == len(paths) {
-		return nil, undeleted[paths[0]]
-	}
-	return undeleted, nil
 }

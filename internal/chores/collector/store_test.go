@@ -2,6 +2,7 @@ package collector
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,6 +15,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +49,33 @@ func realStore(t testing.TB, objects int) (*s3store.Store, []string) {
 func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]error, error) {
 	round := &Round{removals: []removal{{Removal: catalog.Removal{Outputs: outputs}}}}
 	return (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), store, round)
+}
+
+func deleteWith(ctx context.Context, guard Guard, store Store, paths []string) (map[string]error, error) {
+	w := &world{catalog: catalog.New(0, 0xa1, &tampv1.Settings{})}
+	c := &collector{env: chores.Machine{}, shard: replica{world: w}, guard: guard}
+	return c.deleteAll(ctx, &site{store, termsOf(w.catalog)}, paths)
+}
+
+func TestADeletionIsNotRetriedInAStoreThatCameBackAsAnother(t *testing.T) {
+	guard := &bucket{}
+	var requests atomic.Int64
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("delete") {
+			requests.Add(1)
+			guard.with(func() { guard.foreign = true })
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer front.Close()
+	store, err := s3store.Open(&tampv1.Store{Endpoint: front.URL, Bucket: storetest.Bucket}, s3store.WithKeys(storetest.AccessKey, storetest.SecretKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	if _, err := deleteWith(t.Context(), guard, store, []string{"a"}); err == nil || requests.Load() != 1 {
+		t.Errorf("got %v after %d requests", err, requests.Load())
+	}
 }
 
 // faultyStore changes the first byte that is read of an object named "damaged", and keeps no checksum of one named "unsummed".
@@ -124,7 +153,7 @@ func TestARealStoreIsListedCheckedAndDeletedFrom(t *testing.T) {
 	}
 
 	// A second collector may have got to some of them first.
-	undeleted, err := deleteAll(t.Context(), chores.Machine{}, store, append([]string{"tamp/absent"}, paths[1:]...))
+	undeleted, err := deleteWith(t.Context(), &bucket{}, store, append([]string{"tamp/absent"}, paths[1:]...))
 	if got := listed(); err != nil || len(undeleted) > 0 || !slices.Equal(got, paths[:1]) {
 		t.Fatal(got, undeleted, err)
 	}
@@ -149,7 +178,7 @@ func BenchmarkDeleteFromARealStore(b *testing.B) {
 	store, paths := realStore(b, b.N)
 	b.ResetTimer()
 	for round := range slices.Chunk(paths, roundFiles) {
-		if undeleted, err := deleteAll(b.Context(), chores.Machine{}, store, round); err != nil || len(undeleted) > 0 {
+		if undeleted, err := deleteWith(b.Context(), &bucket{}, store, round); err != nil || len(undeleted) > 0 {
 			b.Fatal(undeleted, err)
 		}
 	}

@@ -48,7 +48,7 @@ type bucket struct {
 	// The store keeps no checksums.
 	unsummed bool
 	// Runs before each request of that kind, without the lock.
-	beforeDelete, afterList func()
+	beforeDelete, afterList, afterVerify func()
 }
 
 func (b *bucket) with(f func()) {
@@ -95,6 +95,7 @@ func (b *bucket) Stat(_ context.Context, path string) (size int64, err error) {
 const soundChecksum = 7
 
 func (b *bucket) Verify(ctx context.Context, path string, size int64, checksum uint32) error {
+	defer b.hook(&b.afterVerify)
 	stored, err := b.Stat(ctx, path)
 	b.with(func() {
 		if err == nil && (stored != size || checksum != soundChecksum || path == b.damaged) {

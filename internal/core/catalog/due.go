@@ -58,6 +58,12 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 // deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
 func (c *Catalog) deletingStopped() bool { return c.AfterColdStart() || len(c.Diverged()) > 0 }
 
+// DeletingWaits reports whether a table's files must stay for now, even those that an earlier view called garbage.
+func (c *Catalog) DeletingWaits(id TableID) bool {
+	t := c.tables.Get(id)
+	return c.deletingStopped() || t != nil && t.deletingPaused
+}
+
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
 func (c *Catalog) DueGarbage(limit int) []*Garbage {
