@@ -69,8 +69,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		if state.GetId() != uint64(i+1) {
 			return nil, conflict("%s is member %d, but is given as member %d; check the addresses and their order", address, state.GetId(), i+1)
 		}
-		// An interrupted init leaves only the last members empty.
-		finished = finished || len(empty) > 0 || hasRun(state)
+		// Init reaches the last member last. Until it has, an earlier one that has lost its disk has lost nothing.
+		finished = finished || i == len(addresses)-1 || hasRun(state)
 	}
 	if finished && len(empty) > 0 {
 		return nil, conflict("%s is empty, but its cluster was already made; %s", addresses[empty[0]], genesis.AdviceForEmptyMember(founded))

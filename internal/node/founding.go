@@ -111,6 +111,15 @@ func (n *Node) changeFounding(m *member, change func(*wire.Founding) *wire.Found
 	return nil
 }
 
+// Founding keeps a founder that lost its disk in an interrupted init from saying that init has reached everybody.
+func (r receiver) Founding(id uint64) *wire.Founding {
+	m := r.member.Load()
+	if founding := m.founding.Load(); len(founding.GetUnmet()) > 0 && id <= uint64(len(m.genesis.Members)) {
+		return founding
+	}
+	return nil
+}
+
 // describeFounding tells the operator why a replica has not started.
 func (m *member) describeFounding(shard *tampv1.ShardStatus) {
 	if founding := m.founding.Load(); founding != nil {

@@ -174,6 +174,7 @@ func (n *Node) join() {
 			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
 			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves(), Placement: reply.GetPlacement()}
 			if reply.GetFounded() {
+				identity.Founding = reply.GetFounding()
 				if err = n.adopt(identity, nil); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
 					return

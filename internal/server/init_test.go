@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -51,10 +52,7 @@ func TestInitDoesNotMakeALostShardAnew(t *testing.T) {
 func TestNoShardStartsUntilAnInterruptedInitIsFinished(t *testing.T) {
 	t.Parallel()
 	nodes := emptyNodes(t, 2)
-	genesis := &tampv1.Genesis{ClusterId: 7, Incarnation: 1, Shards: 2, Replicas: 1}
-	for i, n := range nodes {
-		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Address: n.Address})
-	}
+	genesis := genesisOf(nodes, client.InitOptions{Shards: 2, Replicas: 1})
 	_, err := nodes[0].Init(t.Context(), &tampv1.InitRequest{Genesis: genesis, Id: 1})
 	check(t, err)
 	nodes[0].Await(t, "its shard to wait or to start", func(s *tampv1.NodeStatus) bool {
@@ -67,5 +65,45 @@ func TestNoShardStartsUntilAnInterruptedInitIsFinished(t *testing.T) {
 	check(t, err)
 	for _, n := range nodes {
 		n.Await(t, "the leaders", (*tampv1.NodeStatus).GetReady)
+	}
+}
+
+func genesisOf(nodes []*servertest.Node, options client.InitOptions) *tampv1.Genesis {
+	genesis := &tampv1.Genesis{ClusterId: 7, Incarnation: 1, Shards: options.Shards, Replicas: options.Replicas}
+	for i, n := range nodes {
+		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Address: n.Address})
+	}
+	return genesis
+}
+
+func TestAnInterruptedInitIsFinishedThoughAFounderLostItsDisk(t *testing.T) {
+	t.Parallel()
+	for _, members := range []uint32{3, 4} {
+		for lost := range 2 {
+			t.Run(fmt.Sprint(members, " members, without n", lost+1), func(t *testing.T) {
+				t.Parallel()
+				nodes, options := emptyNodes(t, members), client.InitOptions{Shards: members, Replicas: 3}
+				for i, n := range nodes[:2] {
+					_, err := n.Init(t.Context(), &tampv1.InitRequest{Genesis: genesisOf(nodes, options), Id: uint64(i + 1)})
+					check(t, err)
+				}
+				// With more members than replicas, the other founder knows of the lost one, which therefore joins.
+				spread, other := members > options.Replicas, nodes[1-lost]
+				other.Await(t, "the founders to meet", func(s *tampv1.NodeStatus) bool {
+					return !spread || len(s.Shards) > 0 && slices.Equal(s.Shards[0].WaitingFor, []uint64{3, 4})
+				})
+				nodes[lost].Stop()
+				config := server.Config{Listen: nodes[lost].Address}
+				config.Node.Name, config.Node.Join = fmt.Sprint("n", lost+1), []string{other.Address}
+				nodes[lost] = servertest.Run(t, config)
+				nodes[lost].TampClient = servertest.Dial(t, config.Listen)
+				nodes[lost].Await(t, "it to join", func(s *tampv1.NodeStatus) bool { return !spread || s.Genesis != nil })
+				_, err := connectTo(t, client.Config{}, nodes...).Init(t.Context(), options)
+				check(t, err)
+				for _, n := range nodes {
+					n.Await(t, "the leaders", (*tampv1.NodeStatus).GetReady)
+				}
+			})
+		}
 	}
 }

@@ -717,9 +717,11 @@ type JoinResponse struct {
 	// The named member's id.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// True if init is known to have reached that member. Until then it must wait for init, not join.
-	Founded       bool          `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
-	Moves         []*Move       `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
-	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	Founded   bool          `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"`
+	Moves     []*Move       `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	Placement *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Set while the answering member has yet to hear that init has reached some others. The one that joins starts from that.
+	Founding      *Founding `protobuf:"bytes,200,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *JoinResponse) GetMoves() []*Move {
 func (x *JoinResponse) GetPlacement() *v1.Placement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
 	}
 	return nil
 }
@@ -1034,13 +1043,14 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"!\n" +
 	"\vJoinRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xbe\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
 	"\fJoinResponse\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
 	"\afounded\x18\x03 \x01(\bR\afounded\x12%\n" +
 	"\x05moves\x18\x04 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\"\xe8\x01\n" +
+	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x120\n" +
+	"\bfounding\x18\xc8\x01 \x01(\v2\x13.tamp.wire.FoundingR\bfounding\"\xe8\x01\n" +
 	"\bIdentity\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12%\n" +
@@ -1118,23 +1128,24 @@ var file_internal_wire_transport_proto_depIdxs = []int32{
 	20, // 11: tamp.wire.JoinResponse.genesis:type_name -> tamp.v1.Genesis
 	14, // 12: tamp.wire.JoinResponse.moves:type_name -> tamp.wire.Move
 	21, // 13: tamp.wire.JoinResponse.placement:type_name -> tamp.v1.Placement
-	20, // 14: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
-	14, // 15: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
-	21, // 16: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
-	13, // 17: tamp.wire.Identity.founding:type_name -> tamp.wire.Founding
-	4,  // 18: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
-	7,  // 19: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
-	10, // 20: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
-	2,  // 21: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
-	6,  // 22: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
-	9,  // 23: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
-	11, // 24: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
-	3,  // 25: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 14: tamp.wire.JoinResponse.founding:type_name -> tamp.wire.Founding
+	20, // 15: tamp.wire.Identity.genesis:type_name -> tamp.v1.Genesis
+	14, // 16: tamp.wire.Identity.moves:type_name -> tamp.wire.Move
+	21, // 17: tamp.wire.Identity.placement:type_name -> tamp.v1.Placement
+	13, // 18: tamp.wire.Identity.founding:type_name -> tamp.wire.Founding
+	4,  // 19: tamp.wire.Peer.Carry:input_type -> tamp.wire.Parcel
+	7,  // 20: tamp.wire.Peer.CopySnapshot:input_type -> tamp.wire.CopySnapshotRequest
+	10, // 21: tamp.wire.Peer.Join:input_type -> tamp.wire.JoinRequest
+	2,  // 22: tamp.wire.Peer.Identify:input_type -> tamp.wire.IdentifyRequest
+	6,  // 23: tamp.wire.Peer.Carry:output_type -> tamp.wire.Receipt
+	9,  // 24: tamp.wire.Peer.CopySnapshot:output_type -> tamp.wire.Chunk
+	11, // 25: tamp.wire.Peer.Join:output_type -> tamp.wire.JoinResponse
+	3,  // 26: tamp.wire.Peer.Identify:output_type -> tamp.wire.Process
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_transport_proto_init() }

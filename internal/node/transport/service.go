@@ -22,6 +22,8 @@ type Receiver interface {
 	Donate(ctx context.Context, request *wire.CopySnapshotRequest) (*wire.Snapshot, func(io.Writer) error, error)
 	// Founded reports whether init is known to have reached a member.
 	Founded(member uint64) bool
+	// Founding returns the members that init may yet have to reach, for one that joins, or nil.
+	Founding(member uint64) *wire.Founding
 }
 
 // Service is the receiving side of one member.
@@ -170,7 +172,10 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		if address := t.cfg.Addresses.Address(m.Id); t.processAt(ctx, address, m.Id) != 0 {
 			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
 		}
-		return &wire.JoinResponse{Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Moves: t.cfg.Addresses.Moves(), Placement: t.cfg.Addresses.Placement()}, nil
+		return &wire.JoinResponse{
+			Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Founding: s.receiver.Founding(m.Id),
+			Moves: t.cfg.Addresses.Moves(), Placement: t.cfg.Addresses.Placement(),
+		}, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; if this node is new, run `tamp node add`, and otherwise give --name the name of the member that it replaces", request.Name)
 }

@@ -37,6 +37,8 @@ type far struct {
 func (f *far) Transport() *Transport { return f.peers }
 func (f *far) Founded(uint64) bool   { return true }
 
+func (f *far) Founding(uint64) *wire.Founding { return nil }
+
 // expect spares member 1's process the call back, since it listens nowhere. Package node tests that.
 func (f *far) expect(process uint64) { f.peers.peer(1).admission.admitted.Store(process) }
 
