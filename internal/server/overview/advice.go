@@ -213,14 +213,18 @@ func Recovery(node *tampv1.NodeStatus) string {
 // diagnose adds what the doors know to the leader's findings. It returns nil if there is no such table.
 func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 	id := rules.ShardOf(table, c.Genesis.Shards)
-	var d *tampv1.Diagnosis
-	if leader := find(c.Shards, id); leads(leader) {
-		d = statusOf(c.ClusterStatus, leader.Leader).GetDetail().GetDiagnosis()
-	}
-	if d == nil {
+	leader := find(c.Shards, id)
+	if !leads(leader) {
 		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{
 			Kind: tampv1.FindingKind_FINDING_KIND_NO_LEADER,
 			Text: fmt.Sprintf("Its shard, %d, has no leader, so nothing can start or commit.", id),
+		}}}
+	}
+	d := statusOf(c.ClusterStatus, leader.Leader).GetDetail().GetDiagnosis()
+	if d == nil {
+		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{
+			Kind: tampv1.FindingKind_FINDING_KIND_NO_ANSWER,
+			Text: fmt.Sprintf("Its shard, %d, is led by %s, which did not describe the table in time. It may be busy, or new to the lead: ask again.", id, c.Placement.Member(leader.Leader).GetName()),
 		}}}
 	}
 	if d.Table == nil {

@@ -88,6 +88,14 @@ func TestEachShardAndWorkerCountsOnce(t *testing.T) {
 	}
 }
 
+func TestALeaderThatGivesNoDiagnosisIsNotSaidToBeMissing(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	status, err := Join(genesis, placement.Initial(genesis), all, "t")
+	if err != nil || !strings.Contains(status.Diagnosis.Findings[0].Text, "is led by n1") {
+		t.Fatalf("got %v, %v", status.GetDiagnosis(), err)
+	}
+}
+
 func TestATableWithoutALeaderIsNotSaidToBeMissing(t *testing.T) {
 	genesis, all := healthy(3, 1, 3)
 	all.down(1)
