@@ -87,7 +87,8 @@ func (r *wholeBody) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p)
 	r.place <- struct{}{}
 	r.left -= int64(n)
-	if errors.Is(err, io.EOF) && r.left > 0 {
+	// One of versitygw's readers takes an unexpected end for the end too.
+	if errors.Is(err, io.EOF) && r.left > 0 || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
 	return n, err

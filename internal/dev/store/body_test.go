@@ -110,6 +110,28 @@ func TestACutBodyReplacesNothing(t *testing.T) {
 	}
 }
 
+func TestAPartThatIsCutInsideItsChunksIsRefused(t *testing.T) {
+	server := storetest.Start(t)
+	u := beginUpload(t, connect(t, server, storetest.SecretKey), "parts", []byte("the whole part"))
+	const size = 300_000
+	chunks := fmt.Appendf(nil, "%x\r\n%s\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n", size, make([]byte, size))
+	request := signed(t, server, http.MethodPut, "/parts?partNumber=1&uploadId="+u.id, chunks, "Content-Encoding", "aws-chunked",
+		"X-Amz-Decoded-Content-Length", fmt.Sprint(size), "X-Amz-Trailer", "x-amz-checksum-crc32", "X-Amz-Content-Sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+	request.ContentLength = -1
+	var whole bytes.Buffer
+	if err := request.Write(&whole); err != nil {
+		t.Fatal(err)
+	}
+	conn, err := net.Dial("tcp", strings.TrimPrefix(server.Store.Endpoint, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if got := (halfSent{conn: conn.(*net.TCPConn)}).end(t, whole.Bytes()[:size/3]); !strings.Contains(got.text, "IncompleteBody") {
+		t.Errorf("a cut part got %d %s", got.status, got.text)
+	}
+}
+
 func TestFrozenSendersHoldUpNobody(t *testing.T) {
 	server := storetest.Start(t)
 	var frozen []halfSent
