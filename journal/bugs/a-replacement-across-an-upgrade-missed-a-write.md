@@ -6,10 +6,10 @@
 
 **Cause.** Level 1 notes no emptied cells, and level 2 took that to mean that there were none.
 
-**Fix.** Each table keeps its version at the rise. A replacement that was read at an earlier one is a conflict.
+**Fix.** Each table keeps its version at the rise. A replacement that was read at an earlier one is a conflict. One that gives no version is invalid, unless a cell that it read was written at or after the rise.
 
-**Rejected.** Counting that version as a forgotten write: a client of the earlier release gives no version, and could then never replace an older cell. For such a client, writes at level 1 are guarded only as they were then: `TestKnownBugAReplacementWithNoVersionMissesAWriteAtLevel1`.
+A first fix let those without a version through, so as to break no older client. That left the loss open for them.
 
-**Cost.** A replacement that is under way at the finish may have to read again.
+**Cost.** A replacement that is under way at the finish may have to read again. A client of the earlier release cannot replace cells from before it, and is told to upgrade.
 
-**Test.** `TestScripts/level1-emptied`.
+**Tests.** `TestScripts/level1-emptied` and `TestAReplacementWithNoVersionUndoesNoWriteOfLevel1`.

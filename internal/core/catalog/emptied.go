@@ -121,7 +121,7 @@ func (t *Table) withEmptied(r *tampv1.Replacement, scan *cellScan) (now []cellVe
 		since = max(since, Version(read.GetWritten()))
 	}
 	live := scan.versions
-	now, unsure = live, since < t.emptied.forgotten
+	now, unsure = live, since < t.emptied.forgotten || r.Version == nil && since < t.emptied.level1
 	for _, v := range t.emptiedSince(r.GetCells(), since, scan.untidied) {
 		_, hasRuns := slices.BinarySearchFunc(live, v.Cell, cellVersion.Compare)
 		_, wasRead := slices.BinarySearchFunc(r.GetRead(), v.Cell, func(read *tampv1.CellVersion, cell Cell) int { return rules.CellRead(read).Compare(cell) })

@@ -35,7 +35,7 @@ func TestKnownBugOneOfTwoImportsAtOnceLiftsTheOthersGuard(t *testing.T) {
 	known.Bug(t, err)
 }
 
-func TestKnownBugAReplacementWithNoVersionMissesAWriteAtLevel1(t *testing.T) {
+func TestAReplacementWithNoVersionUndoesNoWriteOfLevel1(t *testing.T) {
 	outcome := applyLines(t, NewAtLevel(wire.BaseLevel, 0, 1, nil),
 		`create_table {spec {name: "t" format: "f"}}`,
 		`take_block {count: 40}`,
@@ -44,11 +44,9 @@ func TestKnownBugAReplacementWithNoVersionMissesAWriteAtLevel1(t *testing.T) {
 		`commit {#42 drops {tombstones: 1}}`,
 		`copy_cluster {level: 2}`,
 		`commit {#3@0 replace {table_id: 64 incarnation: 1 cells {}} runs {window: 1 file(3, a, 1, k, k)}}`)
-	var err error
-	if outcome.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
-		err = errors.New("a replacement that may have been read before the delete has undone it")
+	if outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_INVALID {
+		t.Errorf("a replacement that may have been read before the delete got %v", outcome)
 	}
-	known.Bug(t, err)
 }
 
 type firedSignal struct {
