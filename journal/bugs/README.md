@@ -62,6 +62,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge changed far INT96 dates for polars](parquet-int96-units.md)
 - [A merge dropped the filter and compression of a run's later file](sstable-later-file-loses-its-filter.md)
 - [A merge gave rows an encoding that their reader lacks](parquet-encodings-spread.md)
+- [A merge hid dropped rows from the check of a fresh export](merge-hid-dropped-rows-from-an-import.md)
 - [A merge kept a count of rows that was false of its output](parquet-row-count-in-metadata.md)
 - [A merge left nested categories in two row groups](parquet-nested-categories-in-two-groups.md)
 - [A merge made a pandas category unreadable](parquet-categories-in-deltas.md)
@@ -106,6 +107,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A table over its backlog limit could not be restored](table-restore-backlog.md)
 - [A table sorted by a UUID could not be read by key](python-uuid-key.md)
 - [A table with string views could not be filtered](python-string-views.md)
+- [A table's status said that a busy shard had no leader](status-said-no-leader-of-a-busy-one.md)
 - [A test's store lost its port to another test](test-store-loses-its-port.md)
 - [A version with no new rows woke no follower](a-version-with-no-rows-woke-no-follower.md)
 - [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
@@ -129,6 +131,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An import took Parquet files that were out of order](parquet-import-out-of-order.md)
 - [An import took an sstable with deletes into an append-only table](import-deletes-into-append-only.md)
 - [An ingest into a dropped table declared its columns in the new one](columns-declared-in-a-successor.md)
+- [An interrupted init could not be finished once a founder had lost its disk](init-stuck-after-a-founder-lost-its-disk.md)
 - [An old Python writer repeated an append for ever](an-old-python-writer-repeated-an-append-for-ever.md)
 - [An old data folder passed for a sound one](old-folder-forgotten.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
@@ -184,6 +187,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)
+- [The collector deleted on a check that was as old as its longest read](deleting-on-an-old-check.md)
 - [The collector deleted the only copy of rows behind two missing outputs](only-copy-behind-two-missing-outputs.md)
 - [The digest left out much of the state](the-digest-left-out-much-of-the-state.md)
 - [The example engine confirmed a row that made its table unreadable](example-engine-long-row.md)
@@ -218,6 +222,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp put` held its whole input in memory if rows were large](put-holds-large-rows.md)
 - [`tamp scan --key` found nothing for a key as it was printed](parquet-binary-key.md)
 - [`tamp scan` ignored the store's checksum](scan-ignores-the-stores-checksum.md)
+- [`tamp store` confirmed a cut part, and padded it with zeros](store-padded-a-cut-part.md)
 - [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
 - [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
