@@ -22,6 +22,8 @@ type fault struct {
 	everyNode bool
 	// inject breaks a victim, and returns what mends it.
 	inject func(v victim) (mend func() error, err error)
+	// afterwards, if set, is what an operator does once a fault of the nodes is over. The fault excuses nothing meanwhile.
+	afterwards func(v victim) error
 }
 
 // A victim is a process, and the means to break it.
@@ -92,13 +94,14 @@ func (r *run) tracks() (tracks []func(ctx, loading context.Context) error) {
 // A blow is a fault in progress.
 type blow struct {
 	fault
+	victim victim
 	target string
 	from   int64
 	mend   func() error
 }
 
 func (r *run) strike(f fault, v victim) (b blow, err error) {
-	b = blow{fault: f, target: v.process.Name, from: r.history.now()}
+	b = blow{fault: f, victim: v, target: v.process.Name, from: r.history.now()}
 	if f.everyNode {
 		b.target = "all"
 	}
@@ -108,7 +111,7 @@ func (r *run) strike(f fault, v victim) (b blow, err error) {
 }
 
 // breakNodes is one episode: overlapping faults on different nodes, then their ends, then recovery.
-func (r *run) breakNodes(ctx context.Context, d *deck) error {
+func (r *run) breakNodes(ctx context.Context, d *deck) (err error) {
 	r.nodeEpisode.Lock()
 	defer r.nodeEpisode.Unlock()
 	statuses, err := r.cluster.awaitWhole(ctx)
@@ -128,7 +131,14 @@ func (r *run) breakNodes(ctx context.Context, d *deck) error {
 	}
 	var blows []blow
 	outageFrom := int64(0)
-	defer func() { r.recordBlows(blows, outageFrom) }()
+	defer func() {
+		r.recordBlows(blows, outageFrom)
+		for _, b := range blows {
+			if err == nil && b.afterwards != nil {
+				err = b.afterwards(b.victim)
+			}
+		}
+	}()
 	for lost := 0; len(blows) < size; {
 		f := d.deal()
 		if f.losesState && lost == minority || len(blows) > 0 && (f.everyNode || blows[0].everyNode) {

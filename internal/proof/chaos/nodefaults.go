@@ -43,7 +43,7 @@ var nodeFaults = []fault{
 	{kind: "slow-all-disks", effect: check.Effect_EFFECT_OVERLOAD, everyNode: true, inject: onEveryNode(victim.slowDisk)},
 	{kind: "kill-all", effect: outage, everyNode: true, inject: onEveryNode(victim.kill)},
 	{kind: "reboot-all", effect: outage, everyNode: true, inject: onEveryNode(victim.reboot)},
-	{kind: "override", effect: outage, everyNode: true, inject: victim.override},
+	{kind: "override", effect: outage, everyNode: true, inject: victim.override, afterwards: victim.acceptStore},
 }
 
 type injection = func(victim) (mend func() error, err error)

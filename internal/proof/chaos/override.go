@@ -44,10 +44,7 @@ func (v victim) override() (func() error, error) {
 		if err := await(v.ctx, patience, 100*time.Millisecond, 0, "credentials not resumed", v.resumeCredentials); err != nil {
 			return err
 		}
-		if err := await(v.ctx, patience, 100*time.Millisecond, 11, "deleting not resumed", v.resumeDeleting); err != nil {
-			return err
-		}
-		return v.acceptStore()
+		return await(v.ctx, patience, 100*time.Millisecond, 11, "deleting not resumed", v.resumeDeleting)
 	}, err
 }
 
