@@ -68,8 +68,7 @@ func (h hosted) Stamp(ctx context.Context, step *wire.StampStep) error {
 }
 
 func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error {
-	_, err := h.service.AlterTable(ctx, req)
-	return err
+	return h.service.MoveCutoff(ctx, req)
 }
 
 func (h hosted) SetStalled(tables uint64) { h.node.SetStalledRetentions(h.id, tables) }

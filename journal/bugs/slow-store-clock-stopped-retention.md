@@ -1,11 +1,13 @@
-# A store's slow clock stopped a lone member's retention for good
+# A store's slow clock still stopped a lone member's retention
 
-**Found** by a model, reading the code, and then shown in a test on virtual time. The fix for fast clocks caused it.
+**Found** by a model, testing real programs.
 
-**Cause.** The cutoff waited for the store's clock, and so fell far behind the member's own, which counts as a jump. The advice was `tamp resume --retention`, after which it stalled again.
+**How it showed.** With the store 620 s slow the cutoff never moved, while the log said that it went by the slower clock.
 
-**Fix.** The cutoff follows the time that is confirmed, whatever the member's own clock says. The table is still reported, and the warning now says how far the clocks differ.
+**Cause.** The chore made the public call, which refuses a cutoff that is over 10 minutes behind the node's own clock. The earlier fix's test had a fake shard.
 
-**Cost.** Rows stay longer by that difference. With two clocks, nothing says which is right.
+**Fix.** The chore logs its steps without that check, which is meant for callers.
 
-**Test.** `TestASlowStoreDelaysRetentionWithoutStoppingIt`.
+**Cost.** None.
+
+**Test.** `TestARealMembersRetentionFollowsAStoreThatIsOverTenMinutesSlow`.

@@ -25,3 +25,12 @@ func (s *Service) checkRetention(ctx context.Context, req *tampv1.AlterTableRequ
 	}
 	return nil
 }
+
+// MoveCutoff logs a step of the retention chore, which may go by a slower clock than this node's. No client can make this call.
+func (s *Service) MoveCutoff(ctx context.Context, req *tampv1.AlterTableRequest) error {
+	cmd, err := s.alteration(ctx, req)
+	if err == nil {
+		_, err = s.command(ctx, cmd)
+	}
+	return err
+}
