@@ -101,7 +101,7 @@ func (w *copyWatch) visit(ctx context.Context, id uint32, statuses func() []*tam
 	var accepted uint64
 	cold, replaying := false, slices.ContainsFunc(w.node.Status().GetShards(), func(s *tampv1.ShardStatus) bool { return s.Shard == id && s.Replaying })
 	err := w.node.Inspect(ctx, id, func(c *catalog.Catalog) {
-		cold, stamps, accepted = c.AfterColdStart(), c.Stamps(), c.Settings().GetStoreAccepted()
+		cold, stamps, accepted = c.AfterColdStart() && !stamp.AcceptedSinceColdStart(c), c.Stamps(), c.Settings().GetStoreAccepted()
 	})
 	if err != nil || !cold {
 		return replaying || err != nil && !errors.Is(err, node.ErrNotHosted)

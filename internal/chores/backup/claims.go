@@ -24,7 +24,8 @@ import (
 // Claims says which of a shard's files are needed although no hold covers them. There are three kinds:
 //
 //   - Those of a backup that is in the store, and that the catalog has no hold for. An override can forget a backup, a store
-//     that is rolled back can bring one back, and a related cluster makes its own.
+//     that is rolled back can bring one back, and a related cluster makes its own. If a relative's exported one goes
+//     missing, every file that it may have named is needed.
 //   - Those of a table that a related cluster has exported.
 //   - Those that a restored cluster shares with the one that it came from. What was garbage when the backup was made may
 //     still be pinned there. They stay until an operator has deleted that cluster's backups, and so said that it is gone.
@@ -49,6 +50,13 @@ type look struct {
 	// The clusters whose backups name no file of this one's.
 	unrelated []uint64
 	exports   map[catalog.TableID][]stamp.Export
+	missing   []missingBackup
+}
+
+// A missingBackup is a relative's. Of the files that this cluster wrote, it names none with a later token than through.
+type missingBackup struct {
+	id      ID
+	through uint64
 }
 
 // A basis is what must stay the same for a look to be used again: the series of stamps, and the holds.
@@ -133,6 +141,11 @@ func (c *Claims) Needed(ctx context.Context, fresh bool) (func(path string) erro
 				return fmt.Errorf("a cluster of an earlier release, which may be related, has exported a table of this name and id; once nothing needs that, delete %s", e.Path)
 			}
 		}
+		for _, m := range seen.missing {
+			if !isOwn || name.Counter <= m.through {
+				return fmt.Errorf(`the exported backup %s may name them, and is missing; put it back, or run "tamp backup delete" on it`, m.id)
+			}
+		}
 		return seen.inBackup(path)
 	}, nil
 }
@@ -149,6 +162,7 @@ func (l *look) inBackup(path string) error {
 // addsNothingTo reports whether an earlier look finds the same claims.
 func (l *look) addsNothingTo(earlier *look) bool {
 	return l.basis == earlier.basis && len(l.unrelated) == len(earlier.unrelated) && maps.EqualFunc(l.exports, earlier.exports, slices.Equal) &&
+		slices.Equal(l.missing, earlier.missing) &&
 		slices.EqualFunc(l.unheld, earlier.unheld, func(a, b namedFiles) bool { return a.id == b.id })
 }
 
@@ -165,11 +179,8 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 	}
 	records := vault.records(c.genesis.GetClusterId())
 	for _, in := range stored {
-		held := slices.ContainsFunc(v.backups.GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == in.ID })
-		// A manifest needs its files even if the store has lost a part. A deletion takes the mark first.
-		needs := in.Complete() || in.Claimed() && (in.hasParts() || in.marked && !in.deleted)
 		// A restore keeps the number of shards.
-		if held || !needs || in.parts > 0 && in.Shards != c.genesis.GetShards() || slices.Contains(now.unrelated, in.ID.Cluster) {
+		if v.holds(in.ID) || !in.needsFiles() || in.parts > 0 && in.Shards != c.genesis.GetShards() || slices.Contains(now.unrelated, in.ID.Cluster) {
 			continue
 		}
 		if i := slices.IndexFunc(last.unheld, func(files namedFiles) bool { return files.id == in.ID }); i >= 0 {
@@ -190,6 +201,9 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 			now.unheld = append(now.unheld, namedFiles{in.ID, v.filesOf(saved)})
 		}
 	}
+	if now.missing, err = c.missing(ctx, vault, v, stored); err != nil {
+		return nil, err
+	}
 	exports, err := records.RelatedExports(ctx, c.id)
 	if err != nil {
 		return nil, err
@@ -208,6 +222,28 @@ func (c *Claims) look(ctx context.Context, v claimsView, last *look) (*look, err
 	}
 	// Another store may have answered the listings.
 	return now, c.stamper.Check(ctx)
+}
+
+func (v claimsView) holds(id ID) bool {
+	return slices.ContainsFunc(v.backups.GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == id })
+}
+
+// needsFiles is also true of a claimed backup that has lost a part, since a manifest still names them. A deletion takes the mark first.
+func (in Info) needsFiles() bool {
+	return in.Complete() || in.Claimed() && (in.hasParts() || in.marked && !in.deleted)
+}
+
+// missing returns the watched backups whose files neither a hold nor the listing accounts for.
+func (c *Claims) missing(ctx context.Context, vault *Vault, v claimsView, stored []Info) (missing []missingBackup, err error) {
+	watched, err := vault.watched(ctx, c.genesis.GetClusterId(), stored)
+	for _, in := range watched {
+		if err == nil && !v.holds(in.ID) && !in.needsFiles() {
+			m := missingBackup{id: in.ID}
+			m.through, err = vault.records(in.ID.Cluster).Inherited(ctx, c.id)
+			missing = append(missing, m)
+		}
+	}
+	return missing, err
 }
 
 // filesOf leaves out the files of incarnations that this shard never had, since it cannot delete those.

@@ -1,10 +1,13 @@
 package backup_test
 
 import (
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -38,6 +41,29 @@ func TestAnOriginalRefusesToListFilesThatItsCopyHasDeleted(t *testing.T) {
 	r.wantFailure("cannot be read", "verify")
 	r.tamp("config", "set", "--accept-store")
 	must(t, list(&tampv1.ListFilesRequest{Table: tables[0]}))
+}
+
+func TestAnOriginalsListingDoesNotWaitForASilentStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	var silent atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(_ http.ResponseWriter, req *http.Request) bool {
+		if silent.Load() && strings.HasSuffix(req.URL.Path, ".sst") {
+			time.Sleep(1200 * time.Millisecond) // Longer than a Python client waits for a node.
+		}
+		return false
+	}))
+	listing := &tampv1.ListFilesRequest{Table: r.createTables(1)[0]}
+	r.write([]string{listing.Table}, 1)
+	id := r.tamp("backup", "create")
+	r.remove(r.store, r.stored()...)
+	must(t, r.store.Put(r.ctx, "tamp/stamps/"+id[:16]+"/0/00000000000009000000-0000000000000001", strings.NewReader(""), 0))
+	r.await("the original to find the copy's stamp", func() bool {
+		_, err := r.Client.List(r.ctx, listing)
+		return err != nil
+	})
+	silent.Store(true)
+	_, err := r.Client.List(r.ctx, listing)
+	must(t, err)
 }
 
 // stopForGood stops every node, and reboots its machine. The first few get copies of their folders, and the rest get none.
@@ -84,4 +110,44 @@ func TestACopyOfOneShardsMembersWaitsForAnOperator(t *testing.T) {
 	r.stopForGood(1)
 	must(t, r.Nodes[0].Start(r.ctx))
 	r.awaitCopied()
+}
+
+// awaitSettled waits until no member takes its folder for a copy any more.
+func (r *rig) awaitSettled() {
+	r.await("the folders to count as originals", func() bool {
+		return !slices.ContainsFunc(r.Addresses(), func(address string) bool {
+			status, err := r.Client.NodeStatus(r.ctx, address)
+			return err != nil || status.GetCopiedFolder()
+		})
+	})
+}
+
+func TestAMemberThatStartsLateDoesNotStopACopyThatWasAccepted(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 2})
+	r.stopForGood(3)
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	r.awaitCopied()
+	must(t, r.Nodes[2].Stop())
+	r.tamp("config", "set", "--accept-store")
+	r.tamp("backup", "create")
+	must(t, r.Nodes[2].Start(r.ctx))
+	r.awaitSettled()
+	r.tamp("backup", "create")
+}
+
+func TestACopyIsNotReleasedByAnotherAddressOfTheSameStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	same := r.front(func(http.ResponseWriter, *http.Request) bool { return false })
+	r.wantFailure("may be the same store", "config", "set", "--store-endpoint", same)
+	r.wantFailure("the data folders were copied", "backup", "create")
+
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	r.tamp("backup", "create")
 }

@@ -30,9 +30,18 @@ func NoteForgotten(genesis *tampv1.Genesis, shard Shard, open func(*tampv1.Setti
 		lost := slices.DeleteFunc(stored, func(in Info) bool {
 			return in.ID.Cluster != genesis.GetClusterId() || in.ID.Number <= v.Last || !in.Complete()
 		})
-		// One that had outlived its count may have been put back.
-		for _, in := range lost[max(0, len(lost)-int(v.settings.GetBackupsKept())):] {
-			err = errors.Join(err, vault.records(in.ID.Cluster).NoteForgotten(ctx, incarnation, in.ID.Number))
+		if len(lost) == 0 {
+			return nil
+		}
+		// One that had outlived its count may have been put back. The lost history may have kept more, as its newest backup shows.
+		var registered []*wire.BackupHold
+		if newest, err := vault.Load(ctx, lost[len(lost)-1], catalog.BackupShard); err == nil {
+			registered = newest.Backups().GetHolds()
+		}
+		for i, in := range lost {
+			if len(lost)-i <= int(v.settings.GetBackupsKept()) || slices.ContainsFunc(registered, func(h *wire.BackupHold) bool { return IDOf(h) == in.ID }) {
+				err = errors.Join(err, vault.records(in.ID.Cluster).NoteForgotten(ctx, incarnation, in.ID.Number))
+			}
 		}
 		return err
 	}

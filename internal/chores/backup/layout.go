@@ -176,6 +176,8 @@ func (in Info) Complete() bool { return in.marked && in.hasParts() && !in.delete
 // Claimed reports whether something besides the backup's own cluster needs its files.
 func (in Info) Claimed() bool { return len(in.RestoredAs) > 0 || in.Exported || in.Copies > 0 }
 
+func (in Info) exists() bool { return in.Complete() || in.Claimed() }
+
 // Missing reports whether a cluster holds the files of a backup that went from the store with no record, as any claim on it did.
 func (in Info) Missing() bool { return in.noted && !in.deleted && !in.Complete() && !in.Claimed() }
 
@@ -305,7 +307,15 @@ func (v *Vault) Delete(ctx context.Context, in Info) error {
 	switch err := v.mark(ctx, in.ID, deletedName); {
 	case errors.Is(err, s3store.ErrFull) && in.marked:
 		mark := v.path(in.ID, completeName)
-		return v.delete(ctx, slices.DeleteFunc(slices.Clone(in.paths), func(path string) bool { return path == mark })...)
+		if err := v.delete(ctx, slices.DeleteFunc(slices.Clone(in.paths), func(path string) bool { return path == mark })...); err != nil {
+			return err
+		}
+		// That may have made room, and an emptied backup counts as deleted only while there is none.
+		if err := v.mark(ctx, in.ID, deletedName); errors.Is(err, s3store.ErrFull) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	case err != nil:
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -32,8 +33,10 @@ type registrar struct {
 	tidied   *wire.Backups
 	tidiedAt time.Time
 	warnedAt time.Time
-	// Since when each backup that the last tidying found emptied has been so.
-	emptiedAt map[ID]time.Time
+	// Since when each backup that this tidying, and the last, found emptied in a full store has been so.
+	emptiedAt, wasEmptiedAt map[ID]time.Time
+	// The clusters whose exported backups need no watching.
+	strangers []uint64
 	// How far the store's clock is ahead of this machine's, and when it was asked.
 	clockOffset time.Duration
 	askedAt     time.Time
@@ -183,19 +186,15 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 	source := slices.IndexFunc(v.Holds, func(h *wire.BackupHold) bool { return IDOf(h).String() == r.genesis.GetRestoredFrom() })
 	// Expiry is by count, so that no clock can expire the last good backups.
 	keep := v.settings.GetBackupsKept()
-	emptiedAt := r.emptiedAt
-	r.emptiedAt = map[ID]time.Time{}
+	r.wasEmptiedAt, r.emptiedAt = r.emptiedAt, map[ID]time.Time{}
 	for i, hold := range slices.Backward(v.Holds) {
 		id := IDOf(hold)
 		in := byID[id]
 		delete(byID, id)
 		in.ID = id
-		own, exists := id.Cluster == r.genesis.GetClusterId(), in.Complete() || in.Claimed()
-		if in.emptied() {
-			r.emptiedAt[id] = cmp.Or(emptiedAt[id], r.env.Now())
-		}
-		// One that is being put back may look emptied for a moment.
-		deleted := in.deleted || in.emptied() && r.since(r.emptiedAt[id]) >= tidyEvery
+		own, exists := id.Cluster == r.genesis.GetClusterId(), in.exists()
+		// An earlier release expired a claimed backup in the log, and left it in the store.
+		vanished := own && hold.State == wire.BackupState_BACKUP_STATE_EXPIRED && (len(in.paths) == 0 || in.noted)
 		if in.noted && exists {
 			err = errors.Join(err, vault.delete(ctx, vault.path(id, missingName)))
 		}
@@ -208,7 +207,9 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			keep--
 		case hold.State == wire.BackupState_BACKUP_STATE_FAILED && in.Complete() && keep > 0:
 			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
-		case complete && !exists && !deleted && i >= source:
+		case complete && in.Claimed():
+			// It stays complete, and so is missed if it goes.
+		case (complete && i >= source || vanished) && !exists && !r.wasDeleted(ctx, vault, in):
 			r.noteMissing(ctx, vault, in)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
@@ -221,16 +222,26 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 		_, found := byID[in.ID]
 		return !found || !r.ended(v, in.ID)
 	})
-	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored))
+	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchRelatives(ctx, vault, v, stored))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}
 	return err
 }
 
+// wasDeleted reports whether a backup that does not exist went on purpose. Only a store that is full excuses the lack of a record.
+func (r *registrar) wasDeleted(ctx context.Context, vault *Vault, in Info) bool {
+	if in.deleted || !in.emptied() || in.noted || !errors.Is(vault.mark(ctx, in.ID, missingName), s3store.ErrFull) {
+		return in.deleted
+	}
+	// One that is being put back may look emptied for a moment.
+	r.emptiedAt[in.ID] = cmp.Or(r.wasEmptiedAt[in.ID], r.env.Now())
+	return r.since(r.emptiedAt[in.ID]) >= tidyEvery
+}
+
 // noteMissing lets an operator list the backup, and delete it.
 func (r *registrar) noteMissing(ctx context.Context, vault *Vault, in Info) {
-	if in.emptied() {
+	if in.emptied() && !in.noted {
 		return
 	}
 	if !in.noted {
@@ -263,7 +274,7 @@ func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info
 }
 
 // GiveUpMissing returns what shard 0 does when an operator accepts a store: it expires the backups that the store lacks.
-func GiveUpMissing(shard Shard, open func(*tampv1.Settings) (*Vault, error)) func(context.Context) error {
+func GiveUpMissing(genesis *tampv1.Genesis, shard Shard, open func(*tampv1.Settings) (*Vault, error)) func(context.Context) error {
 	k := &keeper{shard: shard}
 	return func(ctx context.Context) error {
 		var v view
@@ -275,14 +286,31 @@ func GiveUpMissing(shard Shard, open func(*tampv1.Settings) (*Vault, error)) fun
 			return err
 		}
 		stored, err := vault.List(ctx)
+		if err != nil {
+			return err
+		}
 		for _, hold := range v.Holds {
-			exists := slices.ContainsFunc(stored, func(in Info) bool { return in.ID == IDOf(hold) && (in.Complete() || in.Claimed()) })
-			if err == nil && !exists && hold.State == wire.BackupState_BACKUP_STATE_COMPLETE {
-				_, err = k.advance(ctx, wire.BackupStep_KIND_EXPIRE, IDOf(hold))
+			held := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE || hold.State == wire.BackupState_BACKUP_STATE_EXPIRED
+			if id := IDOf(hold); held && !infoOf(stored, id).exists() {
+				if err := k.giveUp(ctx, vault, id, id.Cluster == genesis.GetClusterId()); err != nil {
+					return err
+				}
 			}
 		}
+		return vault.giveUpWatched(ctx, genesis.GetClusterId(), stored)
+	}
+}
+
+// giveUp expires a backup. It also ends the hold of the cluster's own, which in a full store would pass for missing again.
+func (k *keeper) giveUp(ctx context.Context, vault *Vault, id ID, own bool) error {
+	if _, err := k.advance(ctx, wire.BackupStep_KIND_EXPIRE, id); err != nil || !own {
 		return err
 	}
+	gone, err := vault.expire(ctx, Info{ID: id}, func(context.Context) error { return nil })
+	if gone && err == nil {
+		_, err = k.advance(ctx, wire.BackupStep_KIND_FORGET, id)
+	}
+	return err
 }
 
 // ended reports whether a backup is this cluster's, and can never again be running.

@@ -103,24 +103,12 @@ func TestAnOverrideOfAnotherShardThanTheFirstIsCheckedAlike(t *testing.T) {
 
 func TestAMoveIsRefusedIfABackupOrItsFilesAreLeftBehind(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
-	other, err := local.Start(r.ctx, local.Config{Nodes: 1, Shards: 1, Credentials: r.Credentials, Settings: &tampv1.Settings{Root: "unused"}, StoreArgs: []string{"--no-sync"}})
-	must(t, err)
-	defer other.Close()
-	target, err := s3store.Open(other.Settings.Store)
-	must(t, err)
-	copyUnder := func(prefix string) {
-		must(t, r.store.Walk(r.ctx, prefix, func(object s3store.Entry) {
-			// A receipt may go meanwhile.
-			if body, err := r.store.Get(r.ctx, object.Path, 0, object.Bytes); err == nil {
-				must(t, target.PutStream(r.ctx, object.Path, body, object.Bytes))
-			}
-		}))
-	}
 	r.write(r.createTables(1), 1)
 	r.tamp("backup", "create")
 	newest, file := r.tamp("backup", "create"), r.stored()[0]
 	r.tamp("table", "drop", "t0", "--yes")
-	move := []string{"config", "set", "--store-endpoint", other.Settings.Store.Endpoint}
+	other := r.otherStore()
+	move, copyUnder := other.move, other.copyUnder
 
 	copyUnder("tamp/backups/" + newest)
 	r.wantFailure("lacks ", move...)

@@ -16,9 +16,9 @@ import (
 // takeAway removes a backup's objects, as a fault of the store would, and returns them.
 func (c *cluster) takeAway(id backup.ID) disk {
 	taken := c.store.copyOfDisk()
-	maps.DeleteFunc(taken, func(path string, _ []byte) bool { return !strings.Contains(path, id.String()) })
+	maps.DeleteFunc(taken, func(path string, _ []byte) bool { return !strings.Contains(path, "/backups/"+id.String()) })
 	c.store.with(func() {
-		maps.DeleteFunc(c.store.disk, func(path string, _ []byte) bool { return strings.Contains(path, id.String()) })
+		maps.DeleteFunc(c.store.disk, func(path string, _ []byte) bool { return strings.Contains(path, "/backups/"+id.String()) })
 	})
 	return taken
 }

@@ -43,7 +43,7 @@ func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard S
 		*backup.Claims
 	}{stamper, backup.NewClaims(env, genesis, id, shard, stamper, openVault)}
 	if id == catalog.BackupShard {
-		stamper.Accepting = backup.GiveUpMissing(shard, openVault)
+		stamper.Accepting = backup.GiveUpMissing(genesis, shard, openVault)
 		stamper.Overridden = backup.NoteForgotten(genesis, shard, openVault)
 	}
 

@@ -7,6 +7,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -32,4 +36,95 @@ func (r Records) Left(ctx context.Context, storeAccepted uint64) (left bool, err
 		left = left || err == nil && at > storeAccepted
 	})
 	return left, err
+}
+
+// A move and an operator's acceptance of a store both raise store_accepted, but only the second gives up what the store lacks.
+// So a move that was checked first leaves a note in the new store:
+//
+//	ROOT/stamps/CLUSTER/moved-STORE_ACCEPTED-HASH   the hash is of the address, so that a move that failed is taken for no later change
+
+func (r Records) moved(storeAccepted uint64, endpoint string) string {
+	return fmt.Sprintf("%s/stamps/%016x/moved-%d-%016x", r.Root, r.Cluster, storeAccepted, xxhash.Sum64String(endpoint))
+}
+
+// NoteMove says that the change of settings to these values is only a move.
+func (r Records) NoteMove(ctx context.Context, storeAccepted uint64, endpoint string) error {
+	return putEmpty(ctx, r.Store, r.moved(storeAccepted, endpoint))
+}
+
+// HasMove reports whether the store has that note.
+func (r Records) HasMove(ctx context.Context, storeAccepted uint64, endpoint string) (bool, error) {
+	page, err := r.Store.List(ctx, r.moved(storeAccepted, endpoint), "")
+	return len(page) > 0, err
+}
+
+// wasMoved reports whether the series that is due follows only a move.
+func (s *Stamper) wasMoved(ctx context.Context, v view) (bool, error) {
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return false, err
+	}
+	return s.records(store, v).HasMove(ctx, v.settings.GetStoreAccepted(), v.settings.GetStore().GetEndpoint())
+}
+
+// dropEndedExports removes the records of exports that were ended after the bucket was copied. The catalog must have
+// forgotten none. A reconciliation must follow, for a table that is exported again meanwhile.
+func (s *Stamper) dropEndedExports(ctx context.Context, v view) error {
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	folder, stored := s.records(store, v).exports(s.id), map[string]bool{}
+	if err := store.Walk(ctx, folder, func(object s3store.Entry) { stored[object.Path] = true }); err != nil || len(stored) == 0 {
+		return err
+	}
+	var ended []string
+	err = s.shard.Read(ctx, func(c *catalog.Catalog) {
+		for t := range c.TablesAfter(0) {
+			if record := folder + exportName(uint64(t.ID()), t.Spec().GetName()); stored[record] && !t.Exported() {
+				ended = append(ended, record)
+			}
+		}
+	})
+	if err == nil && len(ended) > 0 {
+		// One that stays only makes a restore more careful than it need be.
+		store.Delete(ctx, ended)
+	}
+	return err
+}
+
+// OriginsDiffer reports whether the origins of this cluster and another show that they are unrelated.
+func (r Records) OriginsDiffer(ctx context.Context, cluster uint64) (bool, error) {
+	own, knowsOwn, ownErr := r.origin(ctx, catalog.BackupShard)
+	theirs, known, err := Records{r.Store, r.Root, cluster}.origin(ctx, catalog.BackupShard)
+	return knowsOwn && known && own.lineage != theirs.lineage, errors.Join(ownErr, err)
+}
+
+// CarryRelatives gives another store the exports and revocations of related clusters, and their origins.
+func (r Records) CarryRelatives(ctx context.Context, to Store) error {
+	lacking := map[string]bool{}
+	compare := func(prefix, infix string) error {
+		err := r.Store.Walk(ctx, prefix, func(object s3store.Entry) {
+			if strings.Contains(strings.TrimPrefix(object.Path, prefix), infix) {
+				lacking[object.Path] = true
+			}
+		})
+		return errors.Join(err, to.Walk(ctx, prefix, func(object s3store.Entry) { delete(lacking, object.Path) }))
+	}
+	for _, kind := range []string{exportsFolder, revocationsFolder} {
+		relatives, err := r.relatives(ctx, kind, catalog.BackupShard)
+		for _, other := range relatives {
+			folder := func(kind string) string { return fmt.Sprintf("%s/%s/%016x/", r.Root, kind, other.Cluster) }
+			err = errors.Join(err, compare(folder(kind), ""), compare(folder(stampsFolder), "/origin-"))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(parallelRecords)
+	for record := range lacking {
+		writes.Go(func() error { return putEmpty(ctx, to, record) })
+	}
+	return writes.Wait()
 }

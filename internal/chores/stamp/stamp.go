@@ -14,6 +14,7 @@
 package stamp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,6 +98,7 @@ type view struct {
 	settings *tampv1.Settings
 	// The first incarnation is the same in every cluster that was restored from this one's backups.
 	firstIncarnation, incarnation uint32
+	coldStartName                 uint32
 
 	everStamped, current, lostHistory, coldStart, overridden bool
 }
@@ -105,7 +107,7 @@ type view struct {
 func (s *Stamper) into(v *view) func(*catalog.Catalog) {
 	return func(c *catalog.Catalog) {
 		*v = view{
-			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(),
+			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(), coldStartName: c.ColdStartName(),
 			firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
 			everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
 			overridden: c.Incarnation() != rules.FirstIncarnation(s.genesis, s.id),
@@ -127,6 +129,19 @@ func CopiedStep(stamps *wire.Stamps) *wire.StampStep {
 		return nil
 	}
 	return &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: stamps.GetWritten(), Trouble: errCopied.Error()}
+}
+
+// AcceptedSinceColdStart reports whether an operator has given the shard its store since its last cold start. A replica that
+// did not see that happen learns it from the series' first stamp, whose random part ends with the cold start's name.
+// No other stamp is named in a cold start's minute.
+func AcceptedSinceColdStart(c *catalog.Catalog) bool {
+	first := cmp.Or(c.Stamps().GetWritten(), c.Stamps().GetNamed())
+	return first != nil && uint32(first.GetRandom()) == c.ColdStartName()
+}
+
+// MeansACopy reports whether a shard's trouble says that another cluster of the same id may use its store.
+func MeansACopy(trouble string) bool {
+	return trouble == errCopied.Error() || trouble == errForeign.Error()
 }
 
 // FoundCopy reports whether a shard has found a copy's stamp, and no operator has accepted the store since.
@@ -394,8 +409,24 @@ func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
 		Kind: wire.StampStep_KIND_START, Stamp: &wire.Stamp{Counter: last + seriesGap, Random: s.env.Uint64()},
 		Incarnation: v.incarnation, StoreAccepted: v.settings.GetStoreAccepted(),
 	}
+	changed := v.stamps.GetStoreAccepted() != step.StoreAccepted
+	if changed && v.coldStart && !v.lostHistory {
+		step.Stamp.Random = step.Stamp.Random<<32 | uint64(v.coldStartName)
+	}
 	if err := s.keepAcceptance(ctx, v); err != nil {
 		return err
+	}
+	// A restored cluster has its backup's settings, in which a store may have been accepted long ago.
+	accepted := changed && v.everStamped
+	if accepted {
+		moved, err := s.wasMoved(ctx, v)
+		if err == nil && moved && v.everTied() {
+			err = s.dropEndedExports(ctx, v)
+		}
+		if err != nil {
+			return err
+		}
+		accepted = !moved
 	}
 	if err := s.reconcile(ctx, v, step); err != nil {
 		return err
@@ -405,8 +436,7 @@ func (s *Stamper) start(ctx context.Context, v view, found []stamp) error {
 			return err
 		}
 	}
-	// A restored cluster has its backup's settings, in which a store may have been accepted long ago.
-	if s.Accepting != nil && v.everStamped && v.stamps.GetStoreAccepted() != step.StoreAccepted {
+	if s.Accepting != nil && accepted {
 		if err := s.Accepting(ctx); err != nil {
 			return err
 		}

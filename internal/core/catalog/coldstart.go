@@ -31,6 +31,15 @@ func (c *Catalog) KnowsLives(lives []uint64) bool {
 // It offers nothing for deleting meanwhile, and must write no stamp.
 func (c *Catalog) AfterColdStart() bool { return c.timeMs < c.starts.GetPausedUntilMs() }
 
+// ColdStartName returns a number that tells the last cold start from others, also from those of the shard's copies.
+func (c *Catalog) ColdStartName() uint32 {
+	var skippedTo uint64
+	if ranges := c.starts.GetSkipped(); len(ranges) > 0 {
+		skippedTo = ranges[len(ranges)-1].Last
+	}
+	return uint32(mix(uint64(c.starts.GetPausedUntilMs()), skippedTo))
+}
+
 func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 	cold := c.isColdStart(req.GetLives())
 	// A snapshot may share the old record.

@@ -21,8 +21,9 @@ import (
 func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) error {
 	moved := proto.CloneOf(seen)
 	proto.Merge(moved.Store, change.Store)
-	checked := map[uint64]tableVersion{}
-	if err := s.refuseLack(ctx, moved, checked); err != nil {
+	moved.StoreAccepted = change.Revision + 1
+	m := &move{from: seen, to: moved, checked: map[uint64]tableVersion{}}
+	if err := s.refuseLack(ctx, m); err != nil {
 		return err
 	}
 	now, err := s.command(ctx, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{}}})
@@ -35,11 +36,12 @@ func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) er
 			return err
 		}
 	}
-	return s.refuseLack(ctx, moved, checked)
+	m.again = true
+	return s.refuseLack(ctx, m)
 }
 
-func (s *Service) refuseLack(ctx context.Context, moved *tampv1.Settings, checked map[uint64]tableVersion) error {
-	lacks, err := s.findLack(ctx, moved, checked)
+func (s *Service) refuseLack(ctx context.Context, m *move) error {
+	lacks, err := s.findLack(ctx, m)
 	if err == nil && lacks != "" {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, lacks)
 	}

@@ -4,16 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -211,96 +207,6 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 		req.Settings.StoreAccepted = req.Settings.Revision + 1
 	}
 	return nil
-}
-
-// findLack says why a store will not do, or returns "". The cluster takes what its store lacks for lost: it would
-// quarantine the tables' runs, and let go of the backups' files, which moving back would not undo.
-func (s *Service) findLack(ctx context.Context, moved *tampv1.Settings, checked map[uint64]tableVersion) (string, error) {
-	endpoint := moved.Store.Endpoint
-	store, err := s3store.Open(moved.Store)
-	if err != nil {
-		return err.Error(), nil //nolint:nilerr // It is the caller's mistake.
-	}
-	defer store.Close()
-	vault, firstLook := backup.NewVault(store, moved), len(checked) == 0
-	stored, err := vault.List(ctx)
-	if err != nil {
-		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
-	}
-	for shard := range s.node.Genesis().GetShards() {
-		sizes, err := s.liveFiles(ctx, shard, checked)
-		if err != nil {
-			return "", err
-		}
-		missing, err := collector.Missing(ctx, chores.Machine{}, store, sizes)
-		if err != nil {
-			return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
-		}
-		if len(missing) > 0 {
-			return fmt.Sprintf("%s lacks files of the tables, such as %s", endpoint, missing[0]), nil
-		}
-	}
-	overview, err := s.Overview(ctx, &tampv1.OverviewRequest{})
-	if err != nil {
-		return "", err
-	}
-	for _, shard := range overview.GetShards() {
-		newest := backup.ID{Number: shard.BackupUnixMs}
-		if newest.Number != 0 && !slices.ContainsFunc(stored, func(in backup.Info) bool { return in.ID.Number == newest.Number && in.Complete() }) {
-			return fmt.Sprintf("%s lacks the newest backup, of %s", endpoint, newest.Time().Format(time.RFC3339)), nil
-		}
-	}
-	// Commits wait for the second look, and change no backup.
-	if !firstLook {
-		return "", nil
-	}
-	lack, err := s.findLackOfBackups(ctx, vault, stored)
-	if err != nil {
-		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
-	}
-	if lack != "" {
-		lack = endpoint + " lacks " + lack
-	}
-	return lack, nil
-}
-
-// findLackOfBackups names a backup that the present store offers and a new one does not, or a file of the newest backup or
-// of a claimed one. It returns "" if there is none.
-func (s *Service) findLackOfBackups(ctx context.Context, vault *backup.Vault, stored []backup.Info) (string, error) {
-	genesis := s.node.Genesis()
-	stored = slices.DeleteFunc(stored, func(in backup.Info) bool { return !in.Complete() })
-	for _, old := range s.presentBackups(ctx) {
-		copied := func(in backup.Info) bool { return in.ID == old.ID && (in.Claimed() || !old.Claimed()) }
-		if old.Complete() && (old.ID.Cluster == genesis.GetClusterId() || old.ID.String() == genesis.GetRestoredFrom()) && !slices.ContainsFunc(stored, copied) {
-			return fmt.Sprintf("backup %s, or its marks", old.ID), nil
-		}
-	}
-	stored = slices.DeleteFunc(stored, func(in backup.Info) bool { return in.ID.Cluster != genesis.GetClusterId() })
-	for i, in := range stored {
-		if i < len(stored)-1 && !in.Claimed() {
-			continue
-		}
-		if file, err := vault.Lack(ctx, in); file != "" || err != nil {
-			return fmt.Sprintf("files of backup %s, such as %s", in.ID, file), err
-		}
-	}
-	return "", nil
-}
-
-// presentBackups returns none if the store is down, which may be the reason for a move.
-func (s *Service) presentBackups(ctx context.Context) []backup.Info {
-	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
-	defer cancel()
-	settings, err := s.currentSettings(ctx)
-	if err != nil {
-		return nil
-	}
-	store, err := s.OpenStore(settings.GetStore())
-	if err != nil {
-		return nil
-	}
-	infos, _ := backup.NewVault(store, settings).List(ctx)
-	return infos
 }
 
 type tableVersion struct {

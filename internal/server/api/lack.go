@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A move is a change of the store's address. The new store is looked at twice, the second time while commits wait.
+type move struct {
+	from, to *tampv1.Settings
+	checked  map[uint64]tableVersion
+	again    bool
+	// The old store has not answered, which may be the reason for the move.
+	oldIsDown bool
+}
+
+// findLack says why a store will not do, or returns "". The cluster takes what its store lacks for lost: it would
+// quarantine the tables' runs, which moving back would not undo.
+func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
+	endpoint := m.to.Store.Endpoint
+	store, err := s3store.Open(m.to.Store)
+	if err != nil {
+		return err.Error(), nil //nolint:nilerr // It is the caller's mistake.
+	}
+	defer store.Close()
+	cannot := func(err error) (string, error) {
+		return fmt.Sprintf("cannot look in %s: %v", endpoint, err), statusOfFault(ctx.Err())
+	}
+	// What the cluster has is read first, since the new address may lead to the same store, in which backups go on.
+	overview, err := s.Overview(ctx, &tampv1.OverviewRequest{})
+	if err != nil {
+		return "", err
+	}
+	vault, present := backup.NewVault(store, m.to), s.presentBackups(ctx, m)
+	stored, err := vault.List(ctx)
+	if err != nil {
+		return cannot(err)
+	}
+	for shard := range s.node.Genesis().GetShards() {
+		sizes, err := s.liveFiles(ctx, shard, m.checked)
+		if err != nil {
+			return "", err
+		}
+		missing, err := collector.Missing(ctx, chores.Machine{}, store, sizes)
+		if err != nil {
+			return cannot(err)
+		}
+		if len(missing) > 0 {
+			return fmt.Sprintf("%s lacks files of the tables, such as %s", endpoint, missing[0]), nil
+		}
+	}
+	lack := s.lackOfNewest(overview.GetShards(), stored)
+	if lack == "" {
+		lack, err = vault.LackOfBackups(ctx, present, stored)
+	}
+	// Commits wait for the second look, and change no backup.
+	if lack == "" && err == nil && !m.again {
+		lack, err = vault.LackOfFiles(ctx, s.node.Genesis(), stored)
+	}
+	switch {
+	case err != nil:
+		return cannot(err)
+	case lack != "":
+		return endpoint + " lacks " + lack, nil
+	}
+	mayBeCopied := slices.ContainsFunc(overview.GetShards(), func(shard *tampv1.ShardStatus) bool { return stamp.MeansACopy(shard.GetStoreTrouble()) })
+	return s.prepareStore(ctx, m, store, mayBeCopied), statusOfFault(ctx.Err())
+}
+
+func (s *Service) lackOfNewest(shards []*tampv1.ShardStatus, stored []backup.Info) string {
+	for _, shard := range shards {
+		newest := backup.ID{Number: shard.BackupUnixMs}
+		found := func(in backup.Info) bool {
+			return in.Complete() && (in.ID.Number == newest.Number || in.ID.Number > newest.Number && in.ID.Cluster == s.node.Genesis().GetClusterId())
+		}
+		if newest.Number != 0 && !slices.ContainsFunc(stored, found) {
+			return "the newest backup, of " + newest.Time().Format(time.RFC3339)
+		}
+	}
+	return ""
+}
+
+// presentBackups returns those that must move with the cluster, or none if the old store is down.
+func (s *Service) presentBackups(ctx context.Context, m *move) (needed []backup.Info) {
+	if m.oldIsDown {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	store, err := s.OpenStore(m.from.GetStore())
+	vault := backup.NewVault(store, m.from)
+	if err == nil {
+		needed, err = vault.List(ctx)
+	}
+	if err == nil {
+		needed, err = vault.NeededBy(ctx, s.node.Genesis(), needed)
+	}
+	m.oldIsDown = err != nil
+	return needed
+}
+
+// prepareStore gives the new store the note of the move, and related clusters' records. It says why the move must not happen, or returns "".
+// A move ends a shard's trouble, so one that may be a copy, or have one, must really leave the store that they share.
+func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Store, mayBeCopied bool) string {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	endpoint := m.to.Store.Endpoint
+	old, err := s.recordsIn(m.from)
+	if err == nil {
+		err = stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}.NoteMove(ctx, m.to.StoreAccepted, endpoint)
+	}
+	same := m.oldIsDown
+	if err == nil && mayBeCopied && !same {
+		same, err = old.HasMove(ctx, m.to.StoreAccepted, endpoint)
+	}
+	if err == nil && mayBeCopied && same {
+		return fmt.Sprintf(`%s may be the same store as now, where a copy of this cluster, or its original, may need the files; `+
+			`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint)
+	}
+	if err == nil && !m.oldIsDown {
+		err = old.CarryRelatives(ctx, store)
+	}
+	if err != nil {
+		return fmt.Sprintf("cannot give %s the records that a move needs: %v", endpoint, err)
+	}
+	return ""
+}
