@@ -121,7 +121,12 @@ func (w *copyWatch) visit(ctx context.Context, id uint32, statuses func() []*tam
 		// Asking the members may have used up the time.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
-		if w.service.LogStamp(ctx, id, step) == nil {
+		// This replica may be behind, and an operator may have accepted the store since it was looked at.
+		current := false
+		err := w.node.Read(ctx, id, func(c *catalog.Catalog) {
+			current = c.Settings().GetStoreAccepted() == accepted && !stamp.AcceptedSinceColdStart(c)
+		})
+		if err == nil && current && w.service.LogStamp(ctx, id, step) == nil {
 			w.log.Error("deleting nothing from the store", "shard", id, "cause", step.Trouble)
 		}
 	}

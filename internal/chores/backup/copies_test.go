@@ -45,16 +45,18 @@ func TestAnOriginalRefusesToListFilesThatItsCopyHasDeleted(t *testing.T) {
 
 func TestAnOriginalsListingDoesNotWaitForASilentStore(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	r.await("the first stamp", func() bool { return r.objectsUnder("tamp/stamps/"+id[:16]+"/0/0") > 0 })
 	var silent atomic.Bool
 	r.tamp("config", "set", "--store-endpoint", r.front(func(_ http.ResponseWriter, req *http.Request) bool {
-		if silent.Load() && strings.HasSuffix(req.URL.Path, ".sst") {
+		if silent.Load() && req.Method == http.MethodHead && strings.HasSuffix(req.URL.Path, ".sst") {
 			time.Sleep(1200 * time.Millisecond) // Longer than a Python client waits for a node.
 		}
 		return false
 	}))
 	listing := &tampv1.ListFilesRequest{Table: r.createTables(1)[0]}
 	r.write([]string{listing.Table}, 1)
-	id := r.tamp("backup", "create")
+	r.awaitNewSeries(id)
 	r.remove(r.store, r.stored()...)
 	must(t, r.store.Put(r.ctx, "tamp/stamps/"+id[:16]+"/0/00000000000009000000-0000000000000001", strings.NewReader(""), 0))
 	r.await("the original to find the copy's stamp", func() bool {

@@ -25,7 +25,7 @@ type otherStore struct {
 func (r *rig) otherStore() otherStore {
 	other, err := local.Start(r.ctx, local.Config{Nodes: 1, Shards: 1, Credentials: r.Credentials, Settings: &tampv1.Settings{Root: "unused"}, StoreArgs: []string{"--no-sync"}})
 	must(r.t, err)
-	r.t.Cleanup(func() { other.Close() })
+	r.t.Cleanup(func() { must(r.t, other.Close()) })
 	store, err := s3store.Open(other.Settings.Store)
 	must(r.t, err)
 	r.t.Cleanup(store.Close)
@@ -63,9 +63,9 @@ func TestAMoveLeavesNoExportOfADrillOrABackupBehind(t *testing.T) {
 	other := r.otherStore()
 	other.copyUnder("tamp/backups/")
 
-	r.tamp("export", "--backup", id)
+	r.tamp("export", "--backup", id, "--cluster-gone")
 	r.tamp("pause", table, "--merging", "--deleting", "-c", drill)
-	r.tamp("export", table, "-c", drill)
+	r.tamp("export", table, "-c", drill, "--cluster-gone")
 	r.wantFailure("or its marks", other.move...)
 	other.copyUnder("tamp/backups/")
 	r.tamp(other.move...)
@@ -80,7 +80,7 @@ func TestAMoveIsRefusedWithoutARelativesExportedBackupOrItsFiles(t *testing.T) {
 	source := r.tamp("backup", "create")
 	r.write(r.createTables(1), 1)
 	exported, file := r.tamp("backup", "create"), r.stored()[0]
-	r.tamp("export", "--backup", exported)
+	r.tamp("export", "--backup", exported, "--cluster-gone")
 	restored := servertest.StartNode(t).Address
 	r.tamp("init", restored, "--restore", source, "--store-endpoint", r.Settings.Store.Endpoint)
 

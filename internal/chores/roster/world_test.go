@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -153,6 +154,8 @@ func newCluster(t *testing.T, env chores.Env) *cluster {
 	c := start(t, env, &store{disk: disk{}}, genesis, catalog.New(0, genesis.Incarnation, settings))
 	c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
 	time.Sleep(time.Second)
+	// The chores wake at this same instant. One that saw the test's first files before its first backup would schedule another.
+	synctest.Wait()
 	return c
 }
 
