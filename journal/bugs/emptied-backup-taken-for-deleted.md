@@ -12,4 +12,4 @@
 
 **Test.** `TestABackupWithOnlyItsMarkIsMissingUnlessTheStoreIsFull`.
 
-**What remains.** A backup that loses just its parts while the store is full looks exactly like one that was deleted there.
+**What remains.** A backup that loses just its parts while the store is full looks exactly like one that was deleted there (`TestABackupThatLosesItsPartsInAFullStoreHoldsItsFiles`). Only a deletion that the cluster logs could tell them apart; that was not tried.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -49,6 +50,16 @@ func TestABackupWithOnlyItsMarkIsMissingUnlessTheStoreIsFull(t *testing.T) {
 		c.wantMissing(id)
 		c.fill()
 		c.wantAfterAWhile(kept, files...)
+	})
+}
+
+func TestABackupThatLosesItsPartsInAFullStoreHoldsItsFiles(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		c.merge()
+		c.fill()
+		c.remove("backups/" + id.String() + "/shard-")
+		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
 	})
 }
 
