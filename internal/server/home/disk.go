@@ -17,7 +17,7 @@ func diskOf(path string) string {
 	if unix.Stat(path, &stat) != nil {
 		return ""
 	}
-	device := uint64(stat.Dev) //nolint:unconvert // Its type depends on the system.
+	device := uint64(stat.Dev) //nolint:unconvert,nolintlint // Its type depends on the system.
 	folder := fmt.Sprintf("%s/%d:%d/", blockDevices, unix.Major(device), unix.Minor(device))
 	// The folder is a link, and a partition's target lies inside its disk's.
 	if _, err := os.Stat(folder + "partition"); err == nil {

@@ -74,7 +74,7 @@ func onDisk(t *testing.T, dir, serial string) {
 	must(t, unix.Stat(dir, &stat))
 	devices, disk, before := t.TempDir(), t.TempDir(), blockDevices
 	must(t, os.CopyFS(disk, fstest.MapFS{"p1/partition": {}, "device/serial": {Data: []byte(serial + "\n")}}))
-	device := uint64(stat.Dev) //nolint:unconvert // Its type depends on the system.
+	device := uint64(stat.Dev) //nolint:unconvert,nolintlint // Its type depends on the system.
 	must(t, os.Symlink(filepath.Join(disk, "p1"), fmt.Sprintf("%s/%d:%d", devices, unix.Major(device), unix.Minor(device))))
 	blockDevices = devices
 	t.Cleanup(func() { blockDevices = before })
