@@ -6,6 +6,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A `Batch` was carried out and answered 429](a-batch-applied-and-refused.md)
 - [A `replace` without `version` could miss a write](a-replace-without-a-version-missed-a-write.md)
 - [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
+- [A backup with only its mark was taken for deleted in a store with room](emptied-backup-taken-for-deleted.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
 - [A blocked build's result could commit](a-blocked-build-commits.md)
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
@@ -24,6 +25,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
+- [A copy that was accepted was stopped again by a member that looked late](accepted-copy-stopped-again.md)
 - [A credential that an override had lost worked again](lost-credential-worked-again.md)
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
 - [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
@@ -33,6 +35,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
 - [A delete that a later row of the same put hid led to no purge](delete-hidden-within-a-put.md)
 - [A deleted row was never purged if its key was written again](an-overwritten-tombstone-cancels-its-purge.md)
+- [A drill that was cleared away in a full store still reached a real restore](drill-cleared-in-a-full-store.md)
 - [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
 - [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
 - [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
@@ -72,18 +75,23 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
 - [A missing backup held its files, and could be neither listed nor deleted](missing-backup-could-not-be-deleted.md)
+- [A move of the store brought back an export that had ended](move-brought-back-an-export.md)
+- [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
+- [A move was refused for a backup that was made meanwhile](move-refused-for-a-new-backup.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
 - [A null in a list of fixed size made its column unreadable](parquet-null-vector.md)
 - [A part that ended after its abort stayed for ever](store-part-after-abort.md)
 - [A partly copied cluster deleted the original's files](partly-copied-cluster.md)
+- [A plain move of the store gave up every missing backup](move-gave-up-missing-backups.md)
 - [A proxy's 404 made sound objects count as missing](proxys-404.md)
 - [A purge with long keys stalled its shard](a-purge-with-long-keys-stalled-its-shard.md)
 - [A range that the server cut short was taken for the object's end](capped-ranges.md)
 - [A read crashed a shard's only holder](read-panics-lone-holder.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
+- [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
 - [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
 - [A repeated init made a lost shard anew, and could not finish an interrupted restore](init-made-a-lost-shard-anew.md)
 - [A replacement across the end of an upgrade missed a write](a-replacement-across-an-upgrade-missed-a-write.md)
@@ -99,7 +107,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
-- [A store's slow clock stopped a lone member's retention for good](slow-store-clock-stopped-retention.md)
+- [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
 - [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
 - [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)
 - [A tab-separated list was read with its tabs in the keys](csv-tabs-in-keys.md)
@@ -116,6 +124,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A writer with a block of tokens passed a table's backlog limit](a-block-passed-the-backlog-limit.md)
 - [After a cut connection, Python took another file's footer](python-cut-answer.md)
 - [After a merge, pandas read intervals in rows that had none](parquet-invented-intervals.md)
+- [After a rehearsed override, a Python snapshot took 11 s while the store hung](listing-waited-for-a-hung-store.md)
 - [After one start on a wrong folder, the right disk was refused for good](right-disk-condemned.md)
 - [An append committed files that no worker could merge](python-appends-that-cannot-merge.md)
 - [An append dropped an index that shared a column's name](python-index-dropped.md)
@@ -125,6 +134,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An export from a backup carried a running retention](exported-backup-keeps-an-old-retention.md)
 - [An export from a backup succeeded although its cluster could not know of it](export-unconfirmed.md)
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
+- [An exported backup past the count freed its files as soon as it went missing](claimed-backup-past-the-count.md)
 - [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
 - [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
 - [An image of a stopped cluster deleted its files](image-of-a-stopped-cluster.md)
@@ -140,6 +150,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An override was barely checked on a member without shard 0](override-unchecked-without-shard-0.md)
 - [An unrelated cluster's old export stopped a table's deleting, and its writes after a restore](old-strangers-export.md)
 - [An upload hid the columns of imported files](parquet-upload-hides-columns.md)
+- [Another address of the same store released a copy of the cluster](move-released-a-copy.md)
 - [Another import ended an interrupted one](another-import-ended-an-interrupted-one.md)
 - [At level 1, a resent duplicate was late](a-resent-duplicate-was-late-at-level-1.md)
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
@@ -151,6 +162,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Ending an export removed an unrelated cluster's record](ending-an-export-of-a-stranger.md)
 - [Files ended far below a small target size](sstable-small-target.md)
 - [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
+- [Init made an earlier release's lost shard anew, and never ended among two releases](init-beside-an-earlier-release.md)
 - [Inputs were deleted behind a damaged output that declared no checksum](output-without-a-checksum.md)
 - [Inputs were deleted behind a large output that had rotted](large-output-rots-behind-its-checksum.md)
 - [Jobs started seconds late after a change of leader in a large shard](late-starts-after-a-change-of-leader.md)
@@ -181,6 +193,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
 - [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
+- [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -38,6 +39,22 @@ func TestWhatChangesWhileAnOutputIsReadKeepsItsInputs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStoreThatIsSwappedUnderADeletesRequestLosesNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.with(func() { w.beforeDelete = func() { w.with(func() { w.foreign = true }) } })
+		inputs := w.ingest("t", 2)
+		w.merge("t")
+		time.Sleep(5 * time.Minute)
+		var wrong error
+		w.with(func() {
+			if _, kept := w.objects[inputs[0]]; !kept {
+				wrong = fmt.Errorf("%s was deleted from another's store", inputs[0])
+			}
+		})
+		known.Bug(t, wrong)
+	})
 }
 
 func TestAPauseDuringARoundHoldsUpNoOtherTable(t *testing.T) {

@@ -94,6 +94,21 @@ func TestARelativesExportedBackupHoldsItsFilesWhileItIsMissing(t *testing.T) {
 	}
 }
 
+func TestARelativesBackupThatGoesJustAfterItsExportHoldsItsFiles(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		files, source, exported := c.ingest(2), c.backUp(), c.backUp()
+		c.stop()
+		c = c.restore(source).settled()
+		c.resumeDeleting()
+		c.merge()
+		c.must(c.vault().ClaimForExport(c.Context(), exported))
+		c.takeAway(exported)
+		c.deleteBackup(source)
+		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
+	})
+}
+
 func TestADrillThatWasClearedAwayInAFullStoreIsLeftOutOfARestore(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		id := c.backUp()
