@@ -100,7 +100,9 @@ func unionMetadata(inputs []*schema) keyValues {
 	return out
 }
 
-var countName = regexp.MustCompile(`(?i)(^|[.:/])((n|num|number.?of|total).?)?((row|record)s|(row|record)s?.?count|count|length)$`)
+// Any word may come before a name that speaks of rows. Before a bare "count" or "length", it would say what else is counted.
+var countName = regexp.MustCompile(`(?i)((^|[^a-z])(n|num|number.?of|total|file)?(row|record)|(?-i:Row|Record))(s|s?.?count)$` +
+	`|(^|[.:/])((n|num|number.?of|total).?)?(count|length)$`)
 
 // countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
 func (s *schema) countsRows(kv footer.KeyValue) bool {

@@ -22,7 +22,8 @@ import (
 //	headers = { offset (8 bytes), length (4 bytes), bytes }, their length in all (4 bytes)
 //	seal    = headers, offset of the first sealed byte (8 bytes), CRC32C of all from there on but these 20 bytes (4 bytes), sealMagic
 const (
-	sealMagic = "TampSeal"
+	// Each layout needs its own. Files with "TampSeal", which has no headers, count as having no seal.
+	sealMagic = "TampSea2"
 	sealBytes = 8 + 4 + len(sealMagic)
 	// placeBytes come before each header.
 	placeBytes = 8 + 4

@@ -3,6 +3,7 @@ package parquet_test
 import (
 	"bytes"
 	"encoding/binary"
+	"os"
 	"slices"
 	"testing"
 
@@ -84,5 +85,33 @@ func TestAFileWhoseFooterWasEditedUnderItsSealIsRefused(t *testing.T) {
 		if _, _, err := parquet.Describe(tb.spec, bytes.NewReader(edited), int64(len(edited))); (err == nil) != want {
 			t.Errorf("%s: got %v", owner, err)
 		}
+	}
+}
+
+// The sample has the keys below 9,000, and a seal that ends in "TampSeal" and has no copies of headers.
+func TestAFileWithASealOfTheFirstLayoutIsReadAsOneWithNone(t *testing.T) {
+	sound, err := os.ReadFile("testdata/first-seal.parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tb := newTable("k")
+	tb.mustIngest(t, sound)
+	file := tb.runs[0].Files[0]
+	seek := func() (rows int, err error) {
+		keys := format.KeyRange{Min: file.MinKey, Max: file.MinKey}
+		err = format.ScanRange(t.Context(), tb.store, parquet.Format, tb.spec, tb.runs, keys, func(*tampv1.Run, *format.Row) error {
+			rows++
+			return nil
+		})
+		return rows, err
+	}
+	if rows, err := seek(); rows != 1 || err != nil {
+		t.Fatal(rows, err)
+	}
+	damaged := slices.Clone(sound)
+	damaged[5] ^= 2 // The first page's type
+	tb.store.SetObject(file.Path, damaged)
+	if _, err := seek(); err == nil {
+		t.Error("a damaged header went unnoticed")
 	}
 }

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 
 from . import _thrift
 
-_MAGIC = b"TampSeal"
+_MAGIC = b"TampSea2"
 # Where the sealed bytes start, their checksum, and the magic.
 _SEAL = struct.Struct("<QI8s")
 SEAL_BYTES = _SEAL.size

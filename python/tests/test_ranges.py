@@ -11,6 +11,7 @@ import sys
 import threading
 import zlib
 from collections.abc import Iterator
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -174,3 +175,15 @@ def test_a_cut_answer_changes_no_columns_that_are_taken_from_files() -> None:
             assert list(columns_of_files(files[:1], stored)) == ["a"]
             store.cuts = 1
             assert list(columns_of_files(files[1:], stored)) == ["b"]
+
+
+def test_a_seal_of_the_first_layout_counts_as_none(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_opening, "WHOLE_BYTES", 0)
+    sound = (Path(__file__).parents[2] / "format/parquet/testdata/first-seal.parquet").read_bytes()
+    file = tamp.File("b/k", len(sound), 9000, "", 0, 0, google_crc32c.value(sound))
+    with serving() as store:
+        store.objects["/b/k"] = sound
+        assert store.open(file).to_table() == pa.table({"k": range(9000)})
+        store.objects["/b/k"] = sound[:5] + b"\2" + sound[6:]
+        with pytest.raises(tamp.Error, match="differ from its checksum"):
+            store.open(file)

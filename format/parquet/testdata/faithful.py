@@ -27,6 +27,7 @@ import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
 Writer = Callable[[Path], object]
 Rows = dict[int, dict[str, Any]]
 rng = random.Random()
+COUNTS = dict.fromkeys([b"file_row_count", b"app-num-rows", b"sourceRecordCount", b"file_rows"], b"1")
 NOT_COUNTS = dict.fromkeys([b"account", b"country", b"vector_length", b"count"], b"2")
 
 
@@ -287,6 +288,7 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
         "far-int96": ("", [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")]),
         "fine-int96": ("", [int96(1, near // 1000, "us"), int96(2, near + 1, "ns")]),
         "row-counts": ("", [arrow(pa.table({"k": [k]}, metadata={"num_rows": "1", "version": "1"})) for k in range(2)]),
+        "named-row-counts": ("", [arrow(pa.table({"k": [k]}, metadata=COUNTS | {b"arrows": b"1"})) for k in range(2)]),
         "not-row-counts": ("", [arrow(pa.table({"k": range(n)}, metadata=NOT_COUNTS)) for n in (2, 1)]),
         "unmergeable-intervals": ("", [frame([1]), frame([2], v=pd.interval_range(0, periods=1))]),
         "float-intervals": ("", [frame([1]), frame([2], v=pd.interval_range(0.5, periods=1))]),
@@ -496,6 +498,7 @@ def check(folder: Path) -> int:
         metadata = pq.read_metadata(output).metadata or {}
         assert all("bbox" not in c for c in json.loads(metadata.get(b"geo", "{}")).get("columns", {}).values())
         assert folder.name != "row-counts" or (metadata.get(b"num_rows"), metadata[b"version"]) == (None, b"1")
+        assert folder.name != "named-row-counts" or (b"arrows" in metadata and not COUNTS.keys() & metadata.keys())
         assert folder.name != "not-row-counts" or NOT_COUNTS.items() <= metadata.items()
         assert len(inputs) == 1 or b"file" not in metadata, "one input's metadata was kept"
     return compared
