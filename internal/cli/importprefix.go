@@ -69,6 +69,11 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 			}
 			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
 			runs[i] = &tampv1.Run{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64)), Files: []*tampv1.File{file}}
+			if spec.Format == parquet.Name {
+				if err := addChecksum(reading, conn, store, table, runs[i]); err != nil {
+					return fmt.Errorf("%q: %w", object.Path, err)
+				}
+			}
 			bar.add(1)
 			return nil
 		})

@@ -6,7 +6,7 @@
 
 **Fix.** The seal has a copy of every header, with which each read is compared. So pyarrow reads a sealed file of over 1 MiB through Python.
 
-**Cost.** About 40 bytes for each page. On a busy machine, with a local store, 16 files of a million rows took 0.20 s for `to_table()` against 0.13, and 0.15 to 0.18 s for a sum in DuckDB against 0.12 to 0.13. A read by key took as long as before.
+**Cost.** About 40 bytes for each page. On a busy machine, with a local store, 16 files of a million rows took 0.20 s for `to_table()` against 0.13, and 0.15 to 0.18 s for a sum in DuckDB against 0.12 to 0.13. A read by key took as long as before. With a distant store it [costs more](python-sealed-file-one-request-at-a-time.md).
 A process that has just read waits about 0.1 s at its exit, or a second if it left a reader open.
 
 **Tests.** `TestAFlippedBitInAPagesHeaderNeverChangesWhatASeekFinds`, `test_a_flipped_bit_in_a_pages_header_is_an_error`.

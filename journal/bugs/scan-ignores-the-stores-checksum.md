@@ -10,4 +10,4 @@
 
 **A second try.** A model then found the same in Python, for an imported file of over 1 MiB. The package now fetches such a file in one request, which pyarrow's S3 client compares with the store's checksum
 (`test_an_imported_file_is_compared_with_the_stores_checksum`). Asking for the checksum was not chosen: it is often a CRC-64, for which Python has no library here.
-It costs a whole read for each dataset, or for each client if the pages have checksums, until the file is merged. A filesystem of another kind gets no such check.
+It costs a whole read for each dataset, until the file is merged. A filesystem of another kind gets no such check.

@@ -56,6 +56,11 @@ def columns_of(schema: pa.Schema) -> Columns:
 
 
 def _check_nesting(column: str, kind: pa.DataType, depth: int) -> None:
+    if pa.types.is_dictionary(kind) and plain(kind.value_type).num_fields:
+        raise BadDataError(
+            f"column {column!r} has categories of type {kind.value_type}, which pyarrow cannot write to Parquet. "
+            "Make them text, as with the labels of pandas.cut"
+        )
     kind = plain(kind)
     if depth > _MAX_DEPTH:
         raise BadDataError(f"column {column!r} is nested over {_MAX_DEPTH} levels deep, of which each list takes two")

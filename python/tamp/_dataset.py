@@ -99,6 +99,8 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
     # The one whose connections its filesystem has.
     process: int
     in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
+    # The dataset and the filter that this one was made from, if any.
+    _origin: tuple[ds.Dataset, ds.Expression] | None = None
 
     def scanner(
         self,
@@ -122,8 +124,17 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))
         filtered = super().filter(expression)
-        filtered.process = self.process
+        filtered.process, filtered._origin = self.process, (self, expression)
         return filtered
+
+    def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
+        """pyarrow's own checks the schema, but would leave out this class."""
+        checked = super().replace_schema(schema)
+        if self._origin:
+            return self._origin[0].replace_schema(schema).filter(self._origin[1])
+        replaced = type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
+        replaced.process = self.process
+        return replaced
 
     def __reduce__(self) -> tuple[Any, ...]:
         """pyarrow's own would leave out this class, and take any footer."""
@@ -214,10 +225,27 @@ def _compares_otherwise(kind: pa.DataType) -> bool:
     return bool(pa.types.is_floating(kind) or getattr(kind, "unit", "us") != "us")
 
 
-class _GuardedRows(ds.InMemoryDataset):  # type: ignore[misc]
+def _guarded(method: Callable[..., ds.Dataset]) -> Callable[..., ds.Dataset]:
+    """Is for a method that returns rows in memory, in pyarrow's own class."""
+
+    @functools.wraps(method)
+    def guarded(*arguments: Any, **options: Any) -> ds.Dataset:
+        return _GuardedRows(method(*arguments, **options).to_table())
+
+    return guarded
+
+
+class _Guarded:
+    sort_by = _guarded(ds.Dataset.sort_by)
+    join = _guarded(ds.Dataset.join)
+    join_asof = _guarded(ds.Dataset.join_asof)
+
+
+class _GuardedRows(_Guarded, ds.InMemoryDataset):  # type: ignore[misc]
     scanner = _RefusingDuckDB(ds.InMemoryDataset.scanner)
+    replace_schema = _guarded(ds.InMemoryDataset.replace_schema)
 
 
-class _GuardedFiles(_Files):
+class _GuardedFiles(_Guarded, _Files):
     scanner = _RefusingDuckDB(_Files.scanner)
     in_memory = _GuardedRows

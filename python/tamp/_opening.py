@@ -1,9 +1,9 @@
 """Checks a stored file before pyarrow reads it, since pyarrow checks only the pages that have checksums."""
 
 import contextlib
+import functools
 import itertools
 import threading
-from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -13,7 +13,7 @@ import pyarrow.dataset as ds
 import pyarrow.fs
 import pyarrow.parquet as pq
 
-from . import _deltas, _mending, _seal, _thrift
+from . import _deltas, _mending, _seal
 from ._errors import Error
 from ._ranges import for_pyarrow, read_range, read_whole
 
@@ -21,9 +21,7 @@ from ._ranges import for_pyarrow, read_range, read_whole
 WHOLE_BYTES = 1 << 20
 _END_BYTES = 64 << 10
 _PIECE_BYTES = 8 << 20
-_REMEMBERED_FILES = 100_000
 _READS = 3
-_PAGE_CHECKSUM = 4  # Its field in a page's header.
 
 
 @dataclass(frozen=True)
@@ -46,11 +44,9 @@ class Opener:
 
     def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
         self.filesystem = filesystem
-        self._lock, self._trying = threading.Lock(), threading.Lock()
+        self._trying = threading.Lock()
         # The store has given a range of this many bytes whole.
         self._longest_read = 0
-        # For each file with page checksums and no seal that was found whole: where its pages end, and the rest's checksum.
-        self._tails: OrderedDict[tuple[str, int | None], tuple[int, int]] = OrderedDict()
 
     def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
         fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
@@ -120,28 +116,10 @@ class Opener:
                 raise _damaged(file, "its footer or its indexes differ from their checksum")
             headers = _seal.Headers(tail)
         elif file.checksum is not None:
-            name = file.path, file.checksum
-            if known := self._tails.get(name):
-                _compare(file, google_crc32c.value(since(known[0], end)), known[1])
-            elif _check_whole(file, source, file.checksum):
-                pages_end = _seal.end_of_pages(_footer_of(file, end))
-                self._remember(name, (pages_end, google_crc32c.value(since(pages_end, end))))
+            _compare(file, functools.reduce(google_crc32c.extend, _pieces(file, source, file.bytes), 0), file.checksum)
         elif len(end) < file.bytes and isinstance(self.filesystem, pa.fs.S3FileSystem):
-            self._compare_with_store(file, source)
-        return end, start is not None, headers
-
-    def _compare_with_store(self, file: File, source: pa.NativeFile) -> None:
-        """Is for an imported file, which declares no checksum."""
-        if (file.path, None) not in self._tails:
             read_whole(source, file.bytes)
-            if _has_page_checksums(_read(file, source, 0, min(_END_BYTES, file.bytes))):
-                self._remember((file.path, None), (0, 0))
-
-    def _remember(self, name: tuple[str, int | None], tail: tuple[int, int]) -> None:
-        with self._lock:
-            self._tails[name] = tail
-            if len(self._tails) > _REMEMBERED_FILES:
-                self._tails.popitem(last=False)
+        return end, start is not None, headers
 
 
 def with_footer(
@@ -178,22 +156,6 @@ def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
     if len(data) != count:
         raise _damaged(file, f"it is shorter than its {file.bytes} bytes")
     return data
-
-
-def _check_whole(file: File, source: pa.NativeFile, checksum: int) -> bool:
-    """Reports whether the file's writer gives pages checksums of their own."""
-    crc, has_checksums = 0, False
-    for number, piece in enumerate(_pieces(file, source, file.bytes)):
-        crc = google_crc32c.extend(crc, piece)
-        has_checksums = has_checksums or (not number and _has_page_checksums(piece))
-    _compare(file, crc, checksum)
-    return has_checksums
-
-
-def _has_page_checksums(start: bytes) -> bool:
-    with contextlib.suppress(IndexError, ValueError, RecursionError):
-        return _PAGE_CHECKSUM in _thrift.Reader(start, len(_thrift.MAGIC)).struct()
-    return False
 
 
 def _footer_of(file: File, tail: bytes) -> pq.FileMetaData:

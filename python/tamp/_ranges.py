@@ -9,11 +9,11 @@ import io
 import math
 import mmap
 import os
-import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
 import pyarrow as pa
@@ -25,8 +25,9 @@ from ._seal import Headers
 # Each try of a read ends its buffer with another of these. One may be the true last byte.
 _MARKS = b"\xa7\xd3\x9b\xe5"
 _QUIET_SECONDS = 0.1
-# A larger object is read into TMPDIR.
+# A larger object is discarded while it is read, at this interval.
 _MEMORY_BYTES = 16 << 20
+_DISCARD_SECONDS = 0.01
 # The S3 client does not follow pyarrow.set_memory_pool.
 _ALLOCATOR = os.environ.get("ARROW_DEFAULT_MEMORY_POOL") or pa.default_memory_pool().backend_name
 
@@ -56,16 +57,16 @@ def _fill(source: pa.NativeFile, start: int, data: bytearray) -> bytearray:
 def read_whole(source: pa.NativeFile, size: int) -> None:
     """pyarrow's S3 client compares an answer that has all of an object with the store's checksum, of whatever kind."""
     source.seek(0)
-    if size <= _MEMORY_BYTES:
+    if size <= _MEMORY_BYTES or not hasattr(mmap, "MADV_DONTNEED"):
         source.readinto(bytearray(size))
         return
-    with tempfile.TemporaryFile() as copy:
-        # A full disk is then an error, and not a signal.
-        if hasattr(os, "posix_fallocate"):
-            os.posix_fallocate(copy.fileno(), 0, size)
-        copy.truncate(size)
-        with mmap.mmap(copy.fileno(), size) as mapped:
-            source.readinto(mapped)
+    # The client wants one buffer, but sums the bytes as they arrive. So its pages are given back all the while.
+    flags = mmap.MAP_PRIVATE | getattr(mmap, "MAP_NORESERVE", 0)
+    with mmap.mmap(-1, size, flags) as sink, ThreadPoolExecutor(1) as pool:
+        reading = pool.submit(source.readinto, sink)
+        while wait([reading], _DISCARD_SECONDS).not_done:
+            sink.madvise(mmap.MADV_DONTNEED)
+        reading.result()
 
 
 def for_pyarrow(filesystem: pa.fs.FileSystem, headers: Headers | None) -> pa.fs.FileSystem:
@@ -128,8 +129,31 @@ class _Activity:
                 return
 
 
+class _LastAtExit:
+    """Python frees its exit handlers once it has called them all, so one that was registered earlier can still read."""
+
+    def __init__(self, action: Callable[[], None]) -> None:
+        self._action = action
+        # A child of multiprocessing frees its parent's handlers without calling them.
+        self._is_due = False
+
+    def __call__(self) -> None:
+        self._is_due = True
+
+    def __del__(self) -> None:
+        if self._is_due:
+            self._action()
+
+
+def _shut_down() -> None:
+    _activity.stop()
+    pa.fs.ensure_s3_finalized()
+
+
 _activity = _Activity()
-atexit.register(_activity.stop)
+# pyarrow's own handler must wait, or the reads under way would end with errors of Python's.
+atexit.unregister(pa.fs.ensure_s3_finalized)
+atexit.register(_LastAtExit(_shut_down))
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_activity.forget)
 

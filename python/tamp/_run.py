@@ -102,7 +102,6 @@ class SortedRows:
         end = 0
         while end < count:
             start, sink = end, pa.BufferOutputStream()
-            footers: list[pq.FileMetaData] = []
             with pq.ParquetWriter(
                 sink,
                 self._rows.schema,
@@ -110,7 +109,6 @@ class SortedRows:
                 write_page_checksum=True,
                 write_page_index=True,
                 write_statistics=bounded,
-                metadata_collector=footers,
             ) as writer:
                 while end == start or (end < count and sink.tell() < target_bytes):
                     group, end = end, min(end + step, count)
@@ -118,8 +116,10 @@ class SortedRows:
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
                     writer.write_table(self._rows.slice(group, end - group), min(2 * step, _ROW_GROUP_ROWS))
-            _check_chunks(footers[0])
-            yield Part(sealed(sink.getvalue(), footers[0]), end - start, self._key(start), self._key(end - 1))
+            # The writer's own way to give the footer would hide the error of a failed write behind another.
+            footer = pq.read_metadata(pa.BufferReader(data := sink.getvalue()))
+            _check_chunks(footer)
+            yield Part(sealed(data, footer), end - start, self._key(start), self._key(end - 1))
 
 
 def without_views(rows: pa.Table) -> pa.Table:

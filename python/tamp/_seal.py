@@ -35,7 +35,7 @@ def _chunks(footer: pq.FileMetaData) -> Iterator[tuple[int, int]]:
             yield start, start + chunk.total_compressed_size
 
 
-def end_of_pages(footer: pq.FileMetaData) -> int:
+def _end_of_pages(footer: pq.FileMetaData) -> int:
     return max((end for _, end in _chunks(footer)), default=0)
 
 
@@ -49,7 +49,7 @@ def sealed(file: pa.Buffer, footer: pq.FileMetaData) -> pa.Buffer:
             headers += _PLACE.pack(at, reader.at - at) + data[at : reader.at]
             at = reader.at + body
     headers += len(headers).to_bytes(4, "little")
-    start, footer_at = end_of_pages(footer), len(data) - footer_bytes(bytes(data[-_TRAILER_BYTES:]))
+    start, footer_at = _end_of_pages(footer), len(data) - footer_bytes(bytes(data[-_TRAILER_BYTES:]))
     checksum = google_crc32c.value(b"".join([data[start:footer_at], headers, data[footer_at:]]))
     return pa.py_buffer(b"".join([data[:footer_at], headers, _SEAL.pack(start, checksum, _MAGIC), data[footer_at:]]))
 

@@ -4,8 +4,10 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
+import botocore.session
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 import tamp
 
@@ -72,3 +74,42 @@ def test_a_refused_put_fixes_no_columns_type(command: Command, table: str, tmp_p
     assert "1 is next" in command("put", table, text, "--producer=p", "--sequence=2")
     assert "Committed 0 rows" in command("put", table, empty, "--producer=p", "--sequence=1")
     assert "Committed 1 row" in command("put", table, number, "--producer=p", "--sequence=2")
+
+
+def upload_in_parts(command: Command, key: str, value: int) -> None:
+    """The store then keeps only a checksum of the parts' checksums."""
+    endpoint, sink = json.loads(command("config", "--json"))["store"]["endpoint"], pa.BufferOutputStream()
+    s3 = botocore.session.get_session().create_client("s3", endpoint_url=endpoint, region_name="us-east-1")
+    pq.write_table(pa.table({"k": [1], "v": [value]}), sink, compression="none")
+    name = {"Bucket": "tamp", "Key": key}
+    name["UploadId"] = s3.create_multipart_upload(**name, ChecksumAlgorithm="CRC32")["UploadId"]
+    part = s3.upload_part(**name, PartNumber=1, Body=sink.getvalue().to_pybytes(), ChecksumAlgorithm="CRC32")
+    parts = [{"PartNumber": 1, "ETag": part["ETag"], "ChecksumCRC32": part["ChecksumCRC32"]}]
+    s3.complete_multipart_upload(**name, MultipartUpload={"Parts": parts})
+
+
+def test_an_import_sums_a_file_that_was_uploaded_in_parts(client: tamp.Client, command: Command, table: str) -> None:
+    create(command, table)
+    importing = "import", "--prefix", f"lake/{table}", "--table", table
+    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    assert "Imported 1 file" in command(*importing)
+    assert "Imported 0 files" in command(*importing)
+    upload_in_parts(command, f"lake/{table}/0.parquet", 3)
+    with client.snapshot(table) as snapshot, pytest.raises(tamp.Error, match="damaged"):
+        snapshot.dataset()
+    for reading in ("scan", table), ("verify", "--contents", table):
+        assert command(*reading).startswith("failed")
+    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    assert '"v":2' in command("scan", table)
+
+
+def test_an_import_that_recorded_no_checksums_can_be_repeated(command: Command, table: str, tmp_path: Path) -> None:
+    create(command, table)
+    importing = "import", "--prefix", f"lake/{table}", "--table", table
+    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    file = json.loads(command(*importing, "--print").splitlines()[2])["files"][0]
+    del file["checksum"]
+    (tmp_path / "manifest").write_text(json.dumps({"table": table, "files": [file]}))
+    assert "Imported 1 file" in command("import", str(tmp_path / "manifest"))
+    upload_in_parts(command, f"lake/{table}/1.parquet", 2)
+    assert "Imported 1 file into 1 table; 1 had been" in command(*importing)

@@ -1,8 +1,11 @@
 """Each of these shows one of the README's known issues, and fails once that is gone."""
 
+import base64
 import contextlib
 import io
 import pickle
+import threading
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -10,7 +13,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from test_ranges import serving
+from test_ranges import Gateway, sealed_file, serving
 from test_readable import stored
 from test_types import merged
 from test_values import create
@@ -62,3 +65,31 @@ def test_damage_after_the_check_of_a_file_with_no_seal_is_an_error() -> None:
         store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
         with contextlib.suppress(tamp.Error, OSError):
             assert fragment.to_table() == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow compares no checksum of parts' checksums")
+def test_damage_to_a_file_with_only_a_checksum_of_its_parts_is_an_error() -> None:
+    rows = pa.table({"k": pa.repeat(-1, 200_000)})
+    with serving() as store:
+        file, sound = store.add("k", rows, has_checksum=False), store.objects["/b/k"]
+        of_parts = zlib.crc32(zlib.crc32(sound).to_bytes(4))
+        store.checksums["/b/k"] = base64.b64encode(of_parts.to_bytes(4)).decode() + "-1"
+        store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
+        with contextlib.suppress(tamp.Error, OSError):
+            assert store.open(file).to_table() == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow locks a Python file for each read")
+def test_the_columns_of_a_sealed_file_are_fetched_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    both, answer = threading.Barrier(2, timeout=2), Gateway.do_GET
+
+    def answer_in_pairs(gateway: Gateway) -> None:
+        with contextlib.suppress(threading.BrokenBarrierError):
+            both.wait()
+        answer(gateway)
+
+    with serving() as store:
+        fragment = store.open(sealed_file(store, pa.table({name: range(100_000) for name in "abc"})))
+        monkeypatch.setattr(Gateway, "do_GET", answer_in_pairs)
+        fragment.to_table(columns=["a", "c"])
+    assert not both.broken

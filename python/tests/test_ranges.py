@@ -6,9 +6,11 @@ import http.server
 import io
 import os
 import pickle
+import resource
 import subprocess
 import sys
 import threading
+import time
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,7 +24,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import tamp
-from tamp import _opening, _ranges
+from tamp import _opening, _ranges, _seal
 from tamp._dataset import files_dataset
 from tamp._listing import columns_of_files
 from tamp._options import Options
@@ -65,9 +67,9 @@ class Store(http.server.ThreadingHTTPServer):
             scheme="http", endpoint_override=address, region="us-east-1", anonymous=True
         )
 
-    def add(self, name: str, rows: pa.Table, has_checksum: bool = True) -> tamp.File:
+    def add(self, name: str, rows: pa.Table, has_checksum: bool = True, **options: Any) -> tamp.File:
         sink = pa.BufferOutputStream()
-        pq.write_table(rows, sink, compression="none", use_dictionary=False, row_group_size=len(rows))
+        pq.write_table(rows, sink, compression="none", use_dictionary=False, row_group_size=len(rows), **options)
         data = self.objects[f"/b/{name}"] = sink.getvalue().to_pybytes()
         return tamp.File(
             f"b/{name}", len(data), len(rows), "", 0, 0, google_crc32c.value(data) if has_checksum else None
@@ -118,12 +120,16 @@ def read_through_cuts() -> None:
 
 @pytest.mark.parametrize("allocator", pa.supported_memory_backends())
 def test_an_answer_that_ends_in_its_headers_gives_no_other_files_rows(allocator: str) -> None:
-    code = "import test_ranges; test_ranges.read_through_cuts()"
-    env = os.environ | {"ARROW_DEFAULT_MEMORY_POOL": allocator, "PYTHONPATH": os.pathsep.join(sys.path)}
+    run_apart("import test_ranges; test_ranges.read_through_cuts()", ARROW_DEFAULT_MEMORY_POOL=allocator)
+
+
+def run_apart(code: str, **variables: str) -> str:
+    env = os.environ | variables | {"PYTHONPATH": os.pathsep.join(sys.path)}
     done = subprocess.run(
         [sys.executable, "-c", code], env=env, capture_output=True, text=True, timeout=600, check=False
     )
     assert done.returncode == 0, done.stderr[-2000:]
+    return done.stdout
 
 
 def test_a_read_is_whole_whatever_its_last_byte() -> None:
@@ -187,3 +193,62 @@ def test_a_seal_of_the_first_layout_counts_as_none(monkeypatch: pytest.MonkeyPat
         store.objects["/b/k"] = sound[:5] + b"\2" + sound[6:]
         with pytest.raises(tamp.Error, match="differ from its checksum"):
             store.open(file)
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_a_file_that_was_found_whole_before_is_checked_again(has_checksum: bool) -> None:
+    rows = pa.table({"k": range(200_000)})
+    with serving() as store:
+        file = store.add("k", rows, has_checksum, write_page_checksum=True)
+        sound, opener = store.objects["/b/k"], _opening.Opener(store.filesystem)
+        store.checksums["/b/k"] = base64.b64encode(zlib.crc32(sound).to_bytes(4)).decode()
+        assert opener.open(file, ds.ParquetFileFormat()).to_table() == rows
+        # The first page's type, which its checksum does not cover.
+        store.objects["/b/k"] = sound[:5] + b"\2" + sound[6:]
+        with pytest.raises((tamp.Error, OSError), match="(?i)checksum"):
+            opener.open(file, ds.ParquetFileFormat())
+
+
+def open_with_no_room_for_files() -> None:
+    with serving() as store:
+        file = store.add("k", pa.table({"k": pa.repeat(-1, 5_000_000)}), has_checksum=False)
+        store.checksums["/b/k"] = base64.b64encode(zlib.crc32(store.objects["/b/k"]).to_bytes(4)).decode()
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+        assert store.open(file).count_rows() == file.rows
+
+
+def test_the_check_of_an_imported_file_needs_no_disk() -> None:
+    run_apart("import test_ranges; test_ranges.open_with_no_room_for_files()")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux clears pages as it takes them back")
+def test_the_check_of_an_imported_file_keeps_none_of_it_in_memory() -> None:
+    class Source(io.BytesIO):
+        def readinto(self, buffer: Any) -> int:
+            for at in range(0, len(buffer), len(buffer) // 4):
+                buffer[at], deadline = 1, time.monotonic() + 60
+                while buffer[at]:
+                    assert time.monotonic() < deadline, "what was read is still held"
+                    time.sleep(0.001)
+            return len(buffer)
+
+    _ranges.read_whole(Source(), 64 << 20)
+
+
+def sealed_file(store: Store, rows: pa.Table) -> tamp.File:
+    store.add("k", rows, write_page_checksum=True)
+    data = pa.py_buffer(store.objects["/b/k"])
+    sealed = store.objects["/b/k"] = _seal.sealed(data, pq.read_metadata(pa.BufferReader(data))).to_pybytes()
+    return tamp.File("b/k", len(sealed), len(rows), "", 0, 0, google_crc32c.value(sealed))
+
+
+def test_an_exit_handler_reads_whenever_it_was_registered() -> None:
+    code = """
+import atexit
+atexit.register(lambda: print(fragment.to_table().num_rows))
+import pyarrow as pa, test_ranges, threading
+store = test_ranges.Store()
+threading.Thread(target=store.serve_forever, daemon=True).start()
+fragment = store.open(test_ranges.sealed_file(store, pa.table({"k": range(200_000)})))
+"""
+    assert run_apart(code) == "200000\n"

@@ -521,3 +521,27 @@ def test_a_forked_process_shares_its_parents_pin(client: tamp.Client, table: str
         assert process.exitcode == 0
         verdict = client._nodes.call("POST", "/v1/renew", {"token": pin.granted["token"]})
         assert verdict["kind"] == "VERDICT_KIND_RENEWED"
+
+
+def test_a_dataset_that_is_made_from_another_refuses_the_same_filters(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1, 2, 3], "x": [1, None, 3], "f": [1.0, float("nan"), 1.0]}))
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        whole = snapshot.dataset()
+        wider, other = whole.schema.append(pa.field("more", pa.int8())), ds.dataset(pa.table({"k": [1, 2, 3]}))
+        for source, rows in (whole, 3), (whole.filter(ds.field("k") > 1), 2), (whole.filter(ds.field("f") != 1), 1):
+            replaced = source.replace_schema(wider)
+            assert replaced.schema == wider
+            assert replaced.count_rows(filter=ds.field("f") != 1) == 1
+            for made in replaced, source.sort_by("k"), source.join(other, "k"), source.join_asof(other, "k", [], 0):
+                assert made.count_rows() == rows
+                db.register("made", made)
+                with pytest.raises((tamp.Error, duckdb.Error), match=r"snapshot's duckdb\(\)"):
+                    db.sql("FROM made WHERE f > 5").fetchall()
+
+
+def test_categories_that_parquet_cannot_store_are_refused_with_the_cause(client: tamp.Client, table: str) -> None:
+    frame = pd.DataFrame({"k": [1, 2], "band": pd.cut([1, 7], [0, 5, 10])})
+    with pytest.raises(tamp.BadDataError, match=r"'band' has categories.*labels"):
+        client.append(table, frame)
+    client.append(table, frame.assign(band=pd.cut([1, 7], [0, 5, 10], labels=["low", "high"])))
+    assert [row["band"] for row in read(client, table)] == ["low", "high"]
