@@ -103,9 +103,12 @@ func unsupported(err error) bool {
 // Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
 // The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
 func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
-	header, _, err := s.head(ctx, call{path: path}, checksumMode)
-	if kind := header.Get(checksumTypeHeader); err != nil || kind != "" && !strings.EqualFold(kind, fullObject) {
+	header, size, err := s.head(ctx, call{path: path}, checksumMode)
+	if err != nil {
 		return nil, nil, err
+	}
+	if kind := header.Get(checksumTypeHeader); kind != "" && !strings.EqualFold(kind, fullObject) {
+		return s.checksumOfParts(ctx, path, header, size)
 	}
 	for _, known := range []struct {
 		header string
@@ -120,5 +123,5 @@ func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, e
 			return known.hash, sum, nil
 		}
 	}
-	return nil, nil, nil
+	return s.checksumOfParts(ctx, path, header, size)
 }

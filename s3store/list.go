@@ -25,12 +25,16 @@ func (s *Store) Stat(ctx context.Context, path string) (size int64, err error) {
 }
 
 func (s *Store) head(ctx context.Context, c call, asked http.Header) (header http.Header, size int64, err error) {
+	return s.sendHead(ctx, c, request{method: http.MethodHead, path: c.path, header: asked})
+}
+
+func (s *Store) sendHead(ctx context.Context, c call, r request) (header http.Header, size int64, err error) {
 	if err := checkPath(c.path); err != nil {
 		return nil, 0, err
 	}
 	c.verb = "checking"
 	err = s.do(ctx, c, func(ctx context.Context) error {
-		err := s.send(ctx, request{method: http.MethodHead, path: c.path, header: asked}, func(answer *http.Response) error {
+		err := s.send(ctx, r, func(answer *http.Response) error {
 			header, size = answer.Header, answer.ContentLength
 			if size < 0 {
 				return errors.New("the answer gives no size")

@@ -57,6 +57,7 @@ func testServer(t *testing.T, config *tampv1.Store) {
 		"a delete fails in part":             testPartialDelete,
 		"a body damaged on the way":          testDamagedBody,
 		"checksums that it vouches for":      testVouchedChecksums,
+		"checksums of parts":                 testChecksumsOfParts,
 		"an object replaced by another":      testVerify,
 		"copies":                             testCopies,
 		"a wrong clock":                      testWrongClock,

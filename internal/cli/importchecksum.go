@@ -14,7 +14,9 @@ import (
 // Otherwise nothing would show damage to its values, since many writers give pages none.
 func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, table *tampv1.Table, run *tampv1.Run) error {
 	file := run.Files[0]
-	if recorded, _, err := store.Checksum(ctx, file.Path); err != nil || recorded != nil {
+	recorded, _, err := store.Checksum(ctx, file.Path)
+	// The Python package cannot compare one of parts.
+	if _, ofParts := recorded.(*s3store.PartsHash); err != nil || recorded != nil && !ofParts {
 		return err
 	}
 	// A run that was imported with no checksum would be refused with one, as having other details.

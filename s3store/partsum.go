@@ -1,0 +1,111 @@
+package s3store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha1"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"hash"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// S3 allows no more in an object.
+	maxSummedParts  = 10_000
+	partSizesAtOnce = 8
+)
+
+// A PartsHash sums the sums of an object's parts, as a store does for an upload in parts.
+type PartsHash struct {
+	// Hash is of the part that is being written.
+	hash.Hash
+	newHash func() hash.Hash
+	// ends are where the parts end, and sums those of the ones that are complete.
+	ends    []int64
+	sums    []byte
+	written int64
+}
+
+// Write implements [hash.Hash].
+func (h *PartsHash) Write(p []byte) (int, error) {
+	rest := p
+	for part := len(h.sums) / h.Size(); part < len(h.ends)-1 && h.written+int64(len(rest)) >= h.ends[part]; part++ {
+		n := h.ends[part] - h.written
+		h.Hash.Write(rest[:n])
+		h.sums, h.written, rest = h.Hash.Sum(h.sums), h.ends[part], rest[n:]
+		h.Hash.Reset()
+	}
+	h.Hash.Write(rest)
+	h.written += int64(len(rest))
+	return len(p), nil
+}
+
+// Sum implements [hash.Hash].
+func (h *PartsHash) Sum(b []byte) []byte {
+	all := h.newHash()
+	all.Write(h.sums)
+	all.Write(h.Hash.Sum(nil))
+	return all.Sum(b)
+}
+
+// Reset implements [hash.Hash].
+func (h *PartsHash) Reset() {
+	h.Hash.Reset()
+	h.sums, h.written = nil, 0
+}
+
+// checksumOfParts takes the answer to a HEAD, where such a checksum ends in the number of parts.
+func (s *Store) checksumOfParts(ctx context.Context, path string, header http.Header, size int64) (hash.Hash, []byte, error) {
+	for name, newHash := range map[string]func() hash.Hash{
+		crcHeader:               func() hash.Hash { return crc32.New(castagnoli) },
+		"X-Amz-Checksum-Crc32":  func() hash.Hash { return crc32.NewIEEE() },
+		"X-Amz-Checksum-Sha1":   sha1.New,
+		"X-Amz-Checksum-Sha256": sha256.New,
+	} {
+		encoded, number, _ := strings.Cut(header.Get(name), "-")
+		sum, err := base64.StdEncoding.DecodeString(encoded)
+		parts, countErr := strconv.Atoi(number)
+		if cmp.Or(err, countErr) != nil || len(sum) != newHash().Size() || parts < 1 || parts > maxSummedParts {
+			continue
+		}
+		ends, err := s.endsOfParts(ctx, path, parts)
+		// A server that ignores the part's number gives the whole size for each.
+		if err != nil || ends == nil || ends[parts-1] != size {
+			return nil, nil, err
+		}
+		return &PartsHash{Hash: newHash(), newHash: newHash, ends: ends}, sum, nil
+	}
+	return nil, nil, nil
+}
+
+// endsOfParts returns nil if the server will not tell.
+func (s *Store) endsOfParts(ctx context.Context, path string, parts int) ([]int64, error) {
+	ends := make([]int64, parts)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partSizesAtOnce)
+	for i := range ends {
+		r := request{method: http.MethodHead, path: path, query: url.Values{"partNumber": {strconv.Itoa(i + 1)}}}
+		group.Go(func() (err error) {
+			_, ends[i], err = s.sendHead(ctx, call{path: path}, r)
+			return err
+		})
+	}
+	err := group.Wait()
+	if failed, ok := errors.AsType[*callError](err); ok {
+		if status := failed.refusal.status; unsupported(failed.refusal) || status == http.StatusBadRequest || status == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		}
+	}
+	for i := 1; i < parts; i++ {
+		ends[i] += ends[i-1]
+	}
+	return ends, err
+}
