@@ -12,12 +12,15 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
 - [A busy Python client was lost when all members were replaced quickly](python-lost-by-quick-replacement.md)
 - [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
+- [A census counted the reply of a member that had since lost its disk](census-counted-a-lost-disks-reply.md)
 - [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
 - [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
 - [A client stayed 5 s at a door that reached fewer shards](a-client-stayed-at-a-door-that-reached-fewer-shards.md)
+- [A client that had checked a file once missed later damage to its page headers](python-remembered-file-has-unguarded-headers.md)
 - [A client with no credential could exhaust a secured node's memory](requests-decoded-before-the-check.md)
 - [A client's calls for a lost shard held up its others](calls-for-a-lost-shard-held-up-the-others.md)
 - [A cluster deleted files that a related cluster's backup or export named](related-clusters-backups-and-exports.md)
+- [A column from `pandas.cut` was refused with no cause](python-categories-of-intervals.md)
 - [A column named `__filename` made every query fail](parquet-reserved-column-name.md)
 - [A completion that raced with an abort reported success](store-completion-races-abort.md)
 - [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
@@ -30,6 +33,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
 - [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
 - [A dataset lost NaN rows once it was passed on](python-nan-passed-on.md)
+- [A dataset that was made from a snapshot's lost its guards](python-derived-dataset-sheds-its-guards.md)
 - [A dataset that was registered with DuckDB by hand lost rows](duckdb-dataset-by-hand.md)
 - [A decimal key found no rows](python-decimal-key.md)
 - [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
@@ -89,6 +93,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A purge with long keys stalled its shard](a-purge-with-long-keys-stalled-its-shard.md)
 - [A range that the server cut short was taken for the object's end](capped-ranges.md)
 - [A read crashed a shard's only holder](read-panics-lone-holder.md)
+- [A read in an exit handler called a sound file corrupt](python-read-in-an-exit-handler.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
 - [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
@@ -156,6 +161,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
 - [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
+- [Damage to an imported file that was uploaded in parts went unseen (partly open)](import-uploaded-in-parts-is-never-checked.md)
 - [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
 - [DuckDB's own filters lost rows of the view](duckdb-filters-lose-rows.md)
 - [Each change of leader began a quarantine's ten minutes anew](failovers-put-off-a-quarantine.md)
@@ -185,6 +191,8 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
 - [Python called a sound file damaged](python-wrong-total-of-rows.md)
 - [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
+- [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
+- [Python reads a sealed file one request at a time (open)](python-sealed-file-one-request-at-a-time.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
@@ -194,6 +202,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
 - [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
 - [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
+- [Sound files with the first layout of seal were called damaged](parquet-first-seal-refused.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)

@@ -37,7 +37,7 @@ func (c *Census) Record(from uint64, s *wire.Standing) {
 	c.trusting = c.trusting || s.GetOverride()
 }
 
-// Forget drops the reply of a donor that has failed, so that it is waited for again.
+// Forget drops the reply of a donor that has failed, or of a generation that is superseded, so that it is waited for again.
 func (c *Census) Forget(member uint64) { delete(c.standings, member) }
 
 // Missing lists the members that have not replied.

@@ -76,6 +76,9 @@ func (r *Replica) learn(p *peer, generation *wire.Generation) {
 		if r.raft != nil {
 			p.predecessor = known
 		}
+		if r.census != nil {
+			r.census.Forget(p.id) // The disk that replied may be lost, and with it the refusal of this seat's earlier generations.
+		}
 		r.route()
 	}
 }

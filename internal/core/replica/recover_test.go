@@ -213,6 +213,35 @@ func TestAReplacedMachineThatReturnsMustRecover(t *testing.T) {
 	w.require(t, n.waits("no reply from n1."), "the old machine took part without the replacement's entries")
 }
 
+// A member that has lost its disk since it replied no longer refuses the seat's old holder. With it and one
+// that never heard, that holder would have a majority of five, beside the new one's.
+func TestACensusCountsNoReplyFromADiskThatWasLostSince(t *testing.T) {
+	w := running(t, 1, 5)
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
+	recovering, forgetful, witness := others[0], others[1], others[2]
+	reachOnly := func(peers ...*node) {
+		w.isolate(recovering, true, true)
+		for _, p := range peers {
+			w.cut[recovering.id][p.id], w.cut[p.id][recovering.id] = false, false
+		}
+	}
+	reachOnly(forgetful)
+	recovering.loseDisk(fakeDisk{})
+	recovering.start()
+	w.run(time.Second)
+	reachOnly()
+	w.run(time.Second)
+	forgetful.loseDisk(fakeDisk{})
+	forgetful.start()
+	w.require(t, w.runUntil(5*time.Second, func() bool { return !forgetful.recovering() }), "the second member did not recover")
+	reachOnly(leader, witness)
+	w.run(2 * time.Second)
+	w.require(t, recovering.recovering(), "it started while only two of the four others refuse its earlier generation")
+	w.heal()
+	w.require(t, w.runUntil(5*time.Second, func() bool { return !recovering.recovering() }), "it did not recover")
+}
+
 func TestMessagesFromBeforeARecoveryAreRefused(t *testing.T) {
 	w := running(t, 1, 3)
 	n, leader := w.nodes[1], w.leader()
