@@ -9,9 +9,12 @@ import (
 
 // Nothing overtakes what a connection has taken, and on a slow link one large entry takes longer than an election
 // timeout. So heartbeats have a connection of their own. But a leader whose links cannot carry its load should lose
-// its place to one whose links can, so they wait behind the entries once those have long been late.
+// its place to one whose links can, so they wait behind the entries while those are stuck, or once they have long been late.
 
 const (
+	// A connection is stuck after this many pings with no receipt. That leaves time for an election before it is
+	// replaced. A false alarm costs only the heartbeats that are sent before the next receipt.
+	stuckPings = 2
 	// Parcels are late if those that were queued this many pings ago have not all arrived.
 	latePings = int(time.Second / timing.LinkPing)
 	// The largest entry crosses a link of 10 Mbit/s in less than this.
@@ -45,7 +48,7 @@ func (b *backlog) reset() {
 
 // forHeartbeats returns the link that a heartbeat takes, given that of the entries.
 func (l *link) forHeartbeats() *link {
-	if h := l.heartbeats; h != nil && h.connected.Load() && l.backlog.lateFor.Load() < maxLatePings {
+	if h := l.heartbeats; h != nil && h.connected.Load() && l.silentPings.Load() < stuckPings && l.backlog.lateFor.Load() < maxLatePings {
 		return h
 	}
 	return l

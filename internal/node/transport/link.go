@@ -31,9 +31,6 @@ const (
 	// time, keeps this process's own pauses from being blamed on the peer.
 	maxSilentPings = timing.SilentLinkPings
 
-	// A connection that falls silent may only have been too slow for a large message. If one of this many next attempts succeeds, it sends all but small parcels in pieces.
-	maxSlowAttempts = 3
-
 	minRedialWait = 10 * time.Millisecond
 	// A shorter outage, such as init or a restart, is not worth a warning.
 	reportOutageAfter = time.Second
@@ -55,6 +52,8 @@ type link struct {
 	heartbeats *link
 	connected  atomic.Bool
 	backlog    backlog
+	// silentPings counts those since the connection's last receipt.
+	silentPings atomic.Int32
 
 	mu          sync.Mutex
 	queue       []queuedParcel
@@ -126,8 +125,8 @@ func (l *link) discardQueue() {
 // An attempt that is refused says nothing about other connections, and their callers get the same refusal.
 func (l *link) run(ctx context.Context, failed func(broken bool)) {
 	wait, reported, lostAt := minRedialWait, "", time.Now()
-	for slowAttempts := 0; ; slowAttempts-- {
-		err := l.connect(ctx, slowAttempts > 0, func() {
+	for {
+		err := l.connect(ctx, func() {
 			if reported != "" {
 				l.logger.Info("peer is reachable")
 			}
@@ -138,9 +137,6 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		}
 		if wait == minRedialWait {
 			lostAt = time.Now()
-			if errors.Is(err, errSilent) {
-				slowAttempts = 1 + maxSlowAttempts
-			}
 		}
 		if silent := errors.Is(err, errSilent); silent || wait == minRedialWait {
 			failed(!silent)
@@ -162,7 +158,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 }
 
 // connect dials, and sends until the connection fails or falls silent.
-func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
+func (l *link) connect(ctx context.Context, accepted func()) error {
 	address := l.peer.address()
 	conn, err := l.peer.dial()
 	if err != nil {
@@ -174,8 +170,8 @@ func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
-	var silentPings atomic.Int32
-	wg.Go(func() { cancel(l.watch(ctx, address, &silentPings)) })
+	l.silentPings.Store(0)
+	wg.Go(func() { cancel(l.watch(ctx, address)) })
 	var first *wire.Receipt
 	stream, err := wire.NewPeerClient(conn).Carry(ctx)
 	if err == nil {
@@ -188,14 +184,14 @@ func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
 		accepted()
 		l.connected.Store(true)
 		defer l.connected.Store(false)
-		wg.Go(func() { l.send(ctx, stream, largestWhole(first.TakesPieces, slow)) })
+		wg.Go(func() { l.send(ctx, stream, largestWhole(first.TakesPieces)) })
 		if l.heartbeats != nil && first.HasHeartbeatLane {
 			l.heartbeats.discardQueue()
 			wg.Go(func() { l.heartbeats.run(ctx, func(bool) {}) })
 		}
 	}
 	for err == nil {
-		silentPings.Store(0)
+		l.silentPings.Store(0)
 		var receipt *wire.Receipt
 		receipt, err = stream.Recv()
 		l.backlog.arrived.Store(receipt.GetParcels())
@@ -204,7 +200,7 @@ func (l *link) connect(ctx context.Context, slow bool, accepted func()) error {
 	return context.Cause(ctx)
 }
 
-func (l *link) watch(ctx context.Context, address string, silentPings *atomic.Int32) error {
+func (l *link) watch(ctx context.Context, address string) error {
 	ticker := time.NewTicker(timing.LinkPing)
 	defer ticker.Stop()
 	for {
@@ -213,7 +209,7 @@ func (l *link) watch(ctx context.Context, address string, silentPings *atomic.In
 			return nil
 		case <-ticker.C:
 		}
-		if silentPings.Add(1) > maxSilentPings {
+		if l.silentPings.Add(1) > maxSilentPings {
 			return errSilent
 		}
 		if l.peer.address() != address {

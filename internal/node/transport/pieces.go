@@ -10,18 +10,15 @@ import (
 // Every parcel passes through here, so no message is too large to arrive. One that a peer refused would be sent
 // again for ever, and if it were an entry, its shard would commit nothing more.
 
-// A receipt can follow each piece, so a link of 300 kbit/s does not seem silent.
+// A receipt can follow each piece, so a link of 300 kbit/s does not seem silent, nor one of 1 Mbit/s stuck.
 const pieceBytes = 32 << 10
 
 // largestWhole returns the size above which a connection sends a parcel in pieces.
-func largestWhole(takesPieces, slow bool) int {
-	switch {
-	case !takesPieces:
-		return wire.MaxMessageBytes
-	case slow:
+func largestWhole(takesPieces bool) int {
+	if takesPieces {
 		return pieceBytes
 	}
-	return maxParcelBytes
+	return wire.MaxMessageBytes
 }
 
 func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel, wholeBytes int) error {

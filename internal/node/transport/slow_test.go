@@ -5,12 +5,15 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // slowConn writes 400 kB a second at most.
@@ -99,4 +102,27 @@ func TestHeartbeatsWaitBehindEntriesThatHaveLongBeenLate(t *testing.T) {
 	if got != [...]bool{true, true, false, true} {
 		t.Errorf("a little behind, late for 8 s, late for 12 s, and caught up: heartbeats had their own lane: %v", got)
 	}
+}
+
+func TestHeartbeatsWaitBehindStuckEntriesForLongEnoughToElect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &peer{addresses: NewAddressBook(&wire.Identity{Genesis: &tampv1.Genesis{}}, nil, nil)}
+		l := newLink(p, wire.Lane_LANE_REPLICA, nil)
+		l.heartbeats = newLink(p, wire.Lane_LANE_HEARTBEAT, nil)
+		l.heartbeats.connected.Store(true)
+		dropped := make(chan error, 1)
+		go func() { dropped <- l.watch(t.Context(), p.address()) }()
+		var passed, waited time.Duration
+		for synctest.Wait(); len(dropped) == 0; synctest.Wait() {
+			if l.forHeartbeats() == l {
+				waited += timing.Tick
+			} else {
+				passed += timing.Tick
+			}
+			time.Sleep(timing.Tick)
+		}
+		if election := timing.MaxElectionTicks * timing.Tick; passed == 0 || passed > election || waited <= election {
+			t.Errorf("with no receipt, heartbeats passed for %v, and waited for %v before the connection was replaced", passed, waited)
+		}
+	})
 }
