@@ -1049,7 +1049,9 @@ type Standing struct {
 	// The sender counted the receiver's disk in an operator's override, which so covers the receiver too.
 	Override bool `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
 	// The generation of the receiver's seat that the sender, running, knew until it heard of the present one. Unset if it cannot tell.
-	Predecessor   *Generation `protobuf:"bytes,7,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor *Generation `protobuf:"bytes,7,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// The sender's own census is not over, so few may know its generation. An earlier release does not say.
+	Recovering    bool `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1133,13 @@ func (x *Standing) GetPredecessor() *Generation {
 		return x.Predecessor
 	}
 	return nil
+}
+
+func (x *Standing) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 // Asks for the entries that follow a position.
@@ -1619,7 +1628,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\a\n" +
-	"\x05Hello\"\xaf\x02\n" +
+	"\x05Hello\"\xcf\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x04last\x12)\n" +
@@ -1627,7 +1636,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vgenerations\x18\x04 \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12-\n" +
 	"\abarrier\x18\x05 \x01(\v2\x13.tamp.wire.PositionR\abarrier\x12\x1a\n" +
 	"\boverride\x18\x06 \x01(\bR\boverride\x127\n" +
-	"\vpredecessor\x18\a \x01(\v2\x15.tamp.wire.GenerationR\vpredecessor\"B\n" +
+	"\vpredecessor\x18\a \x01(\v2\x15.tamp.wire.GenerationR\vpredecessor\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\b \x01(\bR\n" +
+	"recovering\"B\n" +
 	"\x05Fetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\xa2\x01\n" +

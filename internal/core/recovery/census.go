@@ -77,20 +77,37 @@ func (c *Census) Proof() (Proof, bool) {
 			}
 		}
 	}
-	switch {
-	case c.complete() && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
+	binding := len(c.standings) - len(c.unwitnessed())
+	switch all := binding == len(c.members); {
+	case all && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
 		// A committed entry is on a majority, so on some intact disk, and the best log has it.
 		return best, true
-	case c.complete() && best.Target.Term == 0 && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
+	case all && best.Target.Term == 0 && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
 		// The group's birth: init has reached a member, and nobody has an entry yet. A restored
 		// cluster starts from a snapshot of term 0, which init gives to every member alike.
 		return best, true
-	case hasBarrier && len(c.standings)-1 >= c.majority():
+	case hasBarrier && binding-1 >= c.majority():
 		// A majority of the others has an entry newer than this generation, and refuses the earlier generations.
 		return barrier, true
 	default:
 		return best, c.trusting && c.Trustworthy()
 	}
+}
+
+// unwitnessed lists the recovering members whose generation some other reply does not know. If one of those lost its
+// disk, its next generation could rank lower, and nothing would show that it has forgotten its reply.
+func (c *Census) unwitnessed() (members []uint64) {
+	for place, id := range slices.Sorted(slices.Values(c.members)) {
+		s := c.standings[id]
+		isUnaware := func(other uint64) bool {
+			known := c.standings[other].GetGenerations()
+			return other != c.self && place < len(known) && CompareGenerations(known[place], s.GetGenerations()[place]) < 0
+		}
+		if s.GetRecovering() && slices.ContainsFunc(c.members, isUnaware) {
+			members = append(members, id)
+		}
+	}
+	return members
 }
 
 // Trust makes the replies count as a proof, on an operator's word, as long as they are Trustworthy.
@@ -112,13 +129,15 @@ func (c *Census) Explain(name func(member uint64) string) string {
 	if len(names) == 1 {
 		them = "it"
 	}
-	switch {
+	switch unwitnessed := c.unwitnessed(); {
 	case !c.complete() && c.Trustworthy():
 		return fmt.Sprintf("no reply from %s. Start %s; only if that can never be done, override, "+
 			"which trusts the disks that replied and may lose acknowledged changes", missing, them)
 	case !c.complete():
 		return fmt.Sprintf("no reply from %s, and only %d of %d disks are known to hold data. "+
 			"Start %s, with an empty disk in place of any that is lost", missing, held, len(c.members), them)
+	case len(unwitnessed) > 0:
+		return fmt.Sprintf("%s is recovering too, and some members have not heard of that. Check that all of them run and reach each other", name(unwitnessed[0]))
 	case held > 0:
 		return fmt.Sprintf("%d of %d disks are empty, damaged or old copies, so acknowledged changes may be lost. "+
 			"Bring the right disks back, or override to go on with what is left",

@@ -154,7 +154,7 @@ func (r *Replica) answerHellos() {
 		}
 		p.owed = false
 		s := r.standing()
-		s.Predecessor = p.predecessor
+		s.Predecessor, s.Recovering = p.predecessor, r.census != nil
 		if p.barrier.Term == r.log.term && p.barrier.Index != 0 && p.barrier.Index <= r.log.commit {
 			s.Barrier = p.barrier.Wire()
 		}
