@@ -58,6 +58,9 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.renew(l, late)
 		}},
 		{"an erasure keeps the version only if its cell has merged to nothing", "version went back", func(s *script, excused bool) {
+			// An earlier run that merged to nothing excuses no later erasure.
+			earlier := s.grant(pollCall(), &tampv1.Job{Id: 8, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{s.ingestKeys("z=")}})
+			s.answer(commitCall(&tampv1.CommitRequest{Token: earlier.GetToken(), Drops: &tampv1.Drops{Tombstones: 1}}), committed)
 			a := s.ingestKeys("a=")
 			read := []*tampv1.CellVersion{{Written: s.version}}
 			if excused {

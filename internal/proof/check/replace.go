@@ -186,10 +186,11 @@ func (t *table) erasesRuns(l *lease) bool {
 	if l.result.swap == nil {
 		return false
 	}
-	emptied := func(job *lease) bool {
-		return job.result != nil && len(job.result.files) == 0 && job.result.first.sent < l.acknowledged.received
-	}
-	for cell := range l.result.swap.read {
+	for cell, written := range l.result.swap.read {
+		emptied := func(job *lease) bool {
+			took := slices.ContainsFunc(job.inputs, func(f *file) bool { return f.written.version == 0 || f.written.version >= written })
+			return took && job.result != nil && len(job.result.files) == 0 && job.result.first.sent < l.acknowledged.received
+		}
 		if !slices.ContainsFunc(t.attempts[cell], emptied) {
 			return true
 		}
