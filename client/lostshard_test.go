@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -109,5 +110,34 @@ func TestALostShardsRenewalsLeaveRoomForOtherShards(t *testing.T) {
 		if unanswered >= nodeLimit || answered != 2*healthy {
 			t.Errorf("%d calls for the healthy shard were sent, and %d for the lost one", answered, unanswered)
 		}
+	})
+}
+
+func TestSeveralLostShardsLeaveRoomForAHealthyOne(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		const healthy = 13
+		passed := false
+		ask := func(shard uint32, leases uint64) {
+			for counter := range leases {
+				token := &tampv1.Token{Shard: shard, Counter: counter}
+				c.Send(func(*tampv1.Call, *tampv1.Answer) {},
+					&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}},
+					&tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: token}}})
+			}
+			for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
+				frame, _ := cluster.Within(100 * time.Millisecond)
+				passed = passed || slices.ContainsFunc(frame.Calls, func(call *tampv1.Call) bool { return call.GetCommit().GetToken().GetShard() == healthy })
+			}
+		}
+		ask(0, 9000)
+		for shard := uint32(1); shard < healthy; shard++ {
+			ask(shard, 150)
+		}
+		ask(healthy, 1)
+		var wrong error
+		if !passed {
+			wrong = errors.New("the healthy shard's result was not sent")
+		}
+		known.Bug(t, wrong)
 	})
 }
