@@ -53,15 +53,38 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 		}
 		return nil
 	})
-	if err != nil || last == nil {
+	if err != nil {
 		return err
+	}
+	if last == nil {
+		return t.checkSequencesGoOn(ctx, conn)
 	}
 	isLast := func(f *tampv1.File) bool { return f.Path == last.Files[0].Path }
 	if slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
 		return nil
 	}
+	return t.otherManifest(last.Files[0].Path)
+}
+
+// checkSequencesGoOn is for an import of which only sequences have come. They go first.
+func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) error {
+	named := map[string]uint64{}
+	for _, s := range t.Sequences {
+		named[s.GetProducer()] = s.GetLast()
+	}
+	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, Sequences: true}, func(part *tampv1.Listing) error {
+		for _, s := range part.GetSequences() {
+			if named[s.GetProducer()] < s.GetLast() {
+				return t.otherManifest(s.GetProducer())
+			}
+		}
+		return nil
+	})
+}
+
+func (t *importing) otherManifest(names string) error {
 	return fmt.Errorf("table %q has an unfinished import of another manifest, which names %q. Import that one again first, "+
-		"or give up on its rest by importing a manifest with only the table's spec", t.Name, last.Files[0].Path)
+		"or give up on its rest by importing a manifest with only the table's spec", t.Name, names)
 }
 
 // checkRetention refuses a table that would drop windows which the manifest's would keep.
