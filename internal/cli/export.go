@@ -151,12 +151,15 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	return nil
 }
 
-// keepBackup marks a backup as exported. Only its own cluster expires it, so one that is gone need not know.
+// keepBackup marks a backup as exported.
 func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.Vault, id backup.ID) error {
-	if err := vault.ClaimForExport(ctx, id); err != nil || c.ClusterGone {
+	if err := vault.ClaimForExport(ctx, id); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x to confirm the mark. If it can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
+	if c.ClusterGone {
+		return vault.ConfirmExportBesideAGoneCluster(ctx, chores.Machine{}, id)
+	}
+	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x, and for any that it was restored from, to confirm the mark. If one can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
 	err := vault.ConfirmExport(ctx, chores.Machine{}, id)
 	if errors.Is(err, backup.ErrUnconfirmed) {
 		return fmt.Errorf(`%w. Start it, or see "tamp status", and repeat this. If it can never run again, add --cluster-gone`, err)

@@ -54,6 +54,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
 - [A large entry on a slow link silenced its leader](a-large-entry-on-a-slow-link-silenced-its-leader.md)
 - [A large imported run could not be restored](table-restore-large-run.md)
+- [A leader with stuck entries kept its place](a-leader-with-stuck-entries-kept-its-place.md)
 - [A leak of leases under many names stopped every table](a-leak-under-many-names-stopped-every-table.md)
 - [A limited credential restored another team's table, and saw its formats](limited-credential-and-backups.md)
 - [A listing never got through a slow link](plain-calls-on-a-slow-link.md)
@@ -95,6 +96,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A read crashed a shard's only holder](read-panics-lone-holder.md)
 - [A read in an exit handler called a sound file corrupt](python-read-in-an-exit-handler.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
+- [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
 - [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
 - [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
@@ -157,6 +159,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An upload hid the columns of imported files](parquet-upload-hides-columns.md)
 - [Another address of the same store released a copy of the cluster](move-released-a-copy.md)
 - [Another import ended an interrupted one](another-import-ended-an-interrupted-one.md)
+- [Another manifest ended an import of which only the sequences had come](import-ended-after-its-sequences.md)
 - [At level 1, a resent duplicate was late](a-resent-duplicate-was-late-at-level-1.md)
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
@@ -200,6 +203,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Retention believed a clock that ran fast](fast-clock-drops-live-windows.md)
 - [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
+- [Several lost shards still stop a Go client's calls to healthy ones](several-lost-shards-stop-a-client.md)
 - [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
 - [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
 - [Sound files with the first layout of seal were called damaged](parquet-first-seal-refused.md)
@@ -213,6 +217,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The collector deleted the only copy of rows behind two missing outputs](only-copy-behind-two-missing-outputs.md)
 - [The digest left out much of the state](the-digest-left-out-much-of-the-state.md)
 - [The example engine confirmed a row that made its table unreadable](example-engine-long-row.md)
+- [The export of a drill's own backup waited only for the drill](drills-backup-export-unconfirmed.md)
 - [The fresh manifest of a two-step move was refused](a-fresh-manifest-refused-for-its-sequences.md)
 - [The last step of a restore advised deleting an exported backup](advice-freed-an-exported-backup.md)
 - [The manual's pipe for corrections erased rows when one of its programs failed](pipe-replaces-a-cell-with-part-of-it.md)

@@ -27,7 +27,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -374,24 +373,6 @@ func (v *Vault) claim(ctx context.Context, id ID, name string) error {
 // ClaimForExport keeps a backup, and so its files, until it is deleted.
 func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
 	return v.claim(ctx, id, exportedName)
-}
-
-// ErrUnconfirmed means that a backup's cluster has left no stamp after a claim.
-var ErrUnconfirmed = errors.New("the backup's cluster has not stamped the store, so it would not notice if the store lost the mark")
-
-// ConfirmExport follows ClaimForExport. It succeeds only once the backup's cluster would notice a rollback that took the claim.
-func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) error {
-	switch stamped, err := v.records(id.Cluster).AwaitStamp(ctx, env, stamp.LongestSilence); {
-	case err != nil:
-		return err
-	case !stamped:
-		return ErrUnconfirmed
-	}
-	in, err := v.Find(ctx, id)
-	if err == nil && !in.Exported {
-		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)
-	}
-	return err
 }
 
 // FindComplete fails unless the backup can be restored.

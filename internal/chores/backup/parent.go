@@ -40,6 +40,22 @@ func (w *ParentWatch) Confirm(ctx context.Context, env chores.Env, vault *Vault,
 	return err
 }
 
+// Expect comes before an export's mark, so that a parent which is stopped has it refused with nothing changed.
+func (w *ParentWatch) Expect(ctx context.Context, env chores.Env, vault *Vault, genesis *tampv1.Genesis) error {
+	source, err := ParseID(genesis.GetRestoredFrom())
+	if err != nil {
+		return nil //nolint:nilerr // The cluster was not restored.
+	}
+	since := env.Now()
+	w.mu.Lock()
+	heard := !w.silent && since.Sub(w.began) < time.Minute
+	w.mu.Unlock()
+	if heard {
+		return nil
+	}
+	return w.await(ctx, env, vault, source, since)
+}
+
 func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID, since time.Time) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -50,6 +50,20 @@ func TestADrillsExportIsRefusedBesideAStoppedCluster(t *testing.T) {
 	})
 }
 
+func TestTheExportOfADrillsBackupNeedsItsParentToo(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		drill := c.restore(c.backUp()).settled()
+		time.Sleep(time.Minute)
+		id := drill.backUp()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.must(c.vault().ConfirmExport(c.Context(), chores.Machine{}, id))
+		c.stop()
+		if err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); !errors.Is(err, backup.ErrUnconfirmed) {
+			t.Errorf("beside a stopped parent the export gave %v", err)
+		}
+	})
+}
+
 func TestARestoredClusterWaitsForNoParentThatIsGoneAndNoticesALostRecord(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		id := c.backUp()

@@ -51,6 +51,11 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
+	if req.GetExported() && !parentGone {
+		if err := s.expectParent(ctx); err != nil {
+			return nil, err
+		}
+	}
 	s.locateRemoval(ctx, req)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {

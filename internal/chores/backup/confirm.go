@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// ErrUnconfirmed means that a backup's cluster has left no stamp after a claim.
+var ErrUnconfirmed = errors.New("the backup's cluster, or one that it was restored from, has not stamped the store, so it would not notice if the store lost the mark")
+
+// ConfirmExport follows ClaimForExport. It succeeds only once every cluster that could delete the backup's files would notice
+// a rollback that took the claim: its own, and those that that was restored from.
+func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) error {
+	return v.confirmExport(ctx, env, id, false)
+}
+
+// ConfirmExportBesideAGoneCluster is ConfirmExport on an operator's word that a silent cluster can never run again.
+// If there are several, that may be any of them, so each is given a short time.
+func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.Env, id ID) error {
+	return v.confirmExport(ctx, env, id, true)
+}
+
+func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone bool) error {
+	backups, err := v.List(ctx)
+	if err != nil {
+		return err
+	}
+	clusters := []uint64{id.Cluster}
+	for i := 0; i < len(clusters); i++ {
+		for _, in := range backups {
+			if slices.Contains(in.RestoredAs, tampv1.FormatClusterID(clusters[i])) && !slices.Contains(clusters, in.ID.Cluster) {
+				clusters = append(clusters, in.ID.Cluster)
+			}
+		}
+	}
+	patience := stamp.LongestSilence
+	if gone {
+		if patience = stamp.UsualSilence; len(clusters) == 1 {
+			return nil
+		}
+	}
+	for _, cluster := range clusters {
+		switch stamped, err := v.records(cluster).AwaitStamp(ctx, env, patience); {
+		case err != nil:
+			return err
+		case !stamped && !gone:
+			return ErrUnconfirmed
+		}
+	}
+	in, err := v.Find(ctx, id)
+	if err == nil && !in.Exported {
+		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)
+	}
+	return err
+}
