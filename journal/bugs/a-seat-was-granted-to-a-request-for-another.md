@@ -9,6 +9,8 @@ and that one's holder granted it. It takes a move that was cancelled and a secon
 
 **Fix.** The request names its seat. An earlier release ignores that, so the new holder also refuses a grant unless the grantor has it as the holder of the seat that it asked for.
 
+A second model saw the same gap in the request of a census that waits, and that is now refused too.
+
 **Cost.** One field.
 
-**Test.** `TestASeatIsNotGrantedToARequestForAnother`.
+**Test.** `TestASeatIsNotGrantedToARequestForAnother` and `TestASeatIsNotGrantedLateToARequestForAnother`.

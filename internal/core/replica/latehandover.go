@@ -62,7 +62,7 @@ func (r *Replica) tickLateHandover() {
 }
 
 func (r *Replica) grantLate(m *wire.SeatRequest) {
-	if h := &r.handover; recovery.SameGeneration(h.unclaimed, m.GetPredecessor()) {
+	if h := &r.handover; m.GetSuccessor().GetSeat() == r.seat && recovery.SameGeneration(h.unclaimed, m.GetPredecessor()) {
 		h.unclaimed = nil
 		r.depart(m.GetSuccessor(), m.GetHandover())
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -60,6 +61,24 @@ func TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember(t *testing.T) {
 		if !w.movesAreOver() || !w.progresses(5*time.Second) {
 			t.Errorf("seed %d: the group is not whole again: %s", seed, w.describe())
 		}
+	}
+}
+
+// Every seat's first generation is the same, so only the seat tells whose state is asked for.
+func TestASeatIsNotGrantedLateToARequestForAnother(t *testing.T) {
+	w := running(t, 1, 3)
+	old, other := w.followers()[0], w.followers()[1]
+	first := old.replica.GenerationsOnTheWire()[old.id-1]
+	old.pausedUntil = w.now + 4*time.Second
+	to := w.beginCensus(t, old)
+	w.cut[to.id][old.id] = true
+	w.run(4 * time.Second)
+	for _, seat := range []uint64{other.id, old.id} {
+		request := &wire.SeatRequest{Epoch: 1, Handover: seat, Predecessor: first, Successor: &wire.Generation{Generation: 1, Seat: seat, Holder: to.id, Epoch: 1}}
+		old.replica.Receive(w.now, to.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_SeatRequest{SeatRequest: request}})
+	}
+	if w.run(time.Second); old.disk.state.GetHandover() != old.id {
+		t.Errorf("the holder of seat %d has granted the request for seat %d", old.id, old.disk.state.GetHandover())
 	}
 }
 
