@@ -27,11 +27,12 @@ func TestOnlyABusyLoopHasItsHeartbeatsRepeatedAndNotForEver(t *testing.T) {
 	} {
 		repeats := 0
 		r := newHeartbeatRepeater(func(uint64, *wire.ReplicaMessage) { repeats++ })
-		// It has just had a long turn.
-		for range timing.RepeatTicks {
-			r.tick()
+		if name == "a leader" { // Only one that has just had a long turn gets them all.
+			for range timing.RepeatTicks {
+				r.tick()
+			}
+			r.tickTaken()
 		}
-		r.tickTaken()
 		for _, m := range c.sent {
 			r.note(2, m)
 		}
