@@ -12,6 +12,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
 - [A busy Python client was lost when all members were replaced quickly](python-lost-by-quick-replacement.md)
 - [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
+- [A census counted a generation that nobody else knew](census-counted-an-unknown-generation.md)
 - [A census counted the reply of a member that had since lost its disk](census-counted-a-lost-disks-reply.md)
 - [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
 - [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
@@ -210,6 +211,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
+- [The balancer undoes a starved leader's handover](balancer-undoes-a-starved-handover.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)

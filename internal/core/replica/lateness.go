@@ -10,7 +10,7 @@ import (
 
 // A job's start takes several turns of its leader, so one that has a turn only now and then must give up the lead, though it keeps
 // its term. But a handover makes every door resend, and where all members are short of CPU that only adds to the load.
-// So it goes only to a member that has long been on time. The one that gave it up has not, so the lead cannot flap.
+// So it goes only to a member that has long been on time. The one that gave it up has not, so this rule never gives it back.
 
 const (
 	// One pause counts for no more than this, so it takes two in quick succession to be starved.
