@@ -34,7 +34,8 @@ import (
 const (
 	// Members report, and the picture is updated, this often.
 	period = time.Second
-	// A member whose ticks or disk stood still for stallAfter is given no shard for stallMemory.
+	// A member whose ticks or disk stood still for stallAfter is given no shard for stallMemory. Nor is one
+	// that was so starved that its replicas would hand over.
 	stallAfter  = 500 * time.Millisecond
 	stallMemory = 15 * time.Second
 	// The leader of this shard decides.
@@ -80,6 +81,7 @@ type Balancer struct {
 	// applied holds, by shard, how many commands the member's replica had applied at the last report.
 	applied      map[uint32]uint64
 	stalledUntil time.Duration
+	lateness     timing.Lateness
 
 	paused bool
 	// unevenSince is when a worthwhile move was first seen, or 0 if there is none.
@@ -100,7 +102,7 @@ func New(now time.Duration, member uint64, shards uint32, env Env) *Balancer {
 func (b *Balancer) Tick(now time.Duration) (changed bool) {
 	due := b.tickedAt.Truncate(timing.Tick) + timing.Tick
 	late := max(0, now-due)
-	if late >= stallAfter {
+	if b.lateness.Tick(now); late >= stallAfter || b.lateness.Starved() {
 		b.stalledUntil = now + stallMemory
 	}
 	b.tickedAt, b.late, b.ticks = now, b.late+min(late, stallAfter), b.ticks+1

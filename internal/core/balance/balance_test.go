@@ -38,7 +38,7 @@ type machine struct {
 	// capacity is in commands a second, counted as the balancer does.
 	capacity                 float64
 	down, replaying, lagging bool
-	sheds                    bool
+	sheds, frozen            bool
 	diskWait                 time.Duration
 	// In each of its cycles, Go's collector takes the processors for a time.
 	marksFor, markCycle time.Duration
@@ -125,7 +125,7 @@ func (c *cluster) run(d time.Duration) (moves int) {
 			if m.marksFor > 0 && (c.now+time.Duration(m.id)*2900*time.Millisecond)%m.markCycle < m.marksFor {
 				late = max(late, 15)
 			}
-			if !m.down {
+			if !m.down && !m.frozen {
 				m.balancer.Tick(c.now + time.Duration(late*float64(time.Millisecond)))
 			}
 		}
@@ -332,5 +332,27 @@ func TestALateRequestIsVoid(t *testing.T) {
 	c.machines[1].balancer.Receive(c.now, 1, late)
 	if c.run(10 * time.Second); c.moves != 0 {
 		t.Errorf("%d leaders moved", c.moves)
+	}
+}
+
+// Its replicas hand over in each burst, so a shard that it was given would only come back.
+func TestAMemberThatIsStarvedInBurstsIsGivenNoShard(t *testing.T) {
+	c := newCluster(3, 24, 1)
+	c.run(time.Minute)
+	c.takeFrom(1)
+	for range 10 {
+		for range 3 {
+			c.machines[0].frozen = true
+			c.run(250 * time.Millisecond)
+			c.machines[0].frozen = false
+			c.run(timing.Tick)
+		}
+		c.run(6 * time.Second)
+	}
+	if leads := c.leads(); leads[0] != 0 {
+		t.Fatalf("while it is starved every 7 s, they lead %v", leads)
+	}
+	if c.run(time.Minute); !slices.Equal(c.leads(), []int{8, 8, 8}) {
+		t.Errorf("a minute after the last burst they lead %v", c.leads())
 	}
 }

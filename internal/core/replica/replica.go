@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -41,7 +42,7 @@ type Replica struct {
 
 	handover  handover
 	election  election
-	lateness  lateness
+	lateness  timing.Lateness
 	alignment alignment
 	applier   applier
 	snapshots snapshots
@@ -154,7 +155,7 @@ func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
 func (r *Replica) Tick(now time.Duration) {
 	r.ticks++
 	r.reads.now = now
-	r.lateness.tick(now)
+	r.lateness.Tick(now)
 	r.tickRecovery()
 	r.tickArrival()
 	r.tickLateHandover()
@@ -275,7 +276,7 @@ func (r *Replica) peer(id uint64) *peer {
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
-		m.Punctual = r.lateness.punctual()
+		m.Punctual = r.lateness.Punctual()
 	}
 	return envelope{to: p.member, message: m}
 }

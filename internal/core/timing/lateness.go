@@ -1,0 +1,43 @@
+package timing
+
+import "time"
+
+const (
+	// One pause counts for no more than this, so it takes two in quick succession to be starved.
+	maxLateness = 300 * time.Millisecond
+	// These are of the moving average.
+	starvedLateness, punctualLateness = 100 * time.Millisecond, 15 * time.Millisecond
+	punctualTicks                     = uint64(2 * time.Second / Tick)
+	// One that has been starved must be on time for this long.
+	starvedTicks = uint64(30 * time.Second / Tick)
+)
+
+// Lateness measures how late a machine's ticks come.
+type Lateness struct {
+	tickedAt, average time.Duration
+	// owed is how many more ticks must come on time before the replica is punctual.
+	owed uint64
+}
+
+// Tick takes the time of each tick.
+func (l *Lateness) Tick(now time.Duration) {
+	if l.tickedAt == 0 {
+		l.tickedAt, l.owed = now, punctualTicks
+	}
+	late := min(max(now-l.tickedAt-Tick, 0), maxLateness)
+	l.tickedAt, l.average = now, l.average+(late-l.average)/4
+	switch {
+	case l.Starved():
+		l.owed = starvedTicks
+	case l.average > punctualLateness:
+		l.owed = max(l.owed, punctualTicks)
+	case l.owed > 0:
+		l.owed--
+	}
+}
+
+// Starved reports whether a leader with such ticks would hand over.
+func (l *Lateness) Starved() bool { return l.average >= starvedLateness }
+
+// Punctual reports whether the ticks have long been on time.
+func (l *Lateness) Punctual() bool { return l.tickedAt != 0 && l.owed == 0 }
