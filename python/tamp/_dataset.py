@@ -5,7 +5,6 @@ import itertools
 import os
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -21,6 +20,7 @@ from ._mending import mended_footer
 from ._newest import without_overwritten
 from ._opening import File, Opener, with_footer
 from ._options import Options
+from ._pool import Pool
 from ._ranges import for_pyarrow, headers_in
 from ._run import sort_types
 from ._seal import Headers
@@ -73,7 +73,7 @@ def files_dataset(
         return [whole.subset(row_group_ids=[group.id]) for group in bounds.subset(keys, compared).row_groups]
 
     cells = list(cells)
-    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+    with Pool(_FILES_AT_ONCE) as pool:
         parts = iter(list(pool.map(parts_of, [file for cell in cells for run in cell for file in run])))
     fragments: list[ds.Fragment] = []
     for cell in cells:
@@ -180,7 +180,7 @@ def _unpickled(
     filesystem: pa.fs.FileSystem,
     *others: Any,
 ) -> ds.Dataset:
-    with ThreadPoolExecutor(_FILES_AT_ONCE) as pool:
+    with Pool(_FILES_AT_ONCE) as pool:
         fragments = list(
             pool.map(lambda part: part.fetch(parquet, filesystem) if isinstance(part, _Sent) else part, parts)
         )

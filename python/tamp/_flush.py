@@ -4,7 +4,6 @@ import contextlib
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import TypeVar
 
@@ -14,6 +13,7 @@ from ._cells import Partitions, Windows, text, whole_number
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
+from ._pool import Pool
 from ._rows import as_table
 
 _MAX_LEASES = 3
@@ -185,7 +185,7 @@ def in_parallel(upload: Callable[[_Item], _Result], items: Sequence[_Item]) -> l
     """After an error it starts no more."""
     if len(items) == 1:
         return [upload(items[0])]
-    with ThreadPoolExecutor(_UPLOAD_THREADS, "tamp-upload") as pool:
+    with Pool(_UPLOAD_THREADS, "tamp-upload") as pool:
         return list(pool.map(upload, items))
 
 

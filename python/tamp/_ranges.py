@@ -13,13 +13,14 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.fs
 
 from ._errors import Error
+from ._pool import Pool
 from ._seal import Headers
 
 # Each try of a read ends its buffer with another of these. One may be the true last byte.
@@ -62,7 +63,7 @@ def read_whole(source: pa.NativeFile, size: int) -> None:
         return
     # The client wants one buffer, but sums the bytes as they arrive. So its pages are given back all the while.
     flags = mmap.MAP_PRIVATE | getattr(mmap, "MAP_NORESERVE", 0)
-    with mmap.mmap(-1, size, flags) as sink, ThreadPoolExecutor(1) as pool:
+    with mmap.mmap(-1, size, flags) as sink, Pool(1) as pool:
         reading = pool.submit(source.readinto, sink)
         while wait([reading], _DISCARD_SECONDS).not_done:
             sink.madvise(mmap.MADV_DONTNEED)

@@ -7,7 +7,6 @@ range, and one of the pages that are wanted, to check and decode them. No value 
 
 import bisect
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,6 +16,7 @@ import pyarrow.dataset as ds
 from . import _thrift
 from ._errors import Error
 from ._newest import in_memory
+from ._pool import Pool
 from ._ranges import read_range
 from ._thrift import BINARY, I64, LIST, MAGIC, STRUCT, TRUE, Struct
 
@@ -131,7 +131,7 @@ class _RowGroup:
             column: (max(row for row in shared if row <= start), min(row for row in shared if row >= end))
             for column, shared in boundaries.items()
         }
-        with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
+        with Pool(_REQUESTS_AT_ONCE) as pool:
             fetched = list(pool.map(lambda leaf: self._read_pages(leaf, *spans[leaf.column]), leaves))
         body, chunks = bytearray(MAGIC), []
         for leaf, (dictionary, pages, values) in zip(leaves, fetched, strict=True):

@@ -252,3 +252,18 @@ threading.Thread(target=store.serve_forever, daemon=True).start()
 fragment = store.open(test_ranges.sealed_file(store, pa.table({"k": range(200_000)})))
 """
     assert run_apart(code) == "200000\n"
+
+
+def test_a_table_is_written_and_read_once_the_main_thread_has_ended() -> None:
+    code = """
+import atexit, threading, pyarrow as pa, tamp
+client, rows = tamp.Client(), pa.table({"k": [1, 2], "p": ["a", "b"]})
+client.create_table("at-exit", rows.schema, sort_by=["k"])
+def use():
+    client.append("at-exit", rows, partition=rows["p"])
+    with client.snapshot("at-exit") as snapshot:
+        print(snapshot.dataset().count_rows())
+atexit.register(use)
+threading.Thread(target=lambda: (threading.main_thread().join(), use())).start()
+"""
+    assert run_apart(code) == "2\n4\n"
