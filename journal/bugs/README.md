@@ -196,6 +196,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Python called a sound file damaged](python-wrong-total-of-rows.md)
 - [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
 - [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
+- [Python opened no table once the main thread had ended](python-pool-closed-with-the-main-thread.md)
 - [Python reads a sealed file one request at a time (open)](python-sealed-file-one-request-at-a-time.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
@@ -211,7 +212,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
-- [The balancer undoes a starved leader's handover](balancer-undoes-a-starved-handover.md)
+- [The balancer undid a starved leader's handover](balancer-undid-a-starved-handover.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)

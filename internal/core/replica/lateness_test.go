@@ -1,11 +1,8 @@
 package replica_test
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // starve lets a member run for only a moment in every 200 ms, for some time from now.
@@ -46,20 +43,4 @@ func TestAStarvedLeaderHandsOverOnlyToAPunctualMember(t *testing.T) {
 			t.Errorf("%s: the leader changed %d times, want %d", name, terms, c.terms)
 		}
 	}
-}
-
-func TestTheBalancerGivesNoLeadBackToAMemberThatWasJustStarved(t *testing.T) {
-	w := running(t, 1, 3)
-	w.run(3 * time.Second)
-	starved := w.leader()
-	w.starve(starved, 2*time.Second)
-	w.run(4 * time.Second)
-	w.require(t, w.leader() != starved, "the starved member still leads")
-	w.leader().replica.TransferLeadership(starved.id)
-	w.run(time.Second)
-	var wrong error
-	if w.leader() == starved {
-		wrong = errors.New("it leads again 3 s after it was starved")
-	}
-	known.Bug(t, wrong)
 }

@@ -23,7 +23,9 @@ func (s *Service) expectParent(ctx context.Context) error {
 
 // confirmExport waits, in a restored cluster, until the one that it came from would notice the loss of an export's record.
 func (s *Service) confirmExport(ctx context.Context, table *tampv1.Table) error {
-	err := s.askOfParent(ctx, func(v *backup.Vault) error { return s.parent.Confirm(ctx, chores.Machine{}, v, s.node.Genesis(), table) })
+	err := s.askOfParent(ctx, func(v *backup.Vault) error {
+		return s.parent.Confirm(ctx, chores.Machine{}, v, s.node.Genesis(), table)
+	})
 	if err != nil {
 		return status.Errorf(codes.Unavailable, "the export's mark holds, but the cluster that this one was restored from may not know; repeat it until it succeeds: %v", err)
 	}
