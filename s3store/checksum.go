@@ -2,6 +2,8 @@ package s3store
 
 import (
 	"context"
+	"crypto/sha1"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -117,6 +119,8 @@ func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, e
 		{crcHeader, crc32.New(castagnoli)},
 		{"X-Amz-Checksum-Crc32", crc32.NewIEEE()},
 		{"X-Amz-Checksum-Crc64nvme", crc64.New(nvme)},
+		{"X-Amz-Checksum-Sha1", sha1.New()},
+		{"X-Amz-Checksum-Sha256", sha256.New()},
 	} {
 		// A checksum of the checksums of parts ends in their number, and so does not decode.
 		if sum, err := base64.StdEncoding.DecodeString(header.Get(known.header)); err == nil && len(sum) == known.hash.Size() {

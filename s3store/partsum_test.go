@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"bytes"
+	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -12,7 +13,9 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -65,6 +68,22 @@ func testChecksumsOfParts(t *testing.T, config *tampv1.Store) {
 			sum.Reset()
 			if sum.Write(read); bytes.Equal(sum.Sum(nil), recorded) != (flipped < 0) {
 				t.Errorf("%s: a flip at %d was misjudged", algorithm, flipped)
+			}
+		}
+	}
+}
+
+func TestAWholeObjectsSHAIsCompared(t *testing.T) {
+	for header, h := range map[string]hash.Hash{"X-Amz-Checksum-Sha256": sha256.New(), "X-Amz-Checksum-Sha1": sha1.New()} {
+		h.Write([]byte("sound"))
+		for stored, want := range map[string]error{"sound": nil, "bound": ErrDiffers} {
+			s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+				w.Header().Set(header, base64.StdEncoding.EncodeToString(h.Sum(nil)))
+				w.Header().Set("Etag", `"a"`)
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(stored))
+			})
+			if err := s.VerifyRecorded(t.Context(), "a", 5); !errors.Is(err, want) {
+				t.Errorf("%s of %q gave %v", header, stored, err)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"hash/crc64"
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -10,13 +11,13 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// addChecksum gives the one Parquet file of a run a checksum, unless the store has one of all its bytes.
+// addChecksum gives the one Parquet file of a run a checksum, unless the store has a CRC of all its bytes.
 // Otherwise nothing would show damage to its values, since many writers give pages none.
 func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, table *tampv1.Table, run *tampv1.Run) error {
 	file := run.Files[0]
 	recorded, _, err := store.Checksum(ctx, file.Path)
-	// The Python package cannot compare one of parts.
-	if _, ofParts := recorded.(*s3store.PartsHash); err != nil || recorded != nil && !ofParts {
+	// The Python package cannot compare one of parts, and not every store gives it a SHA.
+	if _, ofParts := recorded.(*s3store.PartsHash); err != nil || recorded != nil && !ofParts && recorded.Size() <= crc64.Size {
 		return err
 	}
 	// A run that was imported with no checksum would be refused with one, as having other details.

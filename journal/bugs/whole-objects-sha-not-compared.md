@@ -1,0 +1,9 @@
+# A whole object's SHA256 was never compared
+
+**Found** by a model, with one flipped bit in a file that another tool had uploaded. `verify --contents` called it sound, `scan` gave a wrong value, and the import recorded the damaged bytes' checksum.
+
+**Cause.** Only CRCs counted as checksums of a whole object.
+
+**Fix.** SHA1 and SHA256 count too.
+
+**Test.** `TestAWholeObjectsSHAIsCompared`.
