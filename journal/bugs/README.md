@@ -126,6 +126,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A table's status said that a busy shard had no leader](status-said-no-leader-of-a-busy-one.md)
 - [A test's store lost its port to another test](test-store-loses-its-port.md)
 - [A version with no new rows woke no follower](a-version-with-no-rows-woke-no-follower.md)
+- [A whole object's SHA256 was never compared](whole-objects-sha-not-compared.md)
 - [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
 - [A writer could change a table's version column and types, by naming a JSON key twice](options-with-a-repeated-key.md)
 - [A writer heard the verdict of another result](verdicts-of-another-result.md)
