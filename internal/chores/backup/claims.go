@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,7 @@ type look struct {
 	missing   []missingBackup
 }
 
-// A missingBackup is a relative's. Of the files that this cluster wrote, it names none with a later token than through.
+// A missingBackup has no hold. Of the files that this cluster wrote, it names none with a later token than through.
 type missingBackup struct {
 	id      ID
 	through uint64
@@ -238,8 +239,10 @@ func (c *Claims) missing(ctx context.Context, vault *Vault, v claimsView, stored
 	watched, err := vault.watched(ctx, c.genesis.GetClusterId(), stored)
 	for _, in := range watched {
 		if err == nil && !v.holds(in.ID) && !in.needsFiles() {
-			m := missingBackup{id: in.ID}
-			m.through, err = vault.records(in.ID.Cluster).Inherited(ctx, c.id)
+			m := missingBackup{id: in.ID, through: math.MaxUint64}
+			if in.ID.Cluster != c.genesis.GetClusterId() {
+				m.through, err = vault.records(in.ID.Cluster).Inherited(ctx, c.id)
+			}
 			missing = append(missing, m)
 		}
 	}

@@ -153,3 +153,25 @@ func TestACopyIsNotReleasedByAnotherAddressOfTheSameStore(t *testing.T) {
 	r.tamp(other.move...)
 	r.tamp("backup", "create")
 }
+
+func TestAnAcceptedCopyCanLeaveAStoreThatIsGone(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	var gone atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := gone.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	r.stopForGood(1)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	gone.Store(true)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	r.wantFailure("may be the same store", other.move...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(other.move...)
+	r.tamp("backup", "create")
+}

@@ -194,7 +194,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 		in.ID = id
 		own, exists := id.Cluster == r.genesis.GetClusterId(), in.exists()
 		// An earlier release expired a claimed backup in the log, and left it in the store.
-		vanished := own && hold.State == wire.BackupState_BACKUP_STATE_EXPIRED && (len(in.paths) == 0 || in.noted)
+		vanished := own && hold.State == wire.BackupState_BACKUP_STATE_EXPIRED
 		if in.noted && exists {
 			err = errors.Join(err, vault.delete(ctx, vault.path(id, missingName)))
 		}
@@ -209,7 +209,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
 		case complete && in.Claimed():
 			// It stays complete, and so is missed if it goes.
-		case (complete && i >= source || vanished) && !exists && !r.wasDeleted(ctx, vault, in):
+		case (complete && (i >= source || in.noted) || vanished) && !exists && !r.wasDeleted(ctx, vault, in):
 			r.noteMissing(ctx, vault, in)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
@@ -218,11 +218,15 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			err = errors.Join(err, r.remove(ctx, vault, in, own))
 		}
 	}
+	watched, watchErr := vault.watched(ctx, r.genesis.GetClusterId(), stored)
+	if watchErr != nil {
+		return errors.Join(err, watchErr)
+	}
 	unregistered := slices.DeleteFunc(slices.Clone(stored), func(in Info) bool {
 		_, found := byID[in.ID]
-		return !found || !r.ended(v, in.ID)
+		return !found || !r.ended(v, in.ID) || lists(watched, in.ID)
 	})
-	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchRelatives(ctx, vault, v, stored))
+	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchRelatives(ctx, vault, v, stored, watched))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}

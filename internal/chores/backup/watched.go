@@ -9,7 +9,8 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// watched returns the exported backups of related clusters that a cluster has seen, and whose deletion it has not.
+// watched returns the exported backups that a cluster has seen, its relatives' and its own that have no hold,
+// and whose deletion it has not.
 // Each is as a listing has it, and empty if that lacks it.
 func (v *Vault) watched(ctx context.Context, cluster uint64, stored []Info) (infos []Info, err error) {
 	names, err := v.records(cluster).Watched(ctx)
@@ -21,6 +22,10 @@ func (v *Vault) watched(ctx context.Context, cluster uint64, stored []Info) (inf
 	return infos, err
 }
 
+func lists(infos []Info, id ID) bool {
+	return slices.ContainsFunc(infos, func(in Info) bool { return in.ID == id })
+}
+
 func infoOf(stored []Info, id ID) Info {
 	if i := slices.IndexFunc(stored, func(in Info) bool { return in.ID == id }); i >= 0 {
 		return stored[i]
@@ -29,13 +34,9 @@ func infoOf(stored []Info, id ID) Info {
 }
 
 // watchRelatives keeps those notes, and lists a backup as missing if it has gone with no record.
-func (r *registrar) watchRelatives(ctx context.Context, vault *Vault, v view, stored []Info) error {
+func (r *registrar) watchRelatives(ctx context.Context, vault *Vault, v view, stored, watched []Info) (err error) {
 	own := r.genesis.GetClusterId()
 	records := vault.records(own)
-	watched, err := vault.watched(ctx, own, stored)
-	if err != nil {
-		return err
-	}
 	for _, in := range watched {
 		switch {
 		case in.exists() && in.noted:
@@ -48,8 +49,12 @@ func (r *registrar) watchRelatives(ctx context.Context, vault *Vault, v view, st
 		}
 	}
 	for _, in := range stored {
-		known := slices.ContainsFunc(watched, func(w Info) bool { return w.ID == in.ID })
-		if known || !in.Exported || !in.hasParts() || in.ID.Cluster == own || r.isStranger(ctx, vault, v, in.ID.Cluster) {
+		if lists(watched, in.ID) || !in.Exported || !in.hasParts() {
+			continue
+		}
+		// One of the cluster's own has no hold if an override forgot it, or it was put back.
+		held := claimsView{backups: v.Backups}.holds(in.ID)
+		if in.ID.Cluster == own && held || in.ID.Cluster != own && r.isStranger(ctx, vault, v, in.ID.Cluster) {
 			continue
 		}
 		// A full store must not make the next tidying come sooner.

@@ -30,8 +30,11 @@ func (r Records) Watched(ctx context.Context) (backups []string, err error) {
 	return backups, err
 }
 
-// Inherited returns the last token of a shard's files that the cluster may have from one that it descends from, or 0 if nothing says.
+// Inherited returns the last token of a shard's files that the cluster may have from one that it descends from, which is any if nothing says.
 func (r Records) Inherited(ctx context.Context, shard uint32) (uint64, error) {
-	o, _, err := r.origin(ctx, shard)
+	o, found, err := r.origin(ctx, shard)
+	if !found {
+		return anyToken, err
+	}
 	return o.inherited, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -72,8 +73,16 @@ func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
 	case lack != "":
 		return endpoint + " lacks " + lack, nil
 	}
-	mayBeCopied := slices.ContainsFunc(overview.GetShards(), func(shard *tampv1.ShardStatus) bool { return stamp.MeansACopy(shard.GetStoreTrouble()) })
+	mayBeCopied := slices.ContainsFunc(overview.GetShards(), func(shard *tampv1.ShardStatus) bool {
+		return stamp.MeansACopy(shard.GetStoreTrouble()) && !s.acceptanceWaits(ctx, shard.GetShard())
+	})
 	return s.prepareStore(ctx, m, store, mayBeCopied), statusOfFault(ctx.Err())
+}
+
+// acceptanceWaits reports whether a shard is known to have accepted a store that it has yet to stamp. Its trouble stays until then.
+func (s *Service) acceptanceWaits(ctx context.Context, shard uint32) (waits bool) {
+	err := s.node.Read(ctx, shard, func(c *catalog.Catalog) { waits = c.Stamps().GetStoreAccepted() != c.Settings().GetStoreAccepted() })
+	return err == nil && waits
 }
 
 func (s *Service) lackOfNewest(shards []*tampv1.ShardStatus, stored []backup.Info) string {
