@@ -25,6 +25,8 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A column named `__filename` made every query fail](parquet-reserved-column-name.md)
 - [A completion that raced with an abort reported success](store-completion-races-abort.md)
 - [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
+- [A copy could not leave a store that was gone](copy-could-not-leave-a-dead-store.md)
+- [A copy inherits an unfinished acceptance](copy-inherits-an-acceptance.md)
 - [A copy of a cluster could delete its original's record of an export](copy-ended-its-originals-export.md)
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
@@ -36,9 +38,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A dataset lost NaN rows once it was passed on](python-nan-passed-on.md)
 - [A dataset that was made from a snapshot's lost its guards](python-derived-dataset-sheds-its-guards.md)
 - [A dataset that was registered with DuckDB by hand lost rows](duckdb-dataset-by-hand.md)
+- [A dead member's stale reply stops the other four after a power cut](stale-reply-stops-four-of-five.md)
 - [A decimal key found no rows](python-decimal-key.md)
 - [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
 - [A delete that a later row of the same put hid led to no purge](delete-hidden-within-a-put.md)
+- [A deleted export comes back as missing](deleted-export-came-back-as-missing.md)
 - [A deleted row was never purged if its key was written again](an-overwritten-tombstone-cancels-its-purge.md)
 - [A drill that was cleared away in a full store still reached a real restore](drill-cleared-in-a-full-store.md)
 - [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
@@ -106,6 +110,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A replacement that was read from a first-release backup lost later rows](guard-from-a-first-release-backup.md)
 - [A replica that differed went on answering](a-replica-that-differs-goes-on-answering.md)
 - [A restart replayed a whole purge](a-restart-replayed-a-whole-purge.md)
+- [A restore forgot a missing backup](restore-forgot-a-missing-backup.md)
 - [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
 - [A rollback could take a drill's export unnoticed](drills-export-unconfirmed.md)
 - [A seat that fell back on a census needed both other members](census-in-a-move-needs-both-others.md)
@@ -140,9 +145,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An append made up values for a required struct or list](python-null-in-a-required-group.md)
 - [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
 - [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
+- [An expired export that went in part freed its files](expired-export-that-went-in-part.md)
 - [An export from a backup carried a running retention](exported-backup-keeps-an-old-retention.md)
 - [An export from a backup succeeded although its cluster could not know of it](export-unconfirmed.md)
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
+- [An export that an override forgot freed its files when it went missing](forgotten-export-went-missing.md)
 - [An exported backup past the count freed its files as soon as it went missing](claimed-backup-past-the-count.md)
 - [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
 - [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
@@ -153,6 +160,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An interrupted init could not be finished once a founder had lost its disk](init-stuck-after-a-founder-lost-its-disk.md)
 - [An old Python writer repeated an append for ever](an-old-python-writer-repeated-an-append-for-ever.md)
 - [An old data folder passed for a sound one](old-folder-forgotten.md)
+- [An old drill's missing backup held nothing](old-drills-missing-backup-held-nothing.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
 - [An override on a copy deleted the original's files](override-on-a-copy.md)

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -240,6 +242,24 @@ func TestACensusCountsNoReplyFromADiskThatWasLostSince(t *testing.T) {
 	w.require(t, recovering.recovering(), "it started while only two of the four others refuse its earlier generation")
 	w.heal()
 	w.require(t, w.runUntil(5*time.Second, func() bool { return !recovering.recovering() }), "it did not recover")
+}
+
+func TestFourOfFiveResumeAfterAPowerCutThoughOneThatRepliedIsDead(t *testing.T) {
+	w := running(t, 1, 5)
+	w.powerCut()
+	for _, n := range w.nodes[:4] {
+		n.start()
+	}
+	w.run(time.Second)
+	w.nodes[3].crash()
+	w.nodes[4].start()
+	var wrong error
+	if !w.runUntil(10*time.Second, func() bool { return w.leader() != nil }) {
+		wrong = errors.New("every member has replied, and no leader is elected")
+	}
+	known.Bug(t, wrong)
+	w.nodes[3].start()
+	w.require(t, w.progresses(5*time.Second), "the group did not resume with every member up")
 }
 
 func TestMessagesFromBeforeARecoveryAreRefused(t *testing.T) {
