@@ -30,6 +30,27 @@ func TestARestoreKeepsTheFilesOfAMissingBackup(t *testing.T) {
 	})
 }
 
+func TestARestoreKeepsTheFilesOfAMissingBackupThatAnEarlierReleaseExpired(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.merge()
+		_, err := c.Step(c.Context(), 0, &wire.BackupStep{Kind: wire.BackupStep_KIND_EXPIRE, Number: id.Number})
+		c.must(err)
+		c.takeAway(id)
+		c.wantMissing(id)
+		source := c.backUp()
+		c.stop()
+		c = c.restore(source).settled()
+		c.resumeDeleting()
+		c.deleteBackup(source)
+		c.wantAfterAWhile(kept, files...)
+		c.wantMissing(id)
+		c.deleteBackup(id)
+		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
 func TestAnOldDrillsMissingBackupHoldsItsParentsFiles(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		files, source := c.ingest(2), c.backUp()
