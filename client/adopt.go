@@ -7,7 +7,7 @@ import (
 )
 
 // Import adds one batch of existing objects to a table, and pauses its merging. Repeating it is safe.
-// "tamp import" does this for a whole manifest.
+// The batches of one import share a name. "tamp import" does this for a whole manifest.
 func (c *Client) Import(ctx context.Context, request *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
 	defer c.blocks.forget(request.GetTable())
 	return change(ctx, c, tampv1.TampClient.Import, request)

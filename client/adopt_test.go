@@ -16,7 +16,7 @@ func TestNoReaderSeesPartOfAnImport(t *testing.T) {
 	table, err := c.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
 	check(err)
 	first := &tampv1.Run{Position: 1, Files: []*tampv1.File{{Path: "old/1", Bytes: 1, Rows: 1}}}
-	_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Runs: []*tampv1.Run{first}, More: true})
+	_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "n", Runs: []*tampv1.Run{first}, More: true})
 	check(err)
 	request := &tampv1.ListFilesRequest{Table: "t"}
 	_, listed := c.List(t.Context(), request)
@@ -28,7 +28,7 @@ func TestNoReaderSeesPartOfAnImport(t *testing.T) {
 		}
 	}
 	part := ok(c.List(t.Context(), &tampv1.ListFilesRequest{Table: "t", Unfinished: true}))
-	ok(c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId()}))
+	ok(c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "n"}))
 	if whole := ok(c.List(t.Context(), request)); len(part.GetRuns()) != 1 || len(whole.GetRuns()) != 1 {
 		t.Errorf("the unfinished table is %v, and the finished one %v", part, whole)
 	}

@@ -68,8 +68,11 @@ type importing struct {
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
-	// unfinished is set if an earlier import into the table has not ended, and givesUp if the manifest is meant to end it as it is.
-	unfinished, givesUp bool
+	// importName comes from the manifest, so that a repeat has the same.
+	importName string
+	// unfinished is the table, if an import of another name has not ended. givesUp is set if the manifest is meant to end that as it is.
+	unfinished *tampv1.Table
+	givesUp    bool
 	// uncompared is set if an export adds nothing to a table that has been in use, and so may have other rows by now.
 	uncompared bool
 }
@@ -134,7 +137,7 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
 		for _, t := range tables {
-			if t.unfinished && t.givesUp {
+			if t.unfinished != nil && t.givesUp {
 				fmt.Fprintf(out.stdout, "Gave up on the rest of the unfinished import into %q.\n", t.Name)
 			}
 			if t.uncompared {
@@ -179,7 +182,7 @@ func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_
 	}
 	tables := make([]*importing, len(read))
 	for i, t := range read {
-		tables[i] = &importing{Table: t}
+		tables[i] = &importing{Table: t, importName: fmt.Sprintf("manifest %016x", t.Fingerprint())}
 	}
 	return tables, inspected, err
 }
@@ -254,8 +257,11 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
+	t.id, t.retention = table.GetId(), table.GetRetention()
+	if table.GetImporting() && table.GetImportName() != t.importName {
+		t.unfinished = table
+	}
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.
-	t.id, t.retention, t.unfinished = table.GetId(), table.GetRetention(), table.GetImporting()
 	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
 	t.spec, t.declared = table.GetSpec(), table.GetSpec().GetFormatOptions()
 	return err
@@ -320,7 +326,10 @@ type importBatch struct {
 // batches makes at least one, since even an empty request ends an unfinished import. Their runs are not yet decoded.
 func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch) {
 	for sequences, more := t.Sequences, true; more; {
-		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun}
+		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun, Name: t.importName}
+		if t.unfinished != nil { // Nothing is sent unless checkGoesOn allows this.
+			request.TakeOverVersion = &t.unfinished.Version
+		}
 		n := min(len(sequences), importBatchSequences)
 		request.Sequences, sequences = sequences[:n], sequences[n:]
 		runs, files, size := 0, 0, 0

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -264,7 +265,7 @@ func TestAnotherManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *testing.T) {
 	r := importRig{t, node.Address}
 	table, err := node.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}})
 	if err == nil {
-		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "n", More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -298,4 +299,43 @@ func TestTheUndoThatARefusedExportAdvisesWorks(t *testing.T) {
 	}
 	r.expect("Dropped 1 table", advice[2], append(strings.Fields(advice[1]), "-")...)
 	r.expect("Imported 1 file", merged, "import", "-")
+}
+
+func TestARepeatOfAnEarlierManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	earlier := manifestOf("t", -2, 0)
+	r.expect("Imported 2 files", earlier, "import", "-")
+	c, err := client.New(client.Config{Addresses: []string{r.address}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	table, err := c.GetTable(t.Context(), "t")
+	if err == nil {
+		_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "later", More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, other := range []string{earlier, manifestOf("t", -2, 1)} {
+		r.expect("an unfinished import of another manifest", other, "import", "-")
+		r.expect("unfinished", "", "files", "t")
+	}
+	r.expect("Imported 1 file", manifestOf("t", -2, 1)+`{"table":"t","sequence":{"producer":"p","last":"3"}}`, "import", "-")
+}
+
+func TestAnInterruptedImportCanBeUndoneOrFinishedByALongerManifest(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	text := manifestOf("t", 0, 2*importBatchFiles)
+	interrupt := func() {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_ = Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(text), io.Discard, interrupter{cancel})
+		r.expect("unfinished", "", "files", "t")
+	}
+	interrupt()
+	r.expect("Dropped 1 table", text, "import", "--undo", "-")
+	interrupt()
+	r.expect("Imported 4,000 files into 1 table; 2,000 had been", manifestOf("t", 0, 3*importBatchFiles), "import", "-")
+	r.expect("Imported 0 files", text, "import", "-")
 }

@@ -41,9 +41,9 @@ func onlySpecs(tables []*importing) bool {
 }
 
 // checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
-// The right one names the run that came last.
+// The right one, if it was mended or made again, names the run that came last.
 func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
-	if !t.unfinished || t.givesUp {
+	if t.unfinished == nil || t.givesUp {
 		return nil
 	}
 	var last *tampv1.Run
@@ -60,13 +60,17 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 		return t.checkSequencesGoOn(ctx, conn)
 	}
 	isLast := func(f *tampv1.File) bool { return f.Path == last.Files[0].Path }
-	if slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
+	if !slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
+		return t.otherManifest(last.Files[0].Path)
+	}
+	// That run may be an earlier import's. But an import with no name may be this very manifest's, if runs are left.
+	if t.unfinished.GetImportName() == "" && len(t.fresh) > 0 {
 		return nil
 	}
-	return t.otherManifest(last.Files[0].Path)
+	return t.checkSequencesGoOn(ctx, conn)
 }
 
-// checkSequencesGoOn is for an import of which only sequences have come. They go first.
+// checkSequencesGoOn is for an import of which perhaps only sequences have come. They go first.
 func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) error {
 	named := map[string]uint64{}
 	for _, s := range t.Sequences {

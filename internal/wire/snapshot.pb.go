@@ -638,6 +638,7 @@ type TableHeader struct {
 	// If above 0, the records of unneeded objects and an empty string follow the garbage.
 	ImportedRuns uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
+	ImportName   string `protobuf:"bytes,33,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
 	// How many KeptRuns end the table.
 	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
@@ -790,6 +791,13 @@ func (x *TableHeader) GetImporting() bool {
 		return x.Importing
 	}
 	return false
+}
+
+func (x *TableHeader) GetImportName() string {
+	if x != nil {
+		return x.ImportName
+	}
+	return ""
 }
 
 func (x *TableHeader) GetReleased() uint64 {
@@ -2012,7 +2020,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x8b\b\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xac\b\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
@@ -2028,7 +2036,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12#\n" +
 	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
-	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1a\n" +
+	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1f\n" +
+	"\vimport_name\x18! \x01(\tR\n" +
+	"importName\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +

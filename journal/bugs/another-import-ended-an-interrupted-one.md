@@ -8,8 +8,6 @@
 
 **Fix.** While a table's import is unfinished, `tamp import` takes only a manifest that names the run which came last, or one with nothing but specs, which gives the import up and says so. At first a manifest gave up each table for which it had no runs, so the next day's still did, if it listed every table's spec.
 
-**Rejected.** A fingerprint of the manifest in the catalog: a manifest that was mended, or made again from a folder, could not go on.
-
-**Left.** The API has no name for an import. So two that begin at once, or a program that calls `Import` itself, can still lift the other's guard, until that one's next request: `TestKnownBugOneOfTwoImportsAtOnceLiftsTheOthersGuard`.
+**Not enough.** The check was the command's alone, so [two imports at once](two-imports-shared-one-guard.md) got past it.
 
 **Tests.** `TestAnotherManifestDoesNotEndAnInterruptedImport` and `TestAManifestWithOtherTablesRunsGivesUpNoImport`.

@@ -50,6 +50,18 @@ type Table struct {
 	Runs []Run
 }
 
+// Fingerprint is the same for any manifest that has the same runs and sequences for the table.
+func (t *Table) Fingerprint() uint64 {
+	hash := xxhash.New()
+	for _, s := range t.Sequences {
+		fmt.Fprintf(hash, "%q %d\n", s.GetProducer(), s.GetLast())
+	}
+	for _, run := range t.Runs {
+		_, _ = hash.Write(run.encoded) // It never fails.
+	}
+	return hash.Sum64()
+}
+
 // A Run is kept encoded, to save memory.
 type Run struct {
 	Line, Files int

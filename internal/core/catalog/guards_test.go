@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,17 +20,48 @@ func applyLines(t *testing.T, c *Catalog, lines ...string) (last *wire.Outcome) 
 	return last
 }
 
-func TestKnownBugOneOfTwoImportsAtOnceLiftsTheOthersGuard(t *testing.T) {
-	c := New(0, 1, nil)
-	applyLines(t, c,
-		`create_table {spec {name: "t" format: "f"}}`,
-		`import {table: "t" id: 64 runs {window: 1 old(a)} more: true}`,
-		`import {table: "t" id: 64 runs {window: 2 old(b)}}`)
-	var err error
-	if !c.Table("t").Info().GetImporting() {
-		err = errors.New("readers see part of the first import")
+func TestOneOfTwoImportsAtOnceDoesNotLiftTheOthersGuard(t *testing.T) {
+	const passes, conflict = tampv1.RefusalCode_REFUSAL_CODE_UNSPECIFIED, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
+	for second, want := range map[string]struct {
+		code       tampv1.RefusalCode
+		unfinished string
+	}{
+		`runs {old(c)}`: {conflict, "first"},
+		`name: "second" runs {old(c)} more: true`:          {conflict, "first"},
+		`name: "second" sequences {producer: "p" last: 1}`: {conflict, "first"},
+		`name: "second"`:       {conflict, "first"},
+		``:                     {conflict, "first"},
+		`take_over_version: 1`: {conflict, "first"},
+		`runs {old(a)}`:        {passes, "first"},
+		`name: "second" take_over_version: 2 runs {old(c)} more: true`: {passes, "second"},
+		`name: "first" runs {old(c)}`:                                  {passes, ""},
+		`take_over_version: 2`:                                         {passes, ""},
+	} {
+		c := New(0, 1, nil)
+		outcome := applyLines(t, c,
+			`create_table {spec {name: "t" format: "f"}}`,
+			`import {table: "t" id: 64 runs {old(a)}}`,
+			`import {table: "t" id: 64 name: "first" runs {old(b)} more: true}`,
+			`import {table: "t" id: 64 `+second+`}`)
+		info := c.Table("t").Info()
+		if outcome.GetRefusal().GetCode() != want.code || info.GetImportName() != want.unfinished || info.GetImporting() != (want.unfinished != "") {
+			t.Errorf("{%s} got %v, and left %v", second, outcome.GetRefusal(), info)
+		}
 	}
-	known.Bug(t, err)
+}
+
+func TestOnlyAnImportThatBeganAtLevel1GoesOnWithNoName(t *testing.T) {
+	c := NewAtLevel(wire.BaseLevel, 0, 1, nil)
+	outcome := applyLines(t, c,
+		`create_table {spec {name: "t" format: "f"}}`,
+		`import {table: "t" id: 64 runs {old(a)} more: true}`,
+		`copy_cluster {level: 2}`,
+		`import {table: "t" id: 64 runs {old(b)} more: true}`,
+		`import {table: "t" id: 64 runs {old(c)}}`,
+		`import {table: "t" id: 64 runs {old(d)} more: true}`)
+	if info := c.Table("t").Info(); outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST || info.GetImporting() || info.GetRuns() != 3 {
+		t.Errorf("a new import with no name got %v, and left %v", outcome, info)
+	}
 }
 
 func TestAReplacementWithNoVersionUndoesNoWriteOfLevel1(t *testing.T) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,6 +23,7 @@ var (
 // imports is a table's state that only imports give it.
 type imports struct {
 	importedRuns uint64
+	importName   string // That of the unfinished import, from level 2.
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -79,7 +81,33 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
 	}
+	if refusal := c.judgeImportName(t, req, outcome.Present); refusal != nil {
+		return refusal
+	}
 	return outcome
+}
+
+// mayEndImport reports whether a request is part of the table's unfinished import, if there is one.
+func (t *Table) mayEndImport(req *tampv1.ImportRequest) bool {
+	return t.importName == "" || t.importName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.version
+}
+
+// judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
+func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
+	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
+		return t.producers == nil || s.GetLast() > t.Sequence(s.GetProducer())
+	})
+	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
+	unnamedGoesOn := t.importing && t.importName == ""
+	switch {
+	case !t.mayEndImport(req) && (adds || onlyEnds):
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
+	case c.AtLevel2() && adds && req.GetMore() && req.GetName() == "" && !unnamedGoesOn:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
+			`an import of several requests needs a "name", which tells them from another import's: give one, or use a newer "tamp import"`)
+	}
+	return nil
 }
 
 func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
@@ -96,6 +124,9 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		return c.undoImport(outcome.GetTable())
 	}
 	t := c.tables.Get(TableID(req.GetId()))
+	if !t.mayEndImport(req) { // A repeat, during another import.
+		return outcome
+	}
 	c.touch(t)
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {
@@ -117,6 +148,9 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if t.importing {
 		c.epoch++
 	}
+	if t.importName = ""; t.importing && c.AtLevel2() {
+		t.importName = req.GetName()
+	}
 	t.importedRuns += uint64(len(fresh))
 	c.addRuns(t, rules.PackImported(fresh...), imported)
 	outcome.Table = t.Info()
@@ -133,7 +167,7 @@ func (s *imports) writeUnneeded(w *snapshotWriter) {
 }
 
 func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
-	t.importedRuns, t.importing = h.GetImportedRuns(), h.GetImporting()
+	t.importedRuns, t.importing, t.importName = h.GetImportedRuns(), h.GetImporting(), h.GetImportName()
 	t.unneeded = garbage.Resume(h.GetReleased(), nil)
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {

@@ -139,7 +139,7 @@ func (s *scrambler) command() *wire.Command {
 	case n < 93 && len(runs) > 0:
 		return &wire.Command{Op: &wire.Command_SubmitJob{SubmitJob: &tampv1.SubmitJobRequest{Table: name, Inputs: runs}}}
 	case n < 94:
-		return &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: name, Id: id, More: s.IntN(3) == 0, Runs: []*tampv1.Run{s.run("old/")}[:s.IntN(2)]}}}
+		return &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: name, Id: id, Name: "n", More: s.IntN(3) == 0, Runs: []*tampv1.Run{s.run("old/")}[:s.IntN(2)]}}}
 	case n < 95 && s.IntN(3) == 0:
 		return &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: name, Id: id}}}
 	case n < 96:

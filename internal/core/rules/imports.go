@@ -17,6 +17,9 @@ func checkImport(req *tampv1.ImportRequest) error {
 	if req.GetId() == 0 && !req.GetDryRun() && !req.GetUndo() {
 		return errors.New("the import lacks the table's id")
 	}
+	if req.GetMore() && req.TakeOverVersion != nil && req.GetName() == "" {
+		return errors.New("an import that goes on with another's needs a name")
+	}
 	for _, s := range req.GetSequences() {
 		if err := CheckSequence(s); err != nil {
 			return err
@@ -34,7 +37,8 @@ func checkImport(req *tampv1.ImportRequest) error {
 			paths[f.GetPath()] = true
 		}
 	}
-	return cmp.Or(CheckTableName(req.GetTable()), atMost("the number of files", len(paths), MaxCommitFiles))
+	return cmp.Or(CheckTableName(req.GetTable()), checkText("the import's name", req.GetName(), maxLabelBytes),
+		atMost("the number of files", len(paths), MaxCommitFiles))
 }
 
 // CheckImportedRun reports why no table could import a run.

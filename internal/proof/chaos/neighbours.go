@@ -149,7 +149,7 @@ func (n *neighbour) dropHugeTables(ctx context.Context) error {
 	for {
 		table, err := c.CreateTable(ctx, spec)
 		for first := 0; err == nil && first < hugeRuns; first += runsPerImport {
-			request := &tampv1.ImportRequest{Table: spec.GetName(), Id: table.GetId()}
+			request := &tampv1.ImportRequest{Table: spec.GetName(), Id: table.GetId(), Name: "huge"}
 			for i := first; i < first+runsPerImport; i++ {
 				file := &tampv1.File{Path: fmt.Sprintf("%s/%d/%d", n.Plan.noisyPrefix(), table.GetId(), i), Bytes: 100, Rows: 1, MinKey: []byte("a"), MaxKey: []byte("z")}
 				request.Runs = append(request.Runs, &tampv1.Run{Window: int64(i), Files: []*tampv1.File{file}})

@@ -139,7 +139,7 @@ func (s *script) override(round string, incarnation uint32) {
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 
 	name, id := s.create("importing-"+round, "")
-	s.do(`import {table: %q id: %d more: true runs {partition: "eu" build: "ignored" files {path: %q bytes: 10 rows: 1 min_key: "a" max_key: "z" digest: 5 blob: "blob"}}}`,
+	s.do(`import {table: %q id: %d name: "n" more: true runs {partition: "eu" build: "ignored" files {path: %q bytes: 10 rows: 1 min_key: "a" max_key: "z" digest: 5 blob: "blob"}}}`,
 		name, id, oldPath(round, s.Shard(), 9))
 }
 

@@ -16,7 +16,7 @@ import (
 
 // importInto imports a few batches into a new table, in a race with its writers, and then resumes it.
 func (o *operator) importInto(spec *tampv1.TableSpec) {
-	request := &tampv1.ImportRequest{Table: spec.GetName(), Id: o.ids[spec.GetName()], More: o.oneIn(2)}
+	request := &tampv1.ImportRequest{Table: spec.GetName(), Id: o.ids[spec.GetName()], Name: "old", More: o.oneIn(2)}
 	for range 1 + o.IntN(6) {
 		request.Runs = append(request.Runs, o.oldRun(spec, request.GetId()))
 	}
@@ -36,7 +36,7 @@ func (o *operator) importInto(spec *tampv1.TableSpec) {
 				o.importInto(spec)
 				return
 			}
-			o.sendImport(&tampv1.ImportRequest{Table: spec.GetName(), Id: request.GetId()}, func(*wire.Outcome) { o.resume(spec) })
+			o.sendImport(&tampv1.ImportRequest{Table: spec.GetName(), Id: request.GetId(), Name: request.GetName()}, func(*wire.Outcome) { o.resume(spec) })
 		})
 	})
 }
@@ -79,7 +79,7 @@ func (o *operator) sendImport(request *tampv1.ImportRequest, done func(*wire.Out
 func (o *operator) misuse(request *tampv1.ImportRequest) {
 	o.after(o.between(0, 3*time.Second), func() {
 		name := o.anyTable().GetName()
-		again := &tampv1.ImportRequest{Table: name, Id: o.ids[name], Runs: request.GetRuns(), More: true}
+		again := &tampv1.ImportRequest{Table: name, Id: o.ids[name], Runs: request.GetRuns(), Name: request.GetName(), More: true}
 		if again.GetId() == request.GetId() {
 			o.sendImport(again, func(*wire.Outcome) { o.reach("import retried") })
 			return

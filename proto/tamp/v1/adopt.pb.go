@@ -30,7 +30,7 @@ type ImportRequest struct {
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Oldest first. Each becomes the newest of its cell, so wait for one request before sending the next.
 	Runs []*Run `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	// More runs will follow. Ingests are refused until a request without this.
+	// More runs will follow. Readers, ingests and other imports are refused until a request of the same name without this.
 	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	// Judge the request, and change nothing.
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -38,9 +38,14 @@ type ImportRequest struct {
 	Sequences []*Sequence `protobuf:"bytes,6,rep,name=sequences,proto3" json:"sequences,omitempty"`
 	// Takes back all of the table's imports, and drops it, unless it has been written to, merged or pinned. Its objects
 	// stay as they are, and may be imported again. The request has no runs. An id of 0 finishes an undo that was cut short.
-	Undo          bool `protobuf:"varint,7,opt,name=undo,proto3" json:"undo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undo bool `protobuf:"varint,7,opt,name=undo,proto3" json:"undo,omitempty"`
+	// The same in all the requests of one import, and different for any other. An import that uses `more` needs it.
+	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	// Makes an unfinished import of another name this one's, if the table is still at this version.
+	// With no runs and without `more`, that gives up its rest.
+	TakeOverVersion *uint64 `protobuf:"varint,9,opt,name=take_over_version,json=takeOverVersion,proto3,oneof" json:"take_over_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -120,6 +125,20 @@ func (x *ImportRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *ImportRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetTakeOverVersion() uint64 {
+	if x != nil && x.TakeOverVersion != nil {
+		return *x.TakeOverVersion
+	}
+	return 0
 }
 
 type ImportResponse struct {
@@ -456,7 +475,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xc9\x01\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xa4\x02\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -464,7 +483,10 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12/\n" +
 	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12\x12\n" +
-	"\x04undo\x18\a \x01(\bR\x04undo\"P\n" +
+	"\x04undo\x18\a \x01(\bR\x04undo\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04name\x12/\n" +
+	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01B\x14\n" +
+	"\x12_take_over_version\"P\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +
@@ -528,6 +550,7 @@ func file_proto_tamp_v1_adopt_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_table_proto_init()
+	file_proto_tamp_v1_adopt_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

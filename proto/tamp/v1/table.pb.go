@@ -364,6 +364,8 @@ type Table struct {
 	Revision uint64 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
 	// An import has more to add, so ingests are refused.
 	Importing bool `protobuf:"varint,20,opt,name=importing,proto3" json:"importing,omitempty"`
+	// That import's name. Empty for one that began before the upgrade was finished.
+	ImportName string `protobuf:"bytes,23,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	// Imported objects that the table no longer needs. They stay until an operator releases them.
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
 	// When the newest backup that holds files which have left the table was made, in Unix ms. 0 if none does.
@@ -526,6 +528,13 @@ func (x *Table) GetImporting() bool {
 		return x.Importing
 	}
 	return false
+}
+
+func (x *Table) GetImportName() string {
+	if x != nil {
+		return x.ImportName
+	}
+	return ""
 }
 
 func (x *Table) GetUnneededFiles() uint64 {
@@ -1301,7 +1310,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xa1\a\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xc2\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1319,7 +1328,9 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0emerging_paused\x18\f \x01(\bR\rmergingPaused\x12'\n" +
 	"\x0fdeleting_paused\x18\r \x01(\bR\x0edeletingPaused\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x04R\brevision\x12\x1c\n" +
-	"\timporting\x18\x14 \x01(\bR\timporting\x12%\n" +
+	"\timporting\x18\x14 \x01(\bR\timporting\x12\x1f\n" +
+	"\vimport_name\x18\x17 \x01(\tR\n" +
+	"importName\x12%\n" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +

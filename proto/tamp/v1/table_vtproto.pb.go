@@ -280,6 +280,15 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
+	if len(m.ImportName) > 0 {
+		i -= len(m.ImportName)
+		copy(dAtA[i:], m.ImportName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportName)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.ImportedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRuns))
 		i--
@@ -1099,6 +1108,10 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.ImportedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRuns))
+	}
+	l = len(m.ImportName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Incarnation != 0 {
 		n += 6
@@ -2248,6 +2261,38 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 60:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
