@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -113,31 +113,44 @@ func TestALostShardsRenewalsLeaveRoomForOtherShards(t *testing.T) {
 	})
 }
 
+// Every shard but one is lost, and has more calls waiting than it may send.
 func TestSeveralLostShardsLeaveRoomForAHealthyOne(t *testing.T) {
-	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
-		const healthy = 13
-		passed := false
-		ask := func(shard uint32, leases uint64) {
-			for counter := range leases {
-				token := &tampv1.Token{Shard: shard, Counter: counter}
-				c.Send(func(*tampv1.Call, *tampv1.Answer) {},
-					&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}},
-					&tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: token}}})
+	const healthy, promised = rules.MaxShards - 1, 128
+	for _, lostBytes := range []int{0, 40 << 10, 1 << 20} {
+		script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+			var passed, calls, bytes int
+			ask := func(shard uint32, leases uint64, runs ...*tampv1.Run) {
+				for counter := range leases {
+					token := &tampv1.Token{Shard: shard, Counter: counter}
+					c.Send(func(*tampv1.Call, *tampv1.Answer) {},
+						&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}},
+						&tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: token, Runs: runs}}})
+				}
+				for end := time.Now().Add(200 * time.Millisecond); time.Now().Before(end); {
+					frame, _ := cluster.Within(100 * time.Millisecond)
+					for _, call := range frame.Calls {
+						calls, bytes = calls+1, bytes+call.SizeVT()
+						if call.GetCommit().GetToken().GetShard()+call.GetRenew().GetToken().GetShard() == healthy {
+							passed++
+						}
+					}
+				}
 			}
-			for end := time.Now().Add(300 * time.Millisecond); time.Now().Before(end); {
-				frame, _ := cluster.Within(100 * time.Millisecond)
-				passed = passed || slices.ContainsFunc(frame.Calls, func(call *tampv1.Call) bool { return call.GetCommit().GetToken().GetShard() == healthy })
+			ask(0, uint64(8*min(lostBytes, 1)), bigRun(1000<<10))
+			ask(0, 9000)
+			for shard := uint32(1); shard < healthy; shard++ {
+				if lostBytes > 0 {
+					ask(shard, uint64(max(1, 200<<10/lostBytes)), bigRun(lostBytes))
+				}
+				ask(shard, 150)
 			}
-		}
-		ask(0, 9000)
-		for shard := uint32(1); shard < healthy; shard++ {
-			ask(shard, 150)
-		}
-		ask(healthy, 1)
-		var wrong error
-		if !passed {
-			wrong = errors.New("the healthy shard's result was not sent")
-		}
-		known.Bug(t, wrong)
-	})
+			ask(healthy, promised, bigRun(900))
+			if passed != 2*promised {
+				t.Errorf("beside calls of %d bytes, %d of the healthy shard's were sent", lostBytes, passed)
+			}
+			if calls >= 32<<10 || bytes >= 24<<20 {
+				t.Errorf("a node stops reading before %d calls or %d bytes", calls, bytes)
+			}
+		})
+	}
 }

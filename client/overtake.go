@@ -8,10 +8,10 @@ import (
 
 // Calls for a shard that has no leader stay unanswered, and can take all that a node may owe. While they do, each tick
 // lets a few calls of every other shard go ahead of the queue. That stays under what stops a node from reading the session.
-var (
-	shardReserve = owing{calls: 128, bytes: 128 << 10}
-	totalReserve = owing{calls: 2*maxOwedCalls - 512, bytes: maxOwedBytes * 3 / 2}
-)
+var shardReserve = owing{calls: rules.ShardReserveCalls, bytes: rules.ShardReserveBytes}
+
+// A call that is too large for what is left of its shard's reserve goes only while less than this is owed in all.
+const sharedReserveBytes = maxOwedBytes * 3 / 2
 
 type owing struct{ calls, bytes int }
 
@@ -38,7 +38,7 @@ func (s *session) overtake() {
 	if !holdsRenewals && !holdsOthers || len(s.ahead) > 0 {
 		return
 	}
-	shards, total := min(len(s.client.blocks.credits()), maxShards), owing{s.owed.calls + s.renewing, s.owed.bytes}
+	shards, totalBytes := min(len(s.client.blocks.credits()), maxShards), s.owed.bytes
 	var renewals, others [noShard + 1]owing
 	for _, sent := range s.sent {
 		if sent.isRenewal() {
@@ -53,11 +53,14 @@ func (s *session) overtake() {
 			case c.over:
 				return true
 			case c.kind == pollKind:
-			case own.reaches(shardReserve) || total.reaches(totalReserve):
+			case own.reaches(shardReserve):
+				return false
+			case own.bytes+len(c.encoded) > shardReserve.bytes && totalBytes >= sharedReserveBytes:
+				*own = shardReserve // Its later calls wait behind it.
 				return false
 			default:
 				own.add(len(c.encoded))
-				total.add(len(c.encoded))
+				totalBytes += len(c.encoded)
 			}
 			s.ahead = append(s.ahead, c)
 			return true

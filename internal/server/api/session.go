@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/idset"
 	"github.com/quarrystone/tamp/internal/core/prefetch"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -25,9 +26,10 @@ const (
 	// So is a request for a lease past this, which keeps a flood of them out of the door's loop.
 	maxLeaseRequests = 4 << 10
 	// At either of these the stream is not read, so results wait in the client and none is refused.
+	// Each shard's reserve comes on top.
 	maxCalls     = 16 << 10
 	maxCallBytes = 16 << 20
-	// Calls up to this size count only towards maxCalls, which keeps them under half of maxCallBytes.
+	// Calls up to this size count only towards maxCalls, which keeps them under maxCallBytes.
 	smallCallBytes = 512
 	// A request with more calls than this ends the stream.
 	maxRequestCalls = 64 << 10
@@ -260,7 +262,9 @@ func (se *session) finish(id uint64) {
 
 // full needs the lock.
 func (se *session) full() bool {
-	return se.load.calls+len(se.queued.refused) >= maxCalls || se.load.bytes >= maxCallBytes
+	shards := int(se.shards)
+	return se.load.calls+len(se.queued.refused) >= maxCalls+shards*2*rules.ShardReserveCalls ||
+		se.load.bytes >= maxCallBytes+shards*rules.ShardReserveBytes
 }
 
 // deliver runs on the door's loop.

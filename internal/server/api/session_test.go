@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -187,4 +188,33 @@ func BenchmarkSession(b *testing.B) {
 	sessions.Wait()
 	finish()
 	b.ReportMetric(float64(committed.Load())/b.Elapsed().Seconds(), "jobs/s")
+}
+
+// With two of three members stopped, every result stays unanswered.
+func TestASessionIsReadWhileEachShardIsWithinItsReserve(t *testing.T) {
+	const shards = 8
+	nodes := servertest.Start(t, 3, shards, 3, longLeases)
+	nodes[1].Stop()
+	nodes[2].Stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s := session{t, must(nodes[0].Session(ctx))(t)}
+	if err := s.stream.Send(&tampv1.SessionRequest{Session: 1}); err != nil {
+		t.Fatal(err)
+	}
+	id := uint64(0)
+	commit := func(calls, bytes int) {
+		for range calls {
+			id++
+			run := &tampv1.Run{Files: []*tampv1.File{{Path: "f", Bytes: 1, Rows: 1, Blob: make([]byte, bytes)}}}
+			s.send(&tampv1.Call{Id: id, Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: &tampv1.Token{Counter: id}, Runs: []*tampv1.Run{run}}}})
+		}
+	}
+	const large = (16<<20 + shards*rules.ShardReserveBytes) / 4096
+	commit(large, 4000)
+	commit(16<<10+shards*2*rules.ShardReserveCalls-large-1, 0)
+	s.send(&tampv1.Call{Id: id + 1})
+	if a := s.answers(1)[0]; a.GetId() != id+1 {
+		t.Fatal(a)
+	}
 }
