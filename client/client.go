@@ -158,24 +158,27 @@ func (c *Client) keepTime() {
 	defer c.renewer.close()
 	timer := time.NewTimer(c.untilTick())
 	defer timer.Stop()
-	for step, counted := tick, time.Duration(0); ; {
+	// A wait counts for its planned length, and no more if the process is paused.
+	var counted time.Duration
+	for step, began, short := tick, c.now(), false; ; {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-c.renewer.hurry:
-			if step > shortTick {
-				step = shortTick
-				timer.Reset(step)
+			if !short {
+				step, short = min(c.now()-began, tick)+shortTick, true
+				timer.Reset(shortTick)
 			}
 			continue
 		case <-timer.C:
 		}
 		now := c.now()
 		if counted += step; counted >= tick {
-			counted -= tick
+			counted %= tick
 			c.router.update(now)
 		}
-		if step = c.renewer.renew(now, step); step < tick {
+		step, began = c.renewer.renew(now, step), now
+		if short = step < tick; short {
 			timer.Reset(step)
 		} else {
 			timer.Reset(c.untilTick())
