@@ -17,3 +17,4 @@ One more seed then failed at the starved member's door, where holding a claim fo
 **Cost.** A prompt leader's first turn of over about 750 ms now loses it the lead.
 
 **Tests.** `TestALeaderWhoseLoopIsStuckIsReplacedWithinASecond` and `TestJobsStartWithinASecondBesideOneStarvedMember`. `TestALeaderThatHasLatelyBeenBusyOutlastsALongTurn` and `TestAStarvedLeaderHandsOverOnlyToAPunctualMember` guard against needless elections.
+`TestOnlyAStarvedDoorSendsWithoutWaitingForItsBeat` covers the door.
