@@ -68,6 +68,9 @@ func (a *heldAnswer) WriteHeader(code int) { a.code = code }
 
 func (a *heldAnswer) Flush() {}
 
+// Unwrap lets a handler set the connection's deadlines.
+func (a *heldAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
 func (a *heldAnswer) Write(p []byte) (int, error) {
 	if !a.dropped && a.fits(int64(len(p))) {
 		a.body = append(a.body, slices.Clone(p))

@@ -18,23 +18,27 @@ import (
 )
 
 // A body in chunks states no length. It gets room for this much at first, and for the largest body only if that is too little.
+// Bodies that state no more than this share that first room, and so wait behind no large ones.
 const firstChunksBytes = 256 << 10
 
 // A bodyReader has a large body wait for room before it is read, and again before it is decoded. Each wait has a budget
 // of its own, or the bodies that have passed one could leave no room for any to pass the next.
 type bodyReader struct{ beginning, arriving, decoded intake.Budget }
 
-// read returns the body, and a function to call when the request has been served.
-func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err error) {
+// read returns the body, and a function to call when the request has been served. interrupt makes reads of the body fail.
+func (b *bodyReader) read(r *http.Request, interrupt func()) (body []byte, release func(), err error) {
 	body, err = io.ReadAll(io.LimitReader(r.Body, intake.SmallBytes))
 	if err != nil || len(body) < intake.SmallBytes {
 		return body, func() {}, err
 	}
 	ctx, caller := r.Context(), callerOf(r)
 	var arrived func()
-	if r.ContentLength > 0 {
+	switch {
+	case r.ContentLength > firstChunksBytes:
 		arrived, err = b.arriving.Take(ctx, caller, int(min(r.ContentLength, maxBodyBytes)), 0)
-	} else {
+	case r.ContentLength > 0:
+		arrived, err = b.beginning.Take(ctx, caller, int(r.ContentLength), 0)
+	default:
 		arrived, err = b.beginning.TakeUpTo(ctx, caller, len(body), firstChunksBytes)
 	}
 	if err != nil {
@@ -42,7 +46,7 @@ func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err err
 	}
 	defer arrived()
 	if r.ContentLength <= 0 {
-		if body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r.Body), firstChunksBytes)); err != nil {
+		if body, err = b.readRest(body, io.LimitReader(r.Body, int64(firstChunksBytes-len(body))), interrupt); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -52,7 +56,7 @@ func (b *bodyReader) read(r *http.Request) (body []byte, release func(), err err
 		}
 		defer arrived()
 	}
-	if body, err = io.ReadAll(io.MultiReader(bytes.NewReader(body), r.Body)); err != nil {
+	if body, err = b.readRest(body, r.Body, interrupt); err != nil {
 		return nil, nil, err
 	}
 	release, err = b.decoded.Take(ctx, caller, len(body), partsOf(body))
@@ -70,8 +74,8 @@ func callerOf(r *http.Request) uint64 {
 	return cmp.Or(access.CallerOf(r.Context()).Owner, xxhash.Sum64String(cmp.Or(r.Header.Get(tampv1.ClientHeader), host)))
 }
 
-func refuseCrowded(mux *runtime.ServeMux, w http.ResponseWriter, r *http.Request) {
-	refusal := &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: intake.ErrCrowded.Error(), RetryAfterMs: 1000}
+func refuseCrowded(mux *runtime.ServeMux, w http.ResponseWriter, r *http.Request, why error) {
+	refusal := &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: why.Error(), RetryAfterMs: 1000}
 	st, _ := status.New(codes.ResourceExhausted, refusal.Reason).WithDetails(refusal) // It fails only for the code OK.
 	_, marshaler := runtime.MarshalerForRequest(mux, r)
 	writeError(r.Context(), mux, marshaler, w, r, st.Err())

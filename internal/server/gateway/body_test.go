@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // A slowEnd ends a body once it is closed.
@@ -35,7 +37,7 @@ func TestBodiesInChunksAreNotRefusedForASizeThatTheyLack(t *testing.T) {
 			for range callers {
 				go func() {
 					r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", io.MultiReader(strings.NewReader(strings.Repeat(" ", size)), end))
-					body, release, err := bodies.read(r)
+					body, release, err := bodies.read(r, func() { t.Error("a body was interrupted") })
 					if err != nil || len(body) != size {
 						t.Errorf("read %d of %d bytes: %v", len(body), size, err)
 						return
@@ -51,4 +53,57 @@ func TestBodiesInChunksAreNotRefusedForASizeThatTheyLack(t *testing.T) {
 			synctest.Wait()
 		})
 	}
+}
+
+func TestOnlyABodyThatStallsWhileOthersWaitIsInterrupted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bodies bodyReader
+		var read, stalled atomic.Int32
+		receive := func(body io.Reader, interrupt func()) {
+			_, release, err := bodies.read(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body), interrupt)
+			if err == nil {
+				read.Add(1)
+				release()
+			} else if errors.Is(err, errStalled) {
+				stalled.Add(1)
+			}
+		}
+		begin := func() *io.PipeWriter {
+			r, w := io.Pipe()
+			go receive(io.MultiReader(strings.NewReader(strings.Repeat(" ", 1<<20)), r), func() { _ = r.Close() })
+			return w
+		}
+		expect := func(when string, wantRead, wantStalled int32) {
+			t.Helper()
+			if synctest.Wait(); read.Load() != wantRead || stalled.Load() != wantStalled {
+				t.Errorf("%s, %d bodies were read and %d interrupted", when, read.Load(), stalled.Load())
+			}
+		}
+		senders := []*io.PipeWriter{begin(), begin(), begin(), begin()}
+		time.Sleep(time.Minute)
+		go receive(strings.NewReader(strings.Repeat(" ", firstChunksBytes)), nil)
+		expect("beside four frozen senders and a small body", 1, 0)
+
+		for second := range 10 {
+			for _, w := range senders {
+				_, _ = w.Write([]byte(" "))
+			}
+			if time.Sleep(time.Second); second == 0 {
+				go receive(strings.NewReader(strings.Repeat(" ", 8<<20)), nil)
+			}
+		}
+		expect("while a large body waits for four slow senders", 1, 0)
+
+		for range 2 {
+			for _, w := range senders[1:] {
+				_, _ = w.Write([]byte(" "))
+			}
+			time.Sleep(time.Second)
+		}
+		expect("after one of them has frozen", 2, 1)
+		for _, w := range senders {
+			_ = w.Close()
+		}
+		expect("in the end", 5, 1)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
@@ -41,9 +42,9 @@ type inputKey struct{}
 func trackInput(next *runtime.ServeMux) http.Handler {
 	var bodies bodyReader
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, release, err := bodies.read(r)
-		if errors.Is(err, intake.ErrCrowded) {
-			refuseCrowded(next, w, r)
+		body, release, err := bodies.read(r, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
+		if errors.Is(err, intake.ErrCrowded) || errors.Is(err, errStalled) {
+			refuseCrowded(next, w, r, err)
 			return
 		}
 		if err == nil {

@@ -100,6 +100,13 @@ func (b *Budget) take(ctx context.Context, caller uint64, bytes, cost int) (rele
 	}
 }
 
+// HasWaiting reports whether any request waits for room.
+func (b *Budget) HasWaiting() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.turns) > 0
+}
+
 // grant lets in what fits, in order for each caller. It needs the lock.
 func (b *Budget) grant() {
 	b.turns = slices.DeleteFunc(b.turns, func(s *share) bool {
