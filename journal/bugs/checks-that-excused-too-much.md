@@ -10,6 +10,8 @@
 | Late starts in all shards, after any throttled poll | Nothing. A poll is throttled only for its own session's limits or its build's block, and never for overload. |
 | All time bounds in all shards, beside one slow disk in the simulator | Only a shard that has no majority of quick disks |
 | Any wait after a second attempt, or after one that was handed back | They are timed. |
+| Any wait after a third or later attempt ran out | It is timed, unless a run may then have been quarantined. |
+| The end of any merge, after the cancel of a job that no worker got | A history now says which merge the job was listed in, and only that one may end. |
 | Any rewriting in a newest-wins table | It is bounded, with one more rewrite for each purge period. |
 | The time of purges | The checker times their starts, and a simulated test watches each deleted row. |
 | Two more seconds for each failover, however many came at once | Those that come together share them. |
@@ -22,4 +24,3 @@ A second model found that the first timing of purges let any job of such a table
 
 **Tests.** `TestAnExcuseCoversOnlyWhatItExplains`, `TestEachRuleFires`, `TestJobsStartWithinASecondBesideOneSlowDisk` and `TestDeletedRowsLeaveWithinThePurgePeriod`.
 
-**Still loose.** `TestHistoriesThatTheCheckerShouldReject` has a history for each. A history does not say which merge a cancelled job was of, so that needs more to be recorded.

@@ -255,7 +255,7 @@ func (r *run) retryQuarantined(ctx context.Context) error {
 			continue
 		}
 		cancel := &tampv1.CancelJobRequest{Table: job.GetTable(), Job: job.GetJob().GetId()}
-		err = errors.Join(err, r.administer(&check.Admin{Request: &check.Admin_Cancel{Cancel: cancel}}, func(*check.Admin) error {
+		err = errors.Join(err, r.administer(&check.Admin{Request: &check.Admin_Cancel{Cancel: cancel}, Merge: job.GetJob().GetMerge()}, func(*check.Admin) error {
 			return r.operator.CancelJob(ctx, cancel.GetTable(), cancel.GetJob())
 		}))
 	}

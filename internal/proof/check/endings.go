@@ -99,9 +99,9 @@ func (c *Checker) mergeGivenUpFrom(l *lease) time.Duration {
 			from = min(from, at)
 		}
 	}
-	// A job that no worker is known to have got may have been a part too. Parts have higher ids than their merge.
-	for job, cancel := range l.name.cancels {
-		if job > l.mergeID && !l.table.granted[job] && cancel.received >= l.lastOpen.sent {
+	// A job that no worker is known to have got may have been a part too.
+	for _, job := range l.name.cancelledParts[l.mergeID] {
+		if cancel := l.name.cancels[job]; cancel.received >= l.lastOpen.sent {
 			from = min(from, cancel.sent)
 		}
 	}

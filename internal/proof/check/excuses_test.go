@@ -26,6 +26,20 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.removeFile(runs[0])
 			s.renew(l, late)
 		}},
+		{"the cancel of a job that no worker got ends only its own merge", "lease ended early", func(s *script, excused bool) {
+			l := s.part(false, s.ingest())
+			s.record(true, &Event_Admin{&Admin{Request: &Admin_Cancel{&tampv1.CancelJobRequest{Table: "t", Job: 99}}, Merge: pick[uint64](excused, 1, 2)}})
+			s.renew(l, late)
+		}},
+		{"the cancel of a job that is no part ends no merge", "lease ended early", func(s *script, excused bool) {
+			l := s.part(false, s.ingest())
+			s.record(true, &Event_Admin{&Admin{Request: &Admin_Cancel{&tampv1.CancelJobRequest{Table: "t", Job: 99}}, Merge: pick[uint64](excused, 1, 0)}})
+			s.renew(l, late)
+		}},
+		{"a job that loses leases waits only once it may be quarantined", "late reassignment", func(s *script, excused bool) {
+			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: pick[uint32](excused, 5, 3), Inputs: []*tampv1.Run{s.ingest()}})
+			s.idle(leaseTime + time.Minute)
+		}},
 		{"the quiet time stands still for an outage, and no longer", "late job start", func(s *script, excused bool) {
 			s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 10_000, 10
 			a, b := s.ingest(), s.ingest()

@@ -526,7 +526,9 @@ type Admin struct {
 	// Set if the call succeeded.
 	Table *v1.Table `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	// From an import's answer.
-	Present       []bool `protobuf:"varint,23,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Present []bool `protobuf:"varint,23,rep,packed,name=present,proto3" json:"present,omitempty"`
+	// For a cancel: the merge that the list of jobs showed the job to be a part of, if any.
+	Merge         uint64 `protobuf:"varint,24,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *Admin) GetPresent() []bool {
 		return x.Present
 	}
 	return nil
+}
+
+func (x *Admin) GetMerge() uint64 {
+	if x != nil {
+		return x.Merge
+	}
+	return 0
 }
 
 type isAdmin_Request interface {
@@ -997,7 +1006,7 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
 	"\ascanned\x18\x06 \x01(\bR\ascannedB\t\n" +
-	"\arequest\"\xb9\x03\n" +
+	"\arequest\"\xcf\x03\n" +
 	"\x05Admin\x125\n" +
 	"\x06create\x18\x01 \x01(\v2\x1b.tamp.v1.CreateTableRequestH\x00R\x06create\x122\n" +
 	"\x05alter\x18\x02 \x01(\v2\x1a.tamp.v1.AlterTableRequestH\x00R\x05alter\x12/\n" +
@@ -1007,7 +1016,8 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\arelease\x18\x15 \x01(\v2\x11.tamp.v1.UnneededH\x00R\arelease\x123\n" +
 	"\x06submit\x18\x16 \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\x06submit\x12$\n" +
 	"\x05table\x18\x05 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
-	"\apresent\x18\x17 \x03(\bR\apresentB\t\n" +
+	"\apresent\x18\x17 \x03(\bR\apresent\x12\x14\n" +
+	"\x05merge\x18\x18 \x01(\x04R\x05mergeB\t\n" +
 	"\arequest\"m\n" +
 	"\x06Object\x12*\n" +
 	"\x06access\x18\x01 \x01(\x0e2\x12.tamp.check.AccessR\x06access\x12\x12\n" +

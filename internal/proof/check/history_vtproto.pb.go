@@ -542,6 +542,13 @@ func (m *Admin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Merge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Merge))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Present) > 0 {
 		for iNdEx := len(m.Present) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -1345,6 +1352,9 @@ func (m *Admin) SizeVT() (n int) {
 	}
 	if len(m.Present) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Present))) + len(m.Present)*1
+	}
+	if m.Merge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Merge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2979,6 +2989,25 @@ func (m *Admin) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Present", wireType)
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Merge", wireType)
+			}
+			m.Merge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Merge |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

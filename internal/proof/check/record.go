@@ -14,6 +14,8 @@ type name struct {
 	pins   []*lease
 	// cancels has, by job, when a cancel was first sent and when one was first answered.
 	cancels map[uint64]stamp
+	// cancelledParts has the jobs among those that were listed as parts, by their merge.
+	cancelledParts map[uint64][]uint64
 	// altered is when a change other than the removal of a file was first asked for.
 	altered time.Duration
 	// replanned is when a change of policy or an import was.
@@ -45,8 +47,6 @@ type table struct {
 	jobs map[uint64][]*lease
 	// attempts holds every attempt, by its cell.
 	attempts map[*cellKey][]*lease
-	// granted holds the ids of their jobs.
-	granted  map[uint64]bool
 	merges   map[uint64]*merge
 	imported bool
 
@@ -189,7 +189,6 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	l.table.leases, l.table.shard = append(l.table.leases, l), l.token.shard
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
-	l.table.granted[l.job] = true
 	l.hasCuts = len(job.GetCutKeys()) > 0
 	if job.GetMerge() != 0 {
 		l.joinMerge(job.GetMerge())
@@ -250,7 +249,11 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 	case *Admin_Release:
 		c.addRelease(at, request.Release)
 	case *Admin_Cancel:
-		cancels := c.name(request.Cancel.GetTable()).cancels
+		n := c.name(request.Cancel.GetTable())
+		if merge := e.GetMerge(); merge != 0 {
+			n.cancelledParts[merge] = append(n.cancelledParts[merge], request.Cancel.GetJob())
+		}
+		cancels := n.cancels
 		if other, ok := cancels[request.Cancel.GetJob()]; ok {
 			at.sent, at.received = min(at.sent, other.sent), min(at.received, other.received)
 		}
@@ -261,7 +264,7 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 func (c *Checker) name(text string) *name {
 	n := c.names[text]
 	if n == nil {
-		n = &name{cancels: map[uint64]stamp{}, submitted: map[*cellKey]time.Duration{}, altered: never, replanned: never}
+		n = &name{cancels: map[uint64]stamp{}, cancelledParts: map[uint64][]uint64{}, submitted: map[*cellKey]time.Duration{}, altered: never, replanned: never}
 		c.names[text] = n
 	}
 	return n
@@ -272,7 +275,7 @@ func (c *Checker) table(id uint64) *table {
 	if t == nil {
 		t = &table{
 			id: id, dropSent: never, respecified: never, importBegan: never, importEnded: never, seen: stamp{received: never}, dropped: stamp{received: never},
-			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{}, attempts: map[*cellKey][]*lease{}, cells: map[*cellKey]*cell{}, granted: map[uint64]bool{},
+			sequences: map[step][]*lease{}, jobs: map[uint64][]*lease{}, attempts: map[*cellKey][]*lease{}, cells: map[*cellKey]*cell{},
 			merges: map[uint64]*merge{},
 		}
 		c.tables[id] = t

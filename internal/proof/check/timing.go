@@ -22,8 +22,6 @@ const (
 	transit = 500 * time.Millisecond
 	// A door takes a silent client for alive this long, and so may give it a job.
 	silence = 600 * time.Millisecond
-	// A job backs off only after more attempts than this.
-	freeRetries = 2
 )
 
 type fault struct {
@@ -193,7 +191,7 @@ func (c *Checker) checkTimeBounds() {
 		if ready := c.readySince(l); ready.at < never {
 			c.checkStart(9, room, l, ready.cause, ready.at, l)
 		}
-		if l.attempt <= freeRetries && l.result == nil {
+		if l.result == nil {
 			c.checkRetry(room, l)
 		}
 	}

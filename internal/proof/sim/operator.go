@@ -124,13 +124,15 @@ func (w *world) pausedByOverride() *tampv1.TableSpec {
 
 func (o *operator) cancel(spec *tampv1.TableSpec) {
 	request := &tampv1.CancelJobRequest{Table: spec.GetName()}
+	record := &check.Admin{Request: &check.Admin_Cancel{Cancel: request}}
 	if c := o.peek(spec); c != nil {
 		statuses, _ := c.Jobs(c.Table(spec.GetName()), nil, 10)
 		if jobs := slices.Collect(statuses); len(jobs) > 0 {
-			request.Job = pick(o.world, jobs...).GetJob().GetId()
+			job := pick(o.world, jobs...).GetJob()
+			request.Job, record.Merge = job.GetId(), job.GetMerge()
 		}
 	}
-	o.ask(&check.Admin{Request: &check.Admin_Cancel{Cancel: request}}, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: request}}, func(outcome *wire.Outcome) {
+	o.ask(record, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: request}}, func(outcome *wire.Outcome) {
 		if outcome.GetTable() != nil {
 			o.reach("job cancelled")
 		}
