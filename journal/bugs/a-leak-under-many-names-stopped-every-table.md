@@ -6,6 +6,6 @@
 
 **Fix.** A reserve of 64,000 serves tables that hold under 16, for clients that hold under 1,024.
 
-**What remains.** Others wait in a table that has a leak of its own, since the limit is on the table too. Leaks in over 4,000 tables of one shard use up the reserve.
+**What remains.** Leaks in over 4,000 tables of one shard use up the reserve.
 
-**Tests.** `TestWithoutCredentialsALeakUnderManyNamesStopsNobodyElse`. `TestKnownBugALeakOfLeasesStopsOthersInItsOwnTable` shows what remains.
+**Tests.** `TestWithoutCredentialsALeakUnderManyNamesStopsNobodyElse`.

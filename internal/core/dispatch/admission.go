@@ -22,6 +22,9 @@ const (
 	maxClientLeases = 400_000
 	// Many leaks together can take all of those. A table and a client that hold few then draw on a reserve.
 	reservedLeases, fewOfTable, fewOfOwner = 64_000, 16, 1024
+	hardlyAnyOfOwner                       = 128
+	// With the tokens of blocks, clients can pass even the limit of all. Jobs have so many in any case.
+	leasesKeptForJobs = maxOpenLeases - maxClientLeases - reservedLeases
 	// Tokens of blocks can become leases without admission, so they are bounded too. A writer that gets no block
 	// goes through BeginIngest.
 	maxUnspentTokens = 200_000
@@ -38,19 +41,33 @@ const (
 
 // Throttle says why no job may start, or "". The backlog is the log's, in entries.
 func (d *Dispatcher) Throttle(backlog int) string {
+	if reason := cmp.Or(d.noWrites(), logBehind(backlog, maxEntriesForGrant)); reason != "" {
+		return reason
+	}
+	if ofClients, _, _ := d.catalog.ClientLeases(0, 0); d.catalog.OpenLeases()-ofClients < leasesKeptForJobs {
+		return ""
+	}
+	return d.tooManyLeases()
+}
+
+func (d *Dispatcher) noWrites() string {
 	if d.catalog.Fenced() {
 		return "the store is being moved" // A result could only be late.
 	}
 	if garbage := d.catalog.GarbageFiles(); garbage >= maxGarbageFiles {
 		return fmt.Sprintf("%d replaced files wait to be deleted", garbage)
 	}
-	return d.busy(backlog >= maxEntriesForGrant)
+	return ""
 }
 
-func (d *Dispatcher) busy(logBehind bool) string {
-	if logBehind {
+func logBehind(backlog, limit int) string {
+	if backlog >= limit {
 		return "the log is behind"
 	}
+	return ""
+}
+
+func (d *Dispatcher) tooManyLeases() string {
 	if d.catalog.OpenLeases() >= maxOpenLeases {
 		return fmt.Sprintf("%d leases are open, which is the limit", maxOpenLeases)
 	}
@@ -59,10 +76,7 @@ func (d *Dispatcher) busy(logBehind bool) string {
 
 // ThrottleIngests says why no table may have an ingest lease, or "".
 func (d *Dispatcher) ThrottleIngests(backlog int) string {
-	if reason := d.Throttle(backlog); reason != "" {
-		return reason
-	}
-	return d.busy(backlog >= maxEntriesForIngest)
+	return cmp.Or(d.noWrites(), logBehind(backlog, maxEntriesForIngest), d.tooManyLeases())
 }
 
 // overShare says why a table, a credential or a client without one may have no more ingests and pins, or "". Each may hold as many as
@@ -74,6 +88,14 @@ func (d *Dispatcher) overShare(table string, owner uint64) string {
 	}
 	all, ofTable, ofOwner := d.catalog.ClientLeases(t.ID(), owner)
 	tableLimit, ownerLimit := maxClientLeases-all, maxClientLeases-all
+	// A table's limit is for leaks under many names. The less a holder has to do with the leak, the later it is stopped.
+	switch {
+	case owner == 0:
+	case ofOwner < hardlyAnyOfOwner:
+		tableLimit *= 8
+	case ofOwner < fewOfOwner:
+		tableLimit *= 4
+	}
 	if all < maxClientLeases+reservedLeases {
 		tableLimit, ownerLimit = max(tableLimit, fewOfTable), max(ownerLimit, fewOfOwner)
 	}
@@ -143,7 +165,7 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 	var reason string
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_Pin:
-		reason = cmp.Or(d.busy(backlog >= maxEntriesForGrant), d.overShare(op.Pin.GetTable(), cmd.GetOwner()))
+		reason = cmp.Or(logBehind(backlog, maxEntriesForGrant), d.tooManyLeases(), d.overShare(op.Pin.GetTable(), cmd.GetOwner()))
 	case *wire.Command_TakeBlock:
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()), d.tooMuchWaste(cmd.GetOwner()))
 	case *wire.Command_BeginIngest:

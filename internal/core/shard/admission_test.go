@@ -56,7 +56,7 @@ func TestWhoeverLeaksPinsIsTheOneRefused(t *testing.T) {
 	for leak := pin("t", 7); l.leader.admit(leak) == nil; {
 		l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{leak}})
 	}
-	for want, cmd := range map[string]*wire.Command{`table "t"`: pin("t", 8), "this credential": pin("other", 7)} {
+	for want, cmd := range map[string]*wire.Command{`table "t"`: pin("t", 7), "this credential": pin("other", 7)} {
 		if reason := l.leader.admit(cmd).GetRefusal().GetReason(); !strings.Contains(reason, want) {
 			t.Errorf("got %q, want it to name %s", reason, want)
 		}

@@ -1,14 +1,14 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -80,14 +80,78 @@ func TestWithoutCredentialsALeakUnderManyNamesStopsNobodyElse(t *testing.T) {
 	}
 }
 
-func TestKnownBugALeakOfLeasesStopsOthersInItsOwnTable(t *testing.T) {
+// leak takes pins of a table, for each owner in turn, until none of them gets one.
+func (l *lone) leak(table string, owners ...uint64) {
+	for granted := true; granted; {
+		granted = false
+		for _, owner := range owners {
+			if pin := pinOf(table, owner); l.leader.admit(pin) == nil {
+				l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{pin}})
+				granted = true
+			}
+		}
+	}
+}
+
+func anonymousOwners(first, n uint64) (owners []uint64) {
+	for i := range n {
+		owners = append(owners, wire.AnonymousOwner(2*(first+i)))
+	}
+	return owners
+}
+
+func TestALeakOfLeasesStopsNoOthersInItsOwnTable(t *testing.T) {
+	for _, leakers := range []uint64{1, 600} {
+		l, _ := newLone(t, 0)
+		l.do(t, createTable("other"))
+		l.leak("t", anonymousOwners(2, leakers)...)
+		for _, table := range []string{"t", "other"} {
+			if refusal := l.leader.admit(pinOf(table, wire.AnonymousOwner(2))); refusal != nil {
+				t.Errorf("beside %d that leak, another client got %v", leakers, refusal)
+			}
+		}
+	}
+}
+
+func TestALeakUnderEverNewNamesLeavesRoomForOtherTables(t *testing.T) {
 	l, _ := newLone(t, 0)
-	for leak := pinOf("t", wire.AnonymousOwner(2)); l.leader.admit(leak) == nil; {
-		l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{leak}})
+	l.do(t, createTable("other"))
+	l.leak("t", anonymousOwners(2, 100_000)...)
+	if reason := l.leader.admit(pinOf("t", wire.AnonymousOwner(2))).GetRefusal().GetReason(); !strings.Contains(reason, `table "t"`) {
+		t.Errorf("a new name got %q", reason)
 	}
-	var err error
-	if refusal := l.leader.admit(pinOf("t", wire.AnonymousOwner(4))); refusal != nil {
-		err = errors.New(refusal.GetRefusal().GetReason())
+	before := l.catalog.OpenLeases()
+	if l.leak("other", wire.AnonymousOwner(2)); l.catalog.OpenLeases()-before < 20_000 {
+		t.Errorf("another table got only %d leases", l.catalog.OpenLeases()-before)
 	}
-	known.Bug(t, err)
+}
+
+func TestJobsStartHoweverManyLeasesClientsHold(t *testing.T) {
+	l, _ := newLone(t, 0)
+	apply := func(cmd *wire.Command) *wire.Outcome {
+		return l.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+	}
+	var blocks []*tampv1.Token
+	for l.leader.admit(largestBlock(0)) == nil {
+		blocks = append(blocks, apply(largestBlock(0)).GetLease().GetToken())
+		l.dispatcher.Settle(largestBlock(0))
+	}
+	for _, table := range []string{"a", "b", "c"} {
+		l.do(t, createTable(table))
+		l.leak(table, 0)
+	}
+	// A block's tokens become leases with no admission.
+	for _, block := range blocks {
+		for i := range uint64(rules.MaxBlockTokens) {
+			token := proto.CloneOf(block)
+			token.Counter, token.TableId = block.GetCounter()+1+i, uint64(l.catalog.Table("t").ID())
+			apply(&wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: token}}})
+		}
+	}
+	if open := l.catalog.OpenLeases(); open < 500_000 {
+		t.Fatalf("only %d leases are open", open)
+	}
+	if reason := l.dispatcher.Throttle(0); reason != "" || l.leader.admit(beginIngest("t")) == nil {
+		t.Errorf("jobs got %q, or an ingest was let in", reason)
+	}
 }
