@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
@@ -174,12 +172,7 @@ func exportImage(image *catalog.Image, w *manifest.Writer) error {
 	if image.Spec().GetRestoring() != "" {
 		return errors.New("its own restore was unfinished: name the other tables")
 	}
-	// The period may have been lengthened since the backup, so it waits for an operator, as after a restore.
-	table := proto.CloneOf(image.Info())
-	if table.Retention != nil {
-		table.Retention.Paused = true
-	}
-	err := w.Table(table, slices.Collect(image.Sequences))
+	err := w.TableOfBackup(image.Info(), slices.Collect(image.Sequences))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))
 		return err == nil

@@ -339,3 +339,23 @@ func TestAnInterruptedImportCanBeUndoneOrFinishedByALongerManifest(t *testing.T)
 	r.expect("Imported 4,000 files into 1 table; 2,000 had been", manifestOf("t", 0, 3*importBatchFiles), "import", "-")
 	r.expect("Imported 0 files", text, "import", "-")
 }
+
+func TestABackupsManifestCanBeRepeatedOnceItsRetentionIsResumed(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	ofBackup := func(seconds uint64, runs int) string {
+		var text strings.Builder
+		w := manifest.NewWriter(&text)
+		retention := &tampv1.Retention{Seconds: seconds, Cutoff: time.Now().Unix() - int64(seconds)}
+		_ = w.TableOfBackup(&tampv1.Table{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}, Retention: retention}, nil)
+		for i := range runs {
+			_ = w.Run("t", &tampv1.Run{Window: 1 << 31, Files: []*tampv1.File{{Path: fmt.Sprint("old/", i), Bytes: 1, Rows: 1}}})
+		}
+		_ = w.Finish()
+		return text.String()
+	}
+	r.expect("tamp resume --retention", ofBackup(86400, 1), "import", "-")
+	r.expect("", "", "resume", "t", "--retention")
+	r.expect("Imported 0 files", ofBackup(86400, 1), "import", "-")
+	r.expect("the manifest keeps them for 2d", ofBackup(2*86400, 1), "import", "-")
+	r.expect("the manifest keeps them for ever", ofBackup(86400, 2), "import", "-")
+}

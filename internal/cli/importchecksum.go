@@ -17,11 +17,13 @@ func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, ta
 	file := run.Files[0]
 	recorded, _, err := store.Checksum(ctx, file.Path)
 	// The Python package cannot compare one of parts, and not every store gives it a SHA.
-	if _, ofParts := recorded.(*s3store.PartsHash); err != nil || recorded != nil && !ofParts && recorded.Size() <= crc64.Size {
+	_, ofParts := recorded.(*s3store.PartsHash)
+	hasCRC := recorded != nil && !ofParts && recorded.Size() <= crc64.Size
+	if err != nil || hasCRC && table.Version == 0 {
 		return err
 	}
-	// A run that was imported with no checksum would be refused with one, as having other details.
-	if imported, err := isImported(ctx, conn, table, run); err != nil || imported {
+	// An imported run keeps its details, with a checksum or without, though a move of the store may have changed what that has.
+	if same, other, err := isImported(ctx, conn, table, run); err != nil || same || hasCRC && !other {
 		return err
 	}
 	body, err := worker.NewTask(&tampv1.Lease{Table: table.Spec}, store, nil).Open(ctx, file)
@@ -34,13 +36,13 @@ func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, ta
 	return err
 }
 
-// isImported leaves it to the import itself to report a refusal.
-func isImported(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run) (bool, error) {
+// isImported reports whether a run's file is imported just as given, or in another way. It leaves it to the import itself to report a refusal.
+func isImported(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run) (same, other bool, err error) {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
 	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, DryRun: true, Runs: []*tampv1.Run{run}})
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {
-		return false, nil
+		return false, client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS), nil
 	}
-	return err == nil && judged.GetPresent()[0], err
+	return err == nil && judged.GetPresent()[0], false, err
 }

@@ -95,10 +95,12 @@ func (t *importing) otherManifest(names string) error {
 func (t *importing) checkRetention() error {
 	span := func(r *tampv1.Retention) uint64 { return r.GetSeconds() + r.GetWindowSeconds() }
 	has, wants := t.retention, t.Retention
+	// A backup's pause only waits for an operator, who has resumed the retention since these runs came.
+	isRepeat := t.WasRunning && len(t.fresh) == 0
 	var keeps string
 	switch {
 	case has == nil || has.Paused:
-	case wants == nil && t.Whole || wants.GetPaused():
+	case wants == nil && t.Whole || wants.GetPaused() && !isRepeat:
 		keeps = "for ever"
 	case span(wants) > span(has):
 		keeps = fmt.Sprint("for ", period(span(wants)))

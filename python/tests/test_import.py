@@ -76,12 +76,15 @@ def test_a_refused_put_fixes_no_columns_type(command: Command, table: str, tmp_p
     assert "Committed 1 row" in command("put", table, number, "--producer=p", "--sequence=2")
 
 
-def upload_in_parts(command: Command, key: str, value: int) -> None:
-    """The store then keeps only a checksum of the parts' checksums."""
+def upload_row(command: Command, key: str, value: int, *, whole: bool = False) -> None:
+    """The store then keeps only a checksum of the parts' checksums, unless the row is uploaded whole."""
     endpoint, sink = json.loads(command("config", "--json"))["store"]["endpoint"], pa.BufferOutputStream()
     s3 = botocore.session.get_session().create_client("s3", endpoint_url=endpoint, region_name="us-east-1")
     pq.write_table(pa.table({"k": [1], "v": [value]}), sink, compression="none")
     name = {"Bucket": "tamp", "Key": key}
+    if whole:
+        s3.put_object(**name, Body=sink.getvalue().to_pybytes(), ChecksumAlgorithm="CRC32")
+        return
     name["UploadId"] = s3.create_multipart_upload(**name, ChecksumAlgorithm="CRC32")["UploadId"]
     part = s3.upload_part(**name, PartNumber=1, Body=sink.getvalue().to_pybytes(), ChecksumAlgorithm="CRC32")
     parts = [{"PartNumber": 1, "ETag": part["ETag"], "ChecksumCRC32": part["ChecksumCRC32"]}]
@@ -91,25 +94,40 @@ def upload_in_parts(command: Command, key: str, value: int) -> None:
 def test_an_import_sums_a_file_that_was_uploaded_in_parts(client: tamp.Client, command: Command, table: str) -> None:
     create(command, table)
     importing = "import", "--prefix", f"lake/{table}", "--table", table
-    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    upload_row(command, f"lake/{table}/0.parquet", 2)
     assert "Imported 1 file" in command(*importing)
     assert "Imported 0 files" in command(*importing)
-    upload_in_parts(command, f"lake/{table}/0.parquet", 3)
+    upload_row(command, f"lake/{table}/0.parquet", 3)
     with client.snapshot(table) as snapshot, pytest.raises(tamp.Error, match="damaged"):
         snapshot.dataset()
     for reading in ("scan", table), ("verify", "--contents", table):
         assert command(*reading).startswith("failed")
-    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    upload_row(command, f"lake/{table}/0.parquet", 2)
     assert '"v":2' in command("scan", table)
 
 
 def test_an_import_that_recorded_no_checksums_can_be_repeated(command: Command, table: str, tmp_path: Path) -> None:
     create(command, table)
     importing = "import", "--prefix", f"lake/{table}", "--table", table
-    upload_in_parts(command, f"lake/{table}/0.parquet", 2)
+    upload_row(command, f"lake/{table}/0.parquet", 2)
     file = json.loads(command(*importing, "--print").splitlines()[2])["files"][0]
     del file["checksum"]
     (tmp_path / "manifest").write_text(json.dumps({"table": table, "files": [file]}))
     assert "Imported 1 file" in command("import", str(tmp_path / "manifest"))
-    upload_in_parts(command, f"lake/{table}/1.parquet", 2)
+    upload_row(command, f"lake/{table}/1.parquet", 2)
     assert "Imported 1 file into 1 table; 1 had been" in command(*importing)
+
+
+@pytest.mark.parametrize("whole_at_first", [False, True])
+def test_an_import_can_be_repeated_after_a_copy_with_another_kind_of_checksum(
+    command: Command, table: str, whole_at_first: bool
+) -> None:
+    create(command, table)
+    importing = "import", "--prefix", f"lake/{table}", "--table", table
+    upload_row(command, f"lake/{table}/0.parquet", 2, whole=whole_at_first)
+    assert "Imported 1 file" in command(*importing)
+    upload_row(command, f"lake/{table}/0.parquet", 2, whole=not whole_at_first)
+    assert "Imported 0 files" in command(*importing)
+    if not whole_at_first:
+        upload_row(command, f"lake/{table}/0.parquet", 3, whole=True)
+        assert "with other details" in command(*importing)

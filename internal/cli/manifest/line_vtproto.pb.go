@@ -51,6 +51,16 @@ func (m *Line) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasRunning {
+		i--
+		if m.WasRunning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.NewestByName {
 		i--
 		if m.NewestByName {
@@ -414,6 +424,9 @@ func (m *Line) SizeVT() (n int) {
 		n += 2
 	}
 	if m.NewestByName {
+		n += 2
+	}
+	if m.WasRunning {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -891,6 +904,26 @@ func (m *Line) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewestByName = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasRunning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasRunning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,8 @@ type Table struct {
 	Spec      *tampv1.TableSpec
 	Retention *tampv1.Retention
 	Sequences []*tampv1.Sequence
+	// WasRunning is set if the retention is paused only because the manifest is a backup's.
+	WasRunning bool
 	// Whole is set if the manifest is an export, and so has all the runs that the table had.
 	Whole bool
 	// Folder is set if it was made from a folder's files, of which only their names, and only with NewestByName, say which is newer.
@@ -264,7 +266,9 @@ func (r *reader) addState(line *Line) error {
 	if err != nil {
 		return err
 	}
-	t.Retention = cmp.Or(line.GetRetention(), t.Retention)
+	if line.GetRetention() != nil {
+		t.Retention, t.WasRunning = line.GetRetention(), line.GetWasRunning()
+	}
 	if s := line.GetSequence(); s != nil {
 		t.Sequences = append(t.Sequences, s)
 		return rules.CheckSequence(s)

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -43,9 +44,19 @@ func newWriter(to io.Writer, begin *Line) *Writer {
 
 // Table writes all of a table but its runs.
 func (w *Writer) Table(table *tampv1.Table, sequences []*tampv1.Sequence) error {
+	return w.table(table, sequences, false)
+}
+
+// TableOfBackup pauses the retention. Its period may have been lengthened since the backup, so it waits for an operator, as after a restore.
+func (w *Writer) TableOfBackup(table *tampv1.Table, sequences []*tampv1.Sequence) error {
+	return w.table(table, sequences, !table.GetRetention().GetPaused())
+}
+
+func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, pause bool) error {
 	name, err := table.GetSpec().GetName(), w.write(&Line{Spec: table.GetSpec()})
-	if r := table.GetRetention(); r != nil {
-		err = w.write(&Line{Table: name, Retention: r})
+	if r := proto.CloneOf(table.GetRetention()); r != nil {
+		r.Paused = r.Paused || pause
+		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})
 	}
 	for _, s := range sequences {
 		err = w.write(&Line{Table: name, Sequence: s})
