@@ -120,7 +120,7 @@ func (c *call) allowance() time.Duration {
 	if c.kind == pollKind {
 		return c.pollWait + pollGrace
 	}
-	return min(resendAfter<<min(c.resends, 8), maxResendAfter)
+	return min(resendAfter<<min(c.resends, 8), maxResendAfter) + transit(len(c.encoded))
 }
 
 // doubt returns an error if an answer refuses a commit of which an earlier copy may have been carried out.

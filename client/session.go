@@ -308,11 +308,11 @@ func (s *session) door() string {
 	return s.stream.node.address
 }
 
-// isOwed reports whether the node has calls other than polls and renewals that it has yet to answer.
-func (s *session) isOwed() bool {
+// stillOwed measures the calls other than polls and renewals that the node has yet to answer.
+func (s *session) stillOwed() owing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.owed.calls > 0
+	return s.owed
 }
 
 func (s *session) close() {

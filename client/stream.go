@@ -58,6 +58,7 @@ type stream struct {
 	reached    atomic.Bool   // Ever.
 	elsewhere  atomic.Bool   // In the last response.
 	leads      atomic.Uint64 // Likewise.
+	stays      atomic.Bool   // In spite of "elsewhere". See choking.
 }
 
 // A route is what one stream teaches the next.
@@ -66,6 +67,7 @@ type route struct {
 	failures     int
 	silenceLimit time.Duration
 	suspicion    suspicion
+	choking      choking
 }
 
 // run moves from node to node until the client is closed.
@@ -124,6 +126,7 @@ func (s *session) visit(n, next *node, r *route) error {
 	st.watch(ctx, r, next)
 	pumps.Wait()
 	err = context.Cause(ctx)
+	r.choking.left(errors.Is(err, errElsewhere))
 	if s.shortcut == nil {
 		c.blocks.hear(nil)
 	}
@@ -157,9 +160,11 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 				c.renewer.lifeline.heard.Store(st.node)
 			}
 		}
+		owed := st.session.stillOwed()
 		if next != st.node {
-			r.suspicion.tick(ctx, silent, st.session.isOwed(), next)
+			r.suspicion.tick(ctx, silent, owed.calls > 0, next)
 		}
+		st.stays.Store(st.reached.Load() && r.choking.tick(age, st.elsewhere.Load(), owed.bytes))
 		if age%pingInterval == 0 {
 			signal(st.ping)
 		}
@@ -167,7 +172,7 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		if st.served.Swap(false) {
 			unserved = 0
 		}
-		if !st.elsewhere.Load() || len(c.nodes()) == 1 {
+		if !st.shouldMove() || len(c.nodes()) == 1 {
 			doubted, unserved = 0, 0
 		} else if unserved >= maxLinger || doubted >= maxStay {
 			st.end(errElsewhere)
@@ -188,6 +193,8 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		}
 	}
 }
+
+func (st *stream) shouldMove() bool { return st.elsewhere.Load() && !st.stays.Load() }
 
 // yieldTick makes a tick wait where goroutines that the network wakes do. A timer puts its goroutine ahead of
 // them, so in a starved process ticks would go on for seconds while the node's answer lay unread.
@@ -211,9 +218,9 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 		// Each is asked apart, so that a silent one holds up no other.
 		asking.Go(func() {
 			for pause := tick; ctx.Err() == nil; sleep(ctx, pause) {
-				if !st.elsewhere.Load() {
+				if !st.shouldMove() {
 					pause = tick
-				} else if state, _ := n.Status(ctx, &tampv1.StatusRequest{}); st.isBetter(ctx, state, pause == pingInterval) && st.elsewhere.Load() {
+				} else if state, _ := n.Status(ctx, &tampv1.StatusRequest{}); st.isBetter(ctx, state, pause == pingInterval) && st.shouldMove() {
 					st.end(errElsewhere)
 				} else {
 					pause = min(pause+tick, pingInterval)
