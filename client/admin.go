@@ -141,6 +141,18 @@ func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
 	return backup.GetId(), err
 }
 
+// HeldBackups returns the ids of the backups whose files the cluster holds, whether or not the store has them.
+func (c *Client) HeldBackups(ctx context.Context) ([]string, error) {
+	held, err := unary(ctx, c, tampv1.TampClient.ListHeldBackups, &tampv1.ListHeldBackupsRequest{})
+	return held.GetIds(), err
+}
+
+// GiveUpBackup frees the files of a backup that was deleted from a store with no room to record that.
+func (c *Client) GiveUpBackup(ctx context.Context, id string) error {
+	_, err := change(ctx, c, tampv1.TampClient.GiveUpBackup, &tampv1.Backup{Id: id})
+	return err
+}
+
 // Status returns the view of any one member. Its settings include every change that was acknowledged before the call, so it
 // waits for a shard that has a leader. The rest may be behind. [Client.Overview] and [Client.NodeStatus] need no quorum.
 func (c *Client) Status(ctx context.Context) (state *tampv1.NodeStatus, err error) {

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -70,6 +72,39 @@ func (f vaultFlags) openBeside(node *tampv1.NodeStatus) (backups, error) {
 	}
 	found.Vault, err = backup.Open(settings, options...)
 	return found, err
+}
+
+// list has the backups that the cluster misses too, of which a full store has no note.
+func (b backups) list(ctx context.Context, out *console, cluster connectFlags) ([]backup.Info, error) {
+	if b.cluster == nil {
+		return b.List(ctx)
+	}
+	var held []string
+	err := cluster.call(ctx, func(ctx context.Context, conn *connection) (err error) {
+		held, err = conn.HeldBackups(ctx)
+		return err
+	})
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		fmt.Fprintf(out.stderr, "A backup that has gone missing may be left out, since the cluster has not said which it holds: %s\n", trouble(err))
+	}
+	infos, _, err := b.ListWithHeld(ctx, b.cluster.GetClusterId(), held)
+	return infos, err
+}
+
+// delete tells the cluster of a deletion that the store has no room to record.
+func (b backups) delete(ctx context.Context, cluster connectFlags, in backup.Info) error {
+	err := b.Delete(ctx, in)
+	if errors.Is(err, backup.ErrUnrecorded) && b.cluster != nil {
+		tellErr := cluster.call(ctx, func(ctx context.Context, conn *connection) error { return conn.GiveUpBackup(ctx, in.ID.String()) })
+		if tellErr == nil {
+			return nil
+		}
+		err = fmt.Errorf("%w, and the cluster did not take it: %w", err, tellErr)
+	}
+	if errors.Is(err, backup.ErrUnrecorded) {
+		return fmt.Errorf("%s is gone, but its files stay: %w\n"+`To free them, run "tamp backup delete %[1]s --yes" on the cluster, without --store-endpoint`, in.ID, err)
+	}
+	return err
 }
 
 // find takes an id or "latest".
@@ -159,7 +194,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer vault.Close()
-	infos, err := vault.List(ctx)
+	infos, err := vault.list(ctx, out, c.connectFlags)
 	switch {
 	case err != nil:
 		return err
@@ -280,7 +315,7 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 	if err := needAdmin(vault.caller); err != nil {
 		return err
 	}
-	infos, err := vault.List(ctx)
+	infos, err := vault.list(ctx, out, c.connectFlags)
 	if err != nil {
 		return err
 	}
@@ -329,7 +364,7 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		}
 	}
 	for _, in := range infos {
-		if err := vault.Delete(ctx, in); err != nil {
+		if err := vault.delete(ctx, c.connectFlags, in); err != nil {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)

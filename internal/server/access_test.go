@@ -38,8 +38,8 @@ var mayCall = map[string]string{
 	"Overview": "reader writer", "FindUnknown": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
-	"CreateBackup": "",
-	"Init":         "", "Configure": "", "FinishUpgrade": "", "Override": "",
+	"CreateBackup": "", "ListHeldBackups": "reader writer", "GiveUpBackup": "",
+	"Init": "", "Configure": "", "FinishUpgrade": "", "Override": "",
 }
 
 var mayBrowse = map[string]string{

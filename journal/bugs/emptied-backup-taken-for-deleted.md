@@ -6,10 +6,6 @@
 
 **Cause.** That is how a deletion looks in [a full store](full-store-not-freed.md), and nothing checked that the store was full.
 
-**Fix.** The cluster first tries to note the backup as missing. Only while the store refuses that for lack of room does the time count. `backup delete` tries its record again once it has freed the parts.
+**First fix.** The cluster first tried to note the backup as missing, and took it for deleted only while the store refused that for lack of room. That left [the same loss in a full store](parts-lost-in-a-full-store.md), whose fix replaced this one: no state of a backup's objects now counts as a deletion.
 
-**Cost.** A deletion in a store that gets room within the minute must be repeated.
-
-**Test.** `TestABackupWithOnlyItsMarkIsMissingUnlessTheStoreIsFull`.
-
-**What remains.** A backup that loses just its parts while the store is full looks exactly like one that was deleted there (`TestABackupThatLosesItsPartsInAFullStoreHoldsItsFiles`). Only a deletion that the cluster logs could tell them apart; that was not tried.
+**Test.** `TestABackupWithOnlyItsMarkIsMissing`.

@@ -5,11 +5,8 @@
 **Cause.** Both began by writing the record `deleted`.
 
 **Fix.** The store's client tells a lack of room, which is status 507 or a quota, from other refusals. Expiry then does without the record, since the log has it.
-`tamp backup delete` removes all of the backup but `complete`, and the cluster takes a backup that stays so for 30 s as deleted.
-No rollback leads to that state, since `complete` is written after the parts and deleted before them. The wait covers a backup that is being copied back.
-
-**Cost.** In a full store a deletion takes up to a minute to count.
+`tamp backup delete` removes the objects, and [has the cluster log the deletion](parts-lost-in-a-full-store.md).
 
 **Tests.** `TestAFullStoreIsFreedByDeletingOrExpiringABackup`, `TestABackupThatIsBeingPutBackIsNotTakenForDeleted`, `TestALackOfRoomIsToldFromOtherRefusals`.
 
-**Rejected.** Removing only `complete`, which is just what a rollback can do.
+**Rejected.** Removing only `complete`, which is just what a rollback can do. Removing all but `complete` was the first fix, and lost data.

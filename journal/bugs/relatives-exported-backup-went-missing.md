@@ -8,6 +8,6 @@
 
 **Fix.** Shard 0 notes each such backup beside its stamps. If one goes with no record, it is listed as missing, and every file that the two clusters may share is held until it is put back or deleted.
 
-**Cost.** One more listing for each tidying and each look at the backups. A backup that goes within 30 s of its export is not noted: `TestARelativesBackupThatGoesJustAfterItsExportHoldsItsFiles` is the expected failure.
+**Cost.** One more listing for each tidying and each look at the backups. The export itself [now leaves the note](export-known-only-in-its-backup.md).
 
 **Test.** `TestARelativesExportedBackupHoldsItsFilesWhileItIsMissing`.

@@ -31,14 +31,7 @@ func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone b
 	if err != nil {
 		return err
 	}
-	clusters := []uint64{id.Cluster}
-	for i := 0; i < len(clusters); i++ {
-		for _, in := range backups {
-			if slices.Contains(in.RestoredAs, tampv1.FormatClusterID(clusters[i])) && !slices.Contains(clusters, in.ID.Cluster) {
-				clusters = append(clusters, in.ID.Cluster)
-			}
-		}
-	}
+	clusters := withForebears(backups, id.Cluster)
 	patience := stamp.LongestSilence
 	if gone {
 		if patience = stamp.UsualSilence; len(clusters) == 1 {
@@ -58,4 +51,17 @@ func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone b
 		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)
 	}
 	return err
+}
+
+// withForebears returns a cluster, and then those that it descends from and that no operator has said to be gone.
+func withForebears(backups []Info, cluster uint64) []uint64 {
+	clusters := []uint64{cluster}
+	for i := 0; i < len(clusters); i++ {
+		for _, in := range backups {
+			if slices.Contains(in.RestoredAs, tampv1.FormatClusterID(clusters[i])) && !slices.Contains(clusters, in.ID.Cluster) {
+				clusters = append(clusters, in.ID.Cluster)
+			}
+		}
+	}
+	return clusters
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -19,8 +18,7 @@ func FamilyOf(genesis *tampv1.Genesis, shard uint32, open func(*tampv1.Settings)
 				return nil, err
 			}
 			stored, err := vault.List(ctx)
-			// All that is left of a backup that was deleted in a full store says nothing of its cluster.
-			for _, in := range slices.DeleteFunc(stored, func(in Info) bool { return in.emptied() && !in.noted }) {
+			for _, in := range stored {
 				backups = append(backups, stamp.Backup{Cluster: in.ID.Cluster, Number: in.ID.Number, RestoredAs: in.RestoredAs, Related: func(ctx context.Context) (bool, error) {
 					// A restore keeps the number of shards.
 					if in.parts > 0 && in.Shards != genesis.GetShards() {

@@ -98,7 +98,7 @@ func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, sta
 	add("asking for the first backup", k.announceData)
 	add("releasing the files of old backups", k.release)
 	if id == catalog.BackupShard {
-		add("scheduling and expiring backups", (&registrar{keeper: k}).step)
+		add("scheduling and expiring backups", (&registrar{keeper: k, strangers: map[uint64]bool{}}).step)
 		for other := range genesis.GetShards() {
 			if other != id {
 				add(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))

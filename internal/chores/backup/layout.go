@@ -11,7 +11,7 @@
 //
 // A backup's files are held from the log entry at which each shard is frozen, until it is recorded as deleted and its
 // objects are gone. That they are absent is not enough, since the store may be at fault. A store that is full
-// takes no record, so there a deletion leaves the backup emptied instead.
+// takes no record, so there the cluster must be told of a deletion.
 package backup
 
 import (
@@ -153,6 +153,8 @@ type Info struct {
 	noted bool
 	// deleted is for good: no late write makes the backup complete again.
 	deleted bool
+	// awaited is set if that record says that other clusters may be waiting for it.
+	awaited bool
 	// All its objects, but for the record of its deletion.
 	paths []string
 	// The paths of the receipts that are there, and the shards whose parts have one of their size.
@@ -180,10 +182,6 @@ func (in Info) exists() bool { return in.Complete() || in.Claimed() }
 // Missing reports whether a cluster holds the files of a backup that went from the store with no record, as any claim on it did.
 func (in Info) Missing() bool { return in.noted && !in.deleted && !in.Complete() && !in.Claimed() }
 
-// emptied reports whether only the mark is left. No rollback leads to that, since the mark is written after the parts and deleted before them.
-// Nor does a rule that removes old objects hide a claim this way, since a claim is younger than the mark.
-func (in Info) emptied() bool { return in.marked && in.parts == 0 && !in.Claimed() }
-
 // add ignores an object that Tamp did not name.
 func (in *Info) add(name string, object s3store.Entry) {
 	var shard, shards uint32
@@ -192,7 +190,7 @@ func (in *Info) add(name string, object s3store.Entry) {
 	case name == completeName:
 		in.marked = true
 	case name == deletedName:
-		in.deleted = true
+		in.deleted, in.awaited = true, object.Bytes > int64(len(markText(in.ID)))
 		return
 	case name == missingName:
 		in.noted = true
@@ -285,9 +283,14 @@ func (v *Vault) list(ctx context.Context, prefix string) ([]Info, error) {
 	return slices.DeleteFunc(infos, func(in Info) bool { return len(in.paths) == 0 && !in.deleted }), nil
 }
 
+func markText(id ID) string { return id.String() + "\n" }
+
 func (v *Vault) mark(ctx context.Context, id ID, name string) error {
-	text := id.String() + "\n"
-	return v.store.Put(ctx, v.path(id, name), strings.NewReader(text), int64(len(text)))
+	return v.put(ctx, v.path(id, name), markText(id))
+}
+
+func (v *Vault) put(ctx context.Context, path, text string) error {
+	return v.store.Put(ctx, path, strings.NewReader(text), int64(len(text)))
 }
 
 func (v *Vault) delete(ctx context.Context, paths ...string) error {
@@ -300,37 +303,52 @@ func (v *Vault) delete(ctx context.Context, paths ...string) error {
 	return nil
 }
 
+// ErrUnrecorded means that a backup's objects are gone, but that no cluster can tell that from a fault.
+var ErrUnrecorded = errors.New("the store is too full to record the deletion")
+
 // Delete removes a backup, even one that is claimed. Every cluster that holds its files lets
-// go of them when it notices.
+// go of them when it notices, or after ErrUnrecorded, when it is told to GiveUp.
 func (v *Vault) Delete(ctx context.Context, in Info) error {
-	switch err := v.mark(ctx, in.ID, deletedName); {
-	case errors.Is(err, s3store.ErrFull) && in.marked:
-		mark := v.path(in.ID, completeName)
-		if err := v.delete(ctx, slices.DeleteFunc(slices.Clone(in.paths), func(path string) bool { return path == mark })...); err != nil {
-			return err
-		}
-		// That may have made room, and an emptied backup counts as deleted only while there is none.
-		if err := v.mark(ctx, in.ID, deletedName); errors.Is(err, s3store.ErrFull) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	case err != nil:
-		return err
+	recordErr := v.recordDeletion(ctx, in)
+	if recordErr != nil && !errors.Is(recordErr, s3store.ErrFull) {
+		return recordErr
 	}
 	// The mark is all that an earlier release goes by.
 	if err := v.delete(ctx, v.path(in.ID, completeName)); err != nil {
 		return err
 	}
-	return v.delete(ctx, in.paths...)
+	if err := v.delete(ctx, in.paths...); err != nil {
+		return err
+	}
+	if recordErr != nil {
+		// That may have made room.
+		if recordErr = v.recordDeletion(ctx, in); errors.Is(recordErr, s3store.ErrFull) {
+			return ErrUnrecorded
+		} else if recordErr != nil {
+			return recordErr
+		}
+	}
+	// The note of a cluster that is stopped could outlast the record.
+	return v.records(in.ID.Cluster).UnwatchEverywhere(ctx, in.ID.String())
+}
+
+// recordDeletion says so if other clusters may be waiting for the record. A listing shows that by its size.
+func (v *Vault) recordDeletion(ctx context.Context, in Info) error {
+	text := markText(in.ID)
+	if in.Claimed() || in.noted {
+		text += "It was exported, restored from or missing.\n"
+	}
+	return v.put(ctx, v.path(in.ID, deletedName), text)
 }
 
 // withdraw records that a backup has expired, and takes away its mark. Its cluster's log knows already, so a full store may do without the record.
-func (v *Vault) withdraw(ctx context.Context, id ID) error {
-	if err := v.mark(ctx, id, deletedName); err != nil && !errors.Is(err, s3store.ErrFull) {
-		return err
+func (v *Vault) withdraw(ctx context.Context, in Info) error {
+	if !in.deleted {
+		if err := v.mark(ctx, in.ID, deletedName); err != nil && !errors.Is(err, s3store.ErrFull) {
+			return err
+		}
 	}
-	return v.delete(ctx, v.path(id, completeName))
+	return v.delete(ctx, v.path(in.ID, completeName))
 }
 
 // expire removes a backup, and reports whether it is gone. It leaves one that is claimed.
@@ -345,7 +363,7 @@ func (v *Vault) expire(ctx context.Context, in Info, checkStore func(context.Con
 		return false, err
 	}
 	guarded := s3store.BeforeRetry(ctx, func() error { return checkStore(ctx) })
-	if err := v.withdraw(guarded, in.ID); err != nil {
+	if err := v.withdraw(guarded, in); err != nil {
 		return false, err
 	}
 	if in, err = v.Find(ctx, in.ID); err != nil || in.Claimed() {
@@ -372,7 +390,10 @@ func (v *Vault) claim(ctx context.Context, id ID, name string) error {
 
 // ClaimForExport keeps a backup, and so its files, until it is deleted.
 func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
-	return v.claim(ctx, id, exportedName)
+	if err := v.claim(ctx, id, exportedName); err != nil {
+		return err
+	}
+	return v.records(id.Cluster).WatchEverywhere(ctx, id.String())
 }
 
 // FindComplete fails unless the backup can be restored.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -129,4 +130,37 @@ func TestAMoveIsNotRefusedForBackupsThatComeAndGoMeanwhile(t *testing.T) {
 		return false
 	})
 	r.tamp("config", "set", "--store-endpoint", same)
+}
+
+func TestAMoveFromAStoreThatIsDownIsRefusedWithoutAnOlderBackup(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	var down atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := down.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	older, newest := r.tamp("backup", "create"), r.tamp("backup", "create")
+	other := r.otherStore()
+	other.copyUnder("tamp/backups/" + newest)
+	down.Store(true)
+	r.wantFailure("lacks backup "+older, other.move...)
+	other.copyUnder("tamp/backups/")
+	r.tamp(other.move...)
+}
+
+func TestAMoveCarriesTheNoteOfAnExportedBackupThatIsMissing(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	r.tamp("export", "--backup", id, "--cluster-gone")
+	r.tamp("backup", "create")
+	r.remove(r.store, r.pathsUnder("tamp/backups/"+id)...)
+	other := r.otherStore()
+	other.copyUnder("tamp/backups/")
+	r.tamp(other.move...)
+	if note := "tamp/stamps/" + id[:16] + "/0/watched-" + id; !other.has(note) {
+		t.Errorf("the new store lacks %s", note)
+	}
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -23,7 +20,7 @@ const (
 	retryAfter = 5 * time.Minute
 	// How often the register is compared with the store, when it has not changed.
 	tidyEvery = 30 * time.Second
-	// The store keeps the records of this many deletions, for related clusters to see, and against a frozen leader's late writes.
+	// The store keeps the records of this many deletions, against a frozen leader's late writes, and as many of those that related clusters await.
 	deletionsKept = 256
 )
 
@@ -33,10 +30,8 @@ type registrar struct {
 	tidied   *wire.Backups
 	tidiedAt time.Time
 	warnedAt time.Time
-	// Since when each backup that this tidying, and the last, found emptied in a full store has been so.
-	emptiedAt, wasEmptiedAt map[ID]time.Time
-	// The clusters whose exported backups need no watching.
-	strangers []uint64
+	// Whether each cluster that has been judged is one whose exported backups need no watching.
+	strangers map[uint64]bool
 	// How far the store's clock is ahead of this machine's, and when it was asked.
 	clockOffset time.Duration
 	askedAt     time.Time
@@ -176,17 +171,19 @@ func (r *registrar) mark(ctx context.Context, vault *Vault, in Info) error {
 }
 
 // tidy makes the register and the store agree. The listing must have begun after the view was read.
-func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Info) (err error) {
+func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Info) error {
+	watched, err := vault.watched(ctx, r.genesis.GetClusterId(), stored)
+	if err != nil {
+		return err
+	}
+	err = vault.mendExports(ctx, stored, watched)
 	byID := map[ID]Info{}
 	for _, in := range stored {
 		byID[in.ID] = in
 	}
-	// The parent may have expired the backups before that one, and not have a record of it any more. While that one is held,
-	// so is every file of theirs.
-	source := slices.IndexFunc(v.Holds, func(h *wire.BackupHold) bool { return IDOf(h).String() == r.genesis.GetRestoredFrom() })
+	source := sourceOf(r.genesis, v.Holds)
 	// Expiry is by count, so that no clock can expire the last good backups.
 	keep := v.settings.GetBackupsKept()
-	r.wasEmptiedAt, r.emptiedAt = r.emptiedAt, map[ID]time.Time{}
 	for i, hold := range slices.Backward(v.Holds) {
 		id := IDOf(hold)
 		in := byID[id]
@@ -209,7 +206,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
 		case complete && in.Claimed():
 			// It stays complete, and so is missed if it goes.
-		case (complete && (i >= source || in.noted) || vanished) && !exists && !r.wasDeleted(ctx, vault, in):
+		case (complete && (i >= source || in.noted) || vanished || lists(watched, id)) && !exists && !in.deleted:
 			r.noteMissing(ctx, vault, in)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
@@ -218,36 +215,19 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			err = errors.Join(err, r.remove(ctx, vault, in, own))
 		}
 	}
-	watched, watchErr := vault.watched(ctx, r.genesis.GetClusterId(), stored)
-	if watchErr != nil {
-		return errors.Join(err, watchErr)
-	}
 	unregistered := slices.DeleteFunc(slices.Clone(stored), func(in Info) bool {
 		_, found := byID[in.ID]
 		return !found || !r.ended(v, in.ID) || lists(watched, in.ID)
 	})
-	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchRelatives(ctx, vault, v, stored, watched))
+	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchExports(ctx, vault, v, stored, watched))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}
 	return err
 }
 
-// wasDeleted reports whether a backup that does not exist went on purpose. Only a store that is full excuses the lack of a record.
-func (r *registrar) wasDeleted(ctx context.Context, vault *Vault, in Info) bool {
-	if in.deleted || !in.emptied() || in.noted || !errors.Is(vault.mark(ctx, in.ID, missingName), s3store.ErrFull) {
-		return in.deleted
-	}
-	// One that is being put back may look emptied for a moment.
-	r.emptiedAt[in.ID] = cmp.Or(r.wasEmptiedAt[in.ID], r.env.Now())
-	return r.since(r.emptiedAt[in.ID]) >= tidyEvery
-}
-
 // noteMissing lets an operator list the backup, and delete it.
 func (r *registrar) noteMissing(ctx context.Context, vault *Vault, in Info) {
-	if in.emptied() && !in.noted {
-		return
-	}
 	if !in.noted {
 		// It is tried again at the next tidying. A full store must not make that one come sooner.
 		_ = vault.mark(ctx, in.ID, missingName)
@@ -261,9 +241,11 @@ func (r *registrar) noteMissing(ctx context.Context, vault *Vault, in Info) {
 // clear takes this cluster's ended backups that the register lacks. It removes what a deposed leader uploaded late, and the oldest
 // records of deletions. A complete backup is from lost history, or was put back by an operator. It stays here, and Claims keeps its files.
 func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info) (err error) {
-	var deletions []string
+	var deletions, awaited []string
 	for _, in := range unregistered {
 		switch {
+		case len(in.paths) == 0 && in.awaited:
+			awaited = append(awaited, vault.path(in.ID, deletedName))
 		case len(in.paths) == 0:
 			deletions = append(deletions, vault.path(in.ID, deletedName))
 		case !in.Complete():
@@ -271,48 +253,10 @@ func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info
 			err = errors.Join(err, expireErr)
 		}
 	}
-	if len(deletions) > deletionsKept {
-		err = errors.Join(err, vault.delete(ctx, deletions[:len(deletions)-deletionsKept]...))
-	}
-	return err
-}
-
-// GiveUpMissing returns what shard 0 does when an operator accepts a store: it expires the backups that the store lacks.
-func GiveUpMissing(genesis *tampv1.Genesis, shard Shard, open func(*tampv1.Settings) (*Vault, error)) func(context.Context) error {
-	k := &keeper{shard: shard}
-	return func(ctx context.Context) error {
-		var v view
-		if err := shard.Read(ctx, v.take); err != nil {
-			return err
+	for _, records := range [][]string{deletions, awaited} {
+		if len(records) > deletionsKept {
+			err = errors.Join(err, vault.delete(ctx, records[:len(records)-deletionsKept]...))
 		}
-		vault, err := open(v.settings)
-		if err != nil {
-			return err
-		}
-		stored, err := vault.List(ctx)
-		if err != nil {
-			return err
-		}
-		for _, hold := range v.Holds {
-			held := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE || hold.State == wire.BackupState_BACKUP_STATE_EXPIRED
-			if id := IDOf(hold); held && !infoOf(stored, id).exists() {
-				if err := k.giveUp(ctx, vault, id, id.Cluster == genesis.GetClusterId()); err != nil {
-					return err
-				}
-			}
-		}
-		return vault.giveUpWatched(ctx, genesis.GetClusterId(), stored)
-	}
-}
-
-// giveUp expires a backup. It also ends the hold of the cluster's own, which in a full store would pass for missing again.
-func (k *keeper) giveUp(ctx context.Context, vault *Vault, id ID, own bool) error {
-	if _, err := k.advance(ctx, wire.BackupStep_KIND_EXPIRE, id); err != nil || !own {
-		return err
-	}
-	gone, err := vault.expire(ctx, Info{ID: id}, func(context.Context) error { return nil })
-	if gone && err == nil {
-		_, err = k.advance(ctx, wire.BackupStep_KIND_FORGET, id)
 	}
 	return err
 }

@@ -9,8 +9,7 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// watched returns the exported backups that a cluster has seen, its relatives' and its own that have no hold,
-// and whose deletion it has not.
+// watched returns the exported backups that a cluster knows of, its own and its relatives', and whose deletion it has not seen.
 // Each is as a listing has it, and empty if that lacks it.
 func (v *Vault) watched(ctx context.Context, cluster uint64, stored []Info) (infos []Info, err error) {
 	names, err := v.records(cluster).Watched(ctx)
@@ -33,28 +32,38 @@ func infoOf(stored []Info, id ID) Info {
 	return Info{ID: id}
 }
 
-// watchRelatives keeps those notes, and lists a backup as missing if it has gone with no record.
-func (r *registrar) watchRelatives(ctx context.Context, vault *Vault, v view, stored, watched []Info) (err error) {
-	own := r.genesis.GetClusterId()
-	records := vault.records(own)
+// mendExports gives a watched backup the mark of its export back, in the store and in the listing.
+func (v *Vault) mendExports(ctx context.Context, stored, watched []Info) (err error) {
+	for i, in := range stored {
+		if in.Complete() && !in.Exported && lists(watched, in.ID) {
+			stored[i].Exported = true
+			// A full store must not make the next tidying come sooner.
+			if markErr := v.claim(ctx, in.ID, exportedName); !errors.Is(markErr, s3store.ErrFull) {
+				err = errors.Join(err, markErr)
+			}
+		}
+	}
+	return err
+}
+
+// watchExports keeps those notes, and lists a backup as missing if it has gone with no record.
+func (r *registrar) watchExports(ctx context.Context, vault *Vault, v view, stored, watched []Info) (err error) {
+	records := vault.records(r.genesis.GetClusterId())
 	for _, in := range watched {
 		switch {
 		case in.exists() && in.noted:
 			err = errors.Join(err, vault.delete(ctx, vault.path(in.ID, missingName)))
-		case in.exists():
-		case r.wasDeleted(ctx, vault, in):
+		case in.exists() && !r.isStranger(ctx, vault, v, in.ID.Cluster):
+		case in.exists() || in.deleted:
+			// An export cannot tell strangers from relatives if one of the two clusters is of an earlier release.
 			err = errors.Join(err, records.Unwatch(ctx, in.ID.String()))
 		default:
 			r.noteMissing(ctx, vault, in)
 		}
 	}
 	for _, in := range stored {
-		if lists(watched, in.ID) || !in.Exported || !in.hasParts() {
-			continue
-		}
-		// One of the cluster's own has no hold if an override forgot it, or it was put back.
-		held := claimsView{backups: v.Backups}.holds(in.ID)
-		if in.ID.Cluster == own && held || in.ID.Cluster != own && r.isStranger(ctx, vault, v, in.ID.Cluster) {
+		// An earlier release's export leaves no note.
+		if lists(watched, in.ID) || !in.Exported || !in.hasParts() || in.deleted || r.isStranger(ctx, vault, v, in.ID.Cluster) {
 			continue
 		}
 		// A full store must not make the next tidying come sooner.
@@ -67,8 +76,8 @@ func (r *registrar) watchRelatives(ctx context.Context, vault *Vault, v view, st
 
 // isStranger reports whether a cluster is known to name no file of this one's.
 func (r *registrar) isStranger(ctx context.Context, vault *Vault, v view, cluster uint64) bool {
-	if slices.Contains(r.strangers, cluster) {
-		return true
+	if stranger, known := r.strangers[cluster]; known {
+		return stranger
 	}
 	var lineage uint32
 	if r.shard.Inspect(ctx, func(c *catalog.Catalog) { lineage = c.Incarnations()[0] }) != nil {
@@ -76,11 +85,10 @@ func (r *registrar) isStranger(ctx context.Context, vault *Vault, v view, cluste
 	}
 	family := FamilyOf(r.genesis, r.id, r.open)(v.settings, lineage)
 	stranger, err := vault.records(r.genesis.GetClusterId()).IsStranger(ctx, r.id, cluster, family)
-	if !stranger || err != nil {
-		return false
+	if err == nil {
+		r.strangers[cluster] = stranger
 	}
-	r.strangers = append(r.strangers, cluster)
-	return true
+	return stranger && err == nil
 }
 
 // giveUpWatched forgets those that a listing lacks.
@@ -88,8 +96,13 @@ func (v *Vault) giveUpWatched(ctx context.Context, cluster uint64, stored []Info
 	watched, err := v.watched(ctx, cluster, stored)
 	for _, in := range watched {
 		if err == nil && !in.exists() {
-			err = errors.Join(v.delete(ctx, v.path(in.ID, missingName)), v.records(cluster).Unwatch(ctx, in.ID.String()))
+			err = v.forget(ctx, cluster, in.ID)
 		}
 	}
 	return err
+}
+
+// forget removes a cluster's notes of a backup.
+func (v *Vault) forget(ctx context.Context, cluster uint64, id ID) error {
+	return errors.Join(v.delete(ctx, v.path(id, missingName)), v.records(cluster).Unwatch(ctx, id.String()))
 }

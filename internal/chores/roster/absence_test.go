@@ -29,7 +29,7 @@ func (c *cluster) putBack(objects disk) { c.store.with(func() { maps.Copy(c.stor
 func (c *cluster) offerBackup() (id backup.ID, release func()) {
 	c.store.with(func() {
 		c.store.afterPut = func(path string) error {
-			if strings.Contains(path, "/stamps/") {
+			if strings.Contains(path, "/stamps/") && !strings.Contains(path, "/watched-") {
 				return errors.New("the store is slow")
 			}
 			return nil

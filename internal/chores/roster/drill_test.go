@@ -83,3 +83,22 @@ func TestARestoredClusterWaitsForNoParentThatIsGoneAndNoticesALostRecord(t *test
 		}
 	})
 }
+
+func TestTheExportOfADrillsDrillNeedsEveryForebear(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		id := c.backUp()
+		drill := c.restore(id).settled()
+		time.Sleep(time.Minute)
+		second := drill.restore(drill.backUp()).settled()
+		time.Sleep(time.Minute)
+		second.setExported(true)
+		var watch backup.ParentWatch
+		c.must(second.confirmExport(&watch))
+		c.stop()
+		if err := second.confirmExport(&watch); !errors.Is(err, backup.ErrSilentParent) {
+			t.Errorf("beside a stopped grandparent the export gave %v", err)
+		}
+		c.deleteBackup(id)
+		c.must(second.confirmExport(&watch))
+	})
+}

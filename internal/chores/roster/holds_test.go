@@ -138,6 +138,65 @@ func TestTheRecordOfAnOldBackupsDeletionStaysForRelativesToSee(t *testing.T) {
 			others[strings.Replace(records[0].Path, id.String(), later.String(), 1)] = nil
 		}
 		c.putBack(others)
-		known.Bug(c.T, c.unlessAfterAWhile(kept, records[0].Path))
+		c.wantAfterAWhile(kept, records[0].Path)
+	})
+}
+
+func TestAnExportedBackupThatLosesItsMarkDoesNotExpire(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files, id := c.ingest(2), c.backUp()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.merge()
+		c.backUp()
+		mark := "backups/" + id.String() + "/exported"
+		c.remove(mark)
+		c.wantAfterAWhile(kept, append(files, "tamp/"+mark)...)
+		c.wantBackup(id)
+		c.fill()
+		c.remove(mark)
+		c.wantAfterAWhile(kept, files...)
+		c.deleteBackup(id)
+		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestARestoreKeepsTheFilesOfAnExportedBackupThatWentWithItsCluster(t *testing.T) {
+	for _, made := range []string{"before", "after"} {
+		t.Run(made, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				c.keepBackups(2)
+				files, id, source := c.ingest(2), c.backUp(), c.backUp()
+				if made == "after" {
+					id, source = source, id
+				}
+				c.must(c.vault().ClaimForExport(c.Context(), id))
+				c.stop()
+				c.takeAway(id)
+				c = c.restore(source).settled()
+				c.resumeDeleting()
+				c.merge()
+				c.deleteBackup(source)
+				c.wantAfterAWhile(kept, files...)
+				c.wantMissing(id)
+				c.deleteBackup(id)
+				c.wantAfterAWhile(deleted, files...)
+			})
+		})
+	}
+}
+
+func TestAnExportedBackupThatFailedOnOfferHoldsItsFilesWhileItIsMissing(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		id, release := c.offerBackup()
+		_, err := c.Step(c.Context(), 0, &wire.BackupStep{Kind: wire.BackupStep_KIND_FAIL, Number: id.Number})
+		c.must(err)
+		release()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.merge()
+		c.takeAway(id)
+		c.wantAfterAWhile(kept, files...)
+		c.deleteBackup(id)
+		c.wantAfterAWhile(deleted, files...)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -40,7 +39,7 @@ func TestAnExportedBackupPastTheCountHoldsItsFilesWhileItIsMissing(t *testing.T)
 	}
 }
 
-func TestABackupWithOnlyItsMarkIsMissingUnlessTheStoreIsFull(t *testing.T) {
+func TestABackupWithOnlyItsMarkIsMissing(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		files, id := c.ingest(2), c.backUp()
 		c.merge()
@@ -59,7 +58,9 @@ func TestABackupThatLosesItsPartsInAFullStoreHoldsItsFiles(t *testing.T) {
 		c.merge()
 		c.fill()
 		c.remove("backups/" + id.String() + "/shard-")
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
+		c.wantAfterAWhile(kept, files...)
+		c.deleteBackup(id)
+		c.wantAfterAWhile(deleted, files...)
 	})
 }
 
@@ -105,7 +106,10 @@ func TestARelativesBackupThatGoesJustAfterItsExportHoldsItsFiles(t *testing.T) {
 		c.must(c.vault().ClaimForExport(c.Context(), exported))
 		c.takeAway(exported)
 		c.deleteBackup(source)
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
+		c.wantAfterAWhile(kept, files...)
+		c.wantMissing(exported)
+		c.deleteBackup(exported)
+		c.wantAfterAWhile(deleted, files...)
 	})
 }
 

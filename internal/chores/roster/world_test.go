@@ -348,9 +348,11 @@ func (c *cluster) wantBackup(id backup.ID) {
 
 func (c *cluster) deleteBackup(id backup.ID) {
 	in, err := c.vault().Find(c.Context(), id)
-	if err := errors.Join(err, c.vault().Delete(c.Context(), in)); err != nil {
-		c.Fatal(err)
+	c.must(err)
+	if err = c.vault().Delete(c.Context(), in); errors.Is(err, backup.ErrUnrecorded) {
+		err = c.vault().GiveUp(c.Context(), c.genesis.ClusterId, backup.Held(c.genesis, c.snapshot().Backups()), id, c.Step)
 	}
+	c.must(err)
 }
 
 // wantAfterAWhile checks that the store then has all of these, or none.

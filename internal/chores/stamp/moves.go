@@ -100,7 +100,7 @@ func (r Records) OriginsDiffer(ctx context.Context, cluster uint64) (bool, error
 	return knowsOwn && known && own.lineage != theirs.lineage, errors.Join(ownErr, err)
 }
 
-// CarryRelatives gives another store the exports and revocations of related clusters, and their origins.
+// CarryRelatives gives another store the exports and revocations of related clusters, their origins, and the notes of exported backups.
 func (r Records) CarryRelatives(ctx context.Context, to Store) error {
 	lacking := map[string]bool{}
 	compare := func(prefix, infix string) error {
@@ -110,6 +110,9 @@ func (r Records) CarryRelatives(ctx context.Context, to Store) error {
 			}
 		})
 		return errors.Join(err, to.Walk(ctx, prefix, func(object s3store.Entry) { delete(lacking, object.Path) }))
+	}
+	if err := compare(r.watched(), ""); err != nil {
+		return err
 	}
 	for _, kind := range []string{exportsFolder, revocationsFolder} {
 		relatives, err := r.relatives(ctx, kind, catalog.BackupShard)

@@ -150,6 +150,11 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 	if err := s.meet(ctx, own, family); err != nil {
 		return err
 	}
+	if s.id == catalog.BackupShard && family.Parent != 0 && !v.everStamped {
+		if err := own.inheritWatched(ctx, family.Parent); err != nil {
+			return err
+		}
+	}
 	if err := s.share(ctx, own, v, exports, exportsFolder, func(r Records) string { return r.exports(s.id) }); err != nil {
 		return err
 	}

@@ -2,13 +2,15 @@ package stamp
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// The catalog may have no hold for a related cluster's exported backup. So that one is missed if it goes, it is noted:
+// An exported backup may go from the store with its mark, or lose just that, and a related cluster has no hold for it. So the
+// export leaves a note, outside the backup's folder, for each cluster that could delete its files:
 //
 //	ROOT/stamps/CLUSTER/0/watched-BACKUP
 
@@ -17,6 +19,46 @@ func (r Records) watched() string { return r.stamps(catalog.BackupShard) + "watc
 // Watch notes a backup, by its id.
 func (r Records) Watch(ctx context.Context, backup string) error {
 	return putEmpty(ctx, r.Store, r.watched()+backup)
+}
+
+// WatchEverywhere notes one of the cluster's backups, for it and for each cluster that may be related.
+func (r Records) WatchEverywhere(ctx context.Context, backup string) error {
+	// A cluster that is restored meanwhile is listed below, or inherits this one.
+	if err := r.Watch(ctx, backup); err != nil {
+		return err
+	}
+	others, err := r.othersWith(ctx, stampsFolder)
+	for _, other := range others {
+		stranger, otherErr := r.OriginsDiffer(ctx, other.Cluster)
+		if otherErr == nil && !stranger {
+			otherErr = other.Watch(ctx, backup)
+		}
+		err = errors.Join(err, otherErr)
+	}
+	return err
+}
+
+// UnwatchEverywhere removes every cluster's note of a backup.
+func (r Records) UnwatchEverywhere(ctx context.Context, backup string) error {
+	others, err := r.othersWith(ctx, stampsFolder)
+	var notes []string
+	for _, cluster := range append(others, r) {
+		notes = append(notes, cluster.watched()+backup)
+	}
+	failed := r.Store.Delete(ctx, notes)
+	for _, note := range notes {
+		err = errors.Join(err, failed[note])
+	}
+	return err
+}
+
+// inheritWatched gives a restored cluster the notes of the one that it came from.
+func (r Records) inheritWatched(ctx context.Context, parent uint64) error {
+	backups, err := Records{r.Store, r.Root, parent}.Watched(ctx)
+	for _, backup := range backups {
+		err = errors.Join(err, r.Watch(ctx, backup))
+	}
+	return err
 }
 
 // Unwatch removes the note.

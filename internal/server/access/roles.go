@@ -69,6 +69,8 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_ReleaseUnneeded_FullMethodName:  admins,
 	tampv1.Tamp_CancelJob_FullMethodName:        admins,
 	tampv1.Tamp_CreateBackup_FullMethodName:     admins,
+	tampv1.Tamp_ListHeldBackups_FullMethodName:  readers,
+	tampv1.Tamp_GiveUpBackup_FullMethodName:     admins,
 	tampv1.Tamp_Init_FullMethodName:             admins,
 	tampv1.Tamp_Configure_FullMethodName:        admins,
 	tampv1.Tamp_FinishUpgrade_FullMethodName:    admins,

@@ -3,7 +3,11 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -41,6 +45,64 @@ func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequ
 			return nil, statusOfFault(ctx.Err())
 		}
 	}
+}
+
+// ListHeldBackups implements tampv1.TampServer.
+func (s *Service) ListHeldBackups(ctx context.Context, req *tampv1.ListHeldBackupsRequest) (*tampv1.HeldBackups, error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	held := &tampv1.HeldBackups{}
+	err = read[tampv1.HeldBackups]{
+		method: tampv1.Tamp_ListHeldBackups_FullMethodName, request: req,
+		local: func(shard uint32) error {
+			return statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { held.Ids = backup.Held(genesis, c.Backups()) }))
+		},
+		send: func(theirs *tampv1.HeldBackups) error {
+			held.Ids = theirs.GetIds()
+			return nil
+		},
+	}.ofShard(ctx, s, catalog.BackupShard)
+	return held, err
+}
+
+// GiveUpBackup implements tampv1.TampServer.
+func (s *Service) GiveUpBackup(ctx context.Context, req *tampv1.Backup) (*tampv1.Backup, error) {
+	id, err := backup.ParseID(req.GetId())
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	settings, err := s.currentSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if settings.GetStore().GetEndpoint() == "" {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster has no store")
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	// The wrong store lacks every backup.
+	if trouble, err := s.storeTrouble(ctx); err != nil {
+		return nil, err
+	} else if trouble != "" {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble)
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err == nil {
+		err = backup.NewVault(store, settings).GiveUp(ctx, s.node.Genesis().GetClusterId(), held.GetIds(), id, s.LogBackupStep)
+	}
+	switch {
+	case errors.Is(err, backup.ErrPresent):
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
+	case err != nil:
+		return nil, status.Errorf(codes.Unavailable, "cannot give up the backup: %v", err)
+	}
+	return req, nil
 }
 
 // LogBackupStep logs a step on a shard, and returns the backup that it concerns. No client can make this call.

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
@@ -63,6 +66,9 @@ func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
 	if lack == "" {
 		lack, err = vault.LackOfBackups(ctx, present, stored)
 	}
+	if lack == "" && err == nil && m.oldIsDown {
+		lack, err = s.lackOfHeld(ctx, vault)
+	}
 	// Commits wait for the second look, and change no backup.
 	if lack == "" && err == nil && !m.again {
 		lack, err = vault.LackOfFiles(ctx, s.node.Genesis(), stored)
@@ -96,6 +102,20 @@ func (s *Service) lackOfNewest(shards []*tampv1.ShardStatus, stored []backup.Inf
 		}
 	}
 	return ""
+}
+
+// lackOfHeld goes by the catalog, where the old store cannot say which backups there are. One that was missing before has a note of that.
+func (s *Service) lackOfHeld(ctx context.Context, vault *backup.Vault) (string, error) {
+	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
+	// A member of an earlier release cannot say.
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return "", err
+	}
+	_, lacking, err := vault.ListWithHeld(ctx, s.node.Genesis().GetClusterId(), held.GetIds())
+	if len(lacking) == 0 {
+		return "", err
+	}
+	return "backup " + lacking[0].String(), nil
 }
 
 // presentBackups returns those that must move with the cluster, or none if the old store is down.

@@ -1835,6 +1835,86 @@ func (x *Backup) GetId() string {
 	return ""
 }
 
+type ListHeldBackupsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHeldBackupsRequest) Reset() {
+	*x = ListHeldBackupsRequest{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHeldBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHeldBackupsRequest) ProtoMessage() {}
+
+func (x *ListHeldBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHeldBackupsRequest.ProtoReflect.Descriptor instead.
+func (*ListHeldBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+}
+
+type HeldBackups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldBackups) Reset() {
+	*x = HeldBackups{}
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldBackups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldBackups) ProtoMessage() {}
+
+func (x *HeldBackups) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldBackups.ProtoReflect.Descriptor instead.
+func (*HeldBackups) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HeldBackups) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type FindObjectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1845,7 +1925,7 @@ type FindObjectRequest struct {
 
 func (x *FindObjectRequest) Reset() {
 	*x = FindObjectRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1937,7 @@ func (x *FindObjectRequest) String() string {
 func (*FindObjectRequest) ProtoMessage() {}
 
 func (x *FindObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1950,7 @@ func (x *FindObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObjectRequest.ProtoReflect.Descriptor instead.
 func (*FindObjectRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindObjectRequest) GetTable() string {
@@ -1896,7 +1976,7 @@ type FindObjectResponse struct {
 
 func (x *FindObjectResponse) Reset() {
 	*x = FindObjectResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1988,7 @@ func (x *FindObjectResponse) String() string {
 func (*FindObjectResponse) ProtoMessage() {}
 
 func (x *FindObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2001,7 @@ func (x *FindObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObjectResponse.ProtoReflect.Descriptor instead.
 func (*FindObjectResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindObjectResponse) GetFound() bool {
@@ -1943,7 +2023,7 @@ type FindUnknownRequest struct {
 
 func (x *FindUnknownRequest) Reset() {
 	*x = FindUnknownRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2035,7 @@ func (x *FindUnknownRequest) String() string {
 func (*FindUnknownRequest) ProtoMessage() {}
 
 func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2048,7 @@ func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindUnknownRequest) GetTableId() uint64 {
@@ -1994,7 +2074,7 @@ type FindUnknownResponse struct {
 
 func (x *FindUnknownResponse) Reset() {
 	*x = FindUnknownResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2086,7 @@ func (x *FindUnknownResponse) String() string {
 func (*FindUnknownResponse) ProtoMessage() {}
 
 func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2099,7 @@ func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindUnknownResponse) GetPaths() []string {
@@ -2040,7 +2120,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2132,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2145,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -2090,7 +2170,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2182,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2195,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
 }
 
 type FinishUpgradeResponse struct {
@@ -2128,7 +2208,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2220,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2233,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -2175,7 +2255,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2267,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2280,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -2227,7 +2307,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2319,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2332,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OverrideRequest) GetSkipStoreCheck() bool {
@@ -2277,7 +2357,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2369,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2382,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{32}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2345,7 +2425,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2437,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2450,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{33}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -2535,7 +2615,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x13CreateBackupRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\"\x18\n" +
 	"\x06Backup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"=\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x18\n" +
+	"\x16ListHeldBackupsRequest\"\x1f\n" +
+	"\vHeldBackups\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"=\n" +
 	"\x11FindObjectRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"*\n" +
@@ -2570,7 +2653,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\x86\x11\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\x82\x12\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2600,7 +2683,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x10CreateCredential\x12 .tamp.v1.CreateCredentialRequest\x1a\x13.tamp.v1.Credential\x12I\n" +
 	"\x10RevokeCredential\x12 .tamp.v1.RevokeCredentialRequest\x1a\x13.tamp.v1.Credential\x12K\n" +
 	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x12=\n" +
-	"\fCreateBackup\x12\x1c.tamp.v1.CreateBackupRequest\x1a\x0f.tamp.v1.Backup\x121\n" +
+	"\fCreateBackup\x12\x1c.tamp.v1.CreateBackupRequest\x1a\x0f.tamp.v1.Backup\x12H\n" +
+	"\x0fListHeldBackups\x12\x1f.tamp.v1.ListHeldBackupsRequest\x1a\x14.tamp.v1.HeldBackups\x120\n" +
+	"\fGiveUpBackup\x12\x0f.tamp.v1.Backup\x1a\x0f.tamp.v1.Backup\x121\n" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x12N\n" +
 	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
@@ -2624,7 +2709,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -2650,103 +2735,105 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
 	(*CreateBackupRequest)(nil),     // 22: tamp.v1.CreateBackupRequest
 	(*Backup)(nil),                  // 23: tamp.v1.Backup
-	(*FindObjectRequest)(nil),       // 24: tamp.v1.FindObjectRequest
-	(*FindObjectResponse)(nil),      // 25: tamp.v1.FindObjectResponse
-	(*FindUnknownRequest)(nil),      // 26: tamp.v1.FindUnknownRequest
-	(*FindUnknownResponse)(nil),     // 27: tamp.v1.FindUnknownResponse
-	(*InitRequest)(nil),             // 28: tamp.v1.InitRequest
-	(*FinishUpgradeRequest)(nil),    // 29: tamp.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),   // 30: tamp.v1.FinishUpgradeResponse
-	(*ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 32: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 33: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 34: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 35: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 36: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 37: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 38: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 39: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 40: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 41: tamp.v1.DeclineRequest
-	(*TakeBlockRequest)(nil),        // 42: tamp.v1.TakeBlockRequest
-	(*Lease)(nil),                   // 43: tamp.v1.Lease
-	(*Verdict)(nil),                 // 44: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 45: tamp.v1.Refusal
-	(*Table)(nil),                   // 46: tamp.v1.Table
-	(*Run)(nil),                     // 47: tamp.v1.Run
-	(*Sequence)(nil),                // 48: tamp.v1.Sequence
-	(*Store)(nil),                   // 49: tamp.v1.Store
-	(*Sketch)(nil),                  // 50: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 51: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 52: tamp.v1.Policy
-	(*Retention)(nil),               // 53: tamp.v1.Retention
-	(*Cells)(nil),                   // 54: tamp.v1.Cells
-	(*Job)(nil),                     // 55: tamp.v1.Job
-	(*Genesis)(nil),                 // 56: tamp.v1.Genesis
-	(*Settings)(nil),                // 57: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 58: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 59: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 60: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 61: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 62: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 63: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 64: tamp.v1.ListCredentialsRequest
-	(*AddNodesRequest)(nil),         // 65: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 66: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 67: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 68: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 69: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 70: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 71: tamp.v1.Credential
-	(*CredentialList)(nil),          // 72: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 73: tamp.v1.NodeStatus
-	(*Placement)(nil),               // 74: tamp.v1.Placement
-	(*AddressList)(nil),             // 75: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 76: tamp.v1.ClusterStatus
+	(*ListHeldBackupsRequest)(nil),  // 24: tamp.v1.ListHeldBackupsRequest
+	(*HeldBackups)(nil),             // 25: tamp.v1.HeldBackups
+	(*FindObjectRequest)(nil),       // 26: tamp.v1.FindObjectRequest
+	(*FindObjectResponse)(nil),      // 27: tamp.v1.FindObjectResponse
+	(*FindUnknownRequest)(nil),      // 28: tamp.v1.FindUnknownRequest
+	(*FindUnknownResponse)(nil),     // 29: tamp.v1.FindUnknownResponse
+	(*InitRequest)(nil),             // 30: tamp.v1.InitRequest
+	(*FinishUpgradeRequest)(nil),    // 31: tamp.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),   // 32: tamp.v1.FinishUpgradeResponse
+	(*ConfigureRequest)(nil),        // 33: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 34: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 35: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 36: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 37: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 38: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 39: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 40: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 41: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 42: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 43: tamp.v1.DeclineRequest
+	(*TakeBlockRequest)(nil),        // 44: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 45: tamp.v1.Lease
+	(*Verdict)(nil),                 // 46: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 47: tamp.v1.Refusal
+	(*Table)(nil),                   // 48: tamp.v1.Table
+	(*Run)(nil),                     // 49: tamp.v1.Run
+	(*Sequence)(nil),                // 50: tamp.v1.Sequence
+	(*Store)(nil),                   // 51: tamp.v1.Store
+	(*Sketch)(nil),                  // 52: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 53: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 54: tamp.v1.Policy
+	(*Retention)(nil),               // 55: tamp.v1.Retention
+	(*Cells)(nil),                   // 56: tamp.v1.Cells
+	(*Job)(nil),                     // 57: tamp.v1.Job
+	(*Genesis)(nil),                 // 58: tamp.v1.Genesis
+	(*Settings)(nil),                // 59: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 60: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 61: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 62: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 63: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
+	(*AddNodesRequest)(nil),         // 67: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 68: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 69: tamp.v1.ListAddressesRequest
+	(*ImportResponse)(nil),          // 70: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 71: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 72: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 73: tamp.v1.Credential
+	(*CredentialList)(nil),          // 74: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 75: tamp.v1.NodeStatus
+	(*Placement)(nil),               // 76: tamp.v1.Placement
+	(*AddressList)(nil),             // 77: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 78: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	35, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	36, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	37, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	38, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	39, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	40, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	41, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	42, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	43, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	44, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	45, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	37, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	38, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	39, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	40, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	41, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	42, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	43, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	44, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	45, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	46, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	47, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
 	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
 	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
-	46, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	47, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	48, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	49, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	48, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	49, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
-	46, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	50, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	51, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	52, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	53, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	54, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	50, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	51, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	48, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	52, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	53, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	54, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	55, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	56, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	54, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	54, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	46, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	55, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	56, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	56, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	48, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	57, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	56, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	57, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	58, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	59, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	35, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	36, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	37, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	38, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	39, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	40, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	37, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	38, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	39, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	40, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	41, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	42, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
 	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
@@ -2756,62 +2843,66 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	26, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	24, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	58, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	59, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	60, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	61, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	62, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	63, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	64, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	28, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	26, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	60, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	61, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	62, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	63, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	64, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	65, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	66, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
 	22, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	28, // 61: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	31, // 62: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	29, // 63: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	32, // 64: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	65, // 65: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	66, // 66: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	67, // 67: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	33, // 68: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	34, // 69: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 70: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	43, // 71: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	43, // 72: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	43, // 73: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	44, // 74: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	44, // 75: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	44, // 76: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 77: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 78: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 79: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	46, // 80: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	46, // 81: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	46, // 82: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 83: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 84: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	46, // 85: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	27, // 86: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	25, // 87: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	68, // 88: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	69, // 89: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	46, // 90: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	70, // 91: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	71, // 92: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	71, // 93: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	72, // 94: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 95: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	73, // 96: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	57, // 97: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	30, // 98: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	73, // 99: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	74, // 100: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	74, // 101: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	75, // 102: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	73, // 103: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	76, // 104: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	70, // [70:105] is the sub-list for method output_type
-	35, // [35:70] is the sub-list for method input_type
+	24, // 61: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	23, // 62: tamp.v1.Tamp.GiveUpBackup:input_type -> tamp.v1.Backup
+	30, // 63: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	33, // 64: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	31, // 65: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	34, // 66: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	67, // 67: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	68, // 68: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	69, // 69: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	35, // 70: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	36, // 71: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 72: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45, // 73: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45, // 74: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45, // 75: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46, // 76: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46, // 77: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46, // 78: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 79: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 80: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 81: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	48, // 82: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	48, // 83: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	48, // 84: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 85: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 86: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	48, // 87: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29, // 88: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	27, // 89: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	70, // 90: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	71, // 91: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	48, // 92: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	72, // 93: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	73, // 94: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	73, // 95: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	74, // 96: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 97: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	25, // 98: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	23, // 99: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
+	75, // 100: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	59, // 101: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32, // 102: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	75, // 103: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	76, // 104: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	76, // 105: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	77, // 106: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	75, // 107: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	78, // 108: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	72, // [72:109] is the sub-list for method output_type
+	35, // [35:72] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2842,14 +2933,14 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[11].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[12].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[33].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

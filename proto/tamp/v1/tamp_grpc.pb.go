@@ -45,6 +45,8 @@ const (
 	Tamp_RevokeCredential_FullMethodName = "/tamp.v1.Tamp/RevokeCredential"
 	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
 	Tamp_CreateBackup_FullMethodName     = "/tamp.v1.Tamp/CreateBackup"
+	Tamp_ListHeldBackups_FullMethodName  = "/tamp.v1.Tamp/ListHeldBackups"
+	Tamp_GiveUpBackup_FullMethodName     = "/tamp.v1.Tamp/GiveUpBackup"
 	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
@@ -101,6 +103,10 @@ type TampClient interface {
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (*Backup, error)
+	// The backups whose files the cluster holds until their deletion is recorded, whether or not the store has them.
+	ListHeldBackups(ctx context.Context, in *ListHeldBackupsRequest, opts ...grpc.CallOption) (*HeldBackups, error)
+	// Frees the files of a backup that was deleted from a store with no room to record that. It is refused while the store has the backup.
+	GiveUpBackup(ctx context.Context, in *Backup, opts ...grpc.CallOption) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
@@ -419,6 +425,26 @@ func (c *tampClient) CreateBackup(ctx context.Context, in *CreateBackupRequest, 
 	return out, nil
 }
 
+func (c *tampClient) ListHeldBackups(ctx context.Context, in *ListHeldBackupsRequest, opts ...grpc.CallOption) (*HeldBackups, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HeldBackups)
+	err := c.cc.Invoke(ctx, Tamp_ListHeldBackups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) GiveUpBackup(ctx context.Context, in *Backup, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Tamp_GiveUpBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
@@ -554,6 +580,10 @@ type TampServer interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
 	CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error)
+	// The backups whose files the cluster holds until their deletion is recorded, whether or not the store has them.
+	ListHeldBackups(context.Context, *ListHeldBackupsRequest) (*HeldBackups, error)
+	// Frees the files of a backup that was deleted from a store with no room to record that. It is refused while the store has the backup.
+	GiveUpBackup(context.Context, *Backup) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
@@ -659,6 +689,12 @@ func (UnimplementedTampServer) ListCredentials(context.Context, *ListCredentials
 }
 func (UnimplementedTampServer) CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBackup not implemented")
+}
+func (UnimplementedTampServer) ListHeldBackups(context.Context, *ListHeldBackupsRequest) (*HeldBackups, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHeldBackups not implemented")
+}
+func (UnimplementedTampServer) GiveUpBackup(context.Context, *Backup) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method GiveUpBackup not implemented")
 }
 func (UnimplementedTampServer) Init(context.Context, *InitRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
@@ -1144,6 +1180,42 @@ func _Tamp_CreateBackup_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_ListHeldBackups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHeldBackupsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ListHeldBackups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ListHeldBackups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ListHeldBackups(ctx, req.(*ListHeldBackupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_GiveUpBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Backup)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).GiveUpBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_GiveUpBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).GiveUpBackup(ctx, req.(*Backup))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_Init_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InitRequest)
 	if err := dec(in); err != nil {
@@ -1400,6 +1472,14 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateBackup",
 			Handler:    _Tamp_CreateBackup_Handler,
+		},
+		{
+			MethodName: "ListHeldBackups",
+			Handler:    _Tamp_ListHeldBackups_Handler,
+		},
+		{
+			MethodName: "GiveUpBackup",
+			Handler:    _Tamp_GiveUpBackup_Handler,
 		},
 		{
 			MethodName: "Init",
