@@ -6,7 +6,7 @@
 
 **Fix**, from level 2. Headers, leases and jobs are hashed in their saved form at each checkpoint, so a new field is covered by itself. The large collections keep sums. Level 1 keeps its digest, which an older replica compares.
 
-**What remains.** A sum is of records as they were added, so a bit that later flips in a run shows only once that run is merged or reloaded. A replica also answers until the next comparison. Only checking each answer against a majority would end that.
+**What remains.** A sum is of records as they were added, so it misses a bit that flips later, and a replica answers until the next comparison. [Both are taken up separately](a-flipped-bit-in-a-run-was-served.md).
 
 **Cost.** Every 5 s, a pass over a shard's leases and jobs, and a header for each changed table. A numbered commit hashes its producer's summaries twice.
 

@@ -3,6 +3,8 @@ package runstore
 import (
 	"encoding/binary"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A part of a merge changes a few files in each of many runs, and a run can have megabytes of them. So such a run
@@ -120,6 +122,8 @@ func (l *List) Put(at Place, record string) {
 		l.Splice(at, at, record)
 		return
 	}
-	l.sum += sumRecords(record) - sumRecords(old.data)
-	l.pages.SetHint(page{old.last, record}, &l.hint)
+	old.check()
+	sum := xxhash.Sum64String(record) // Each page is one record.
+	l.sum += sum - old.sum
+	l.pages.SetHint(page{old.last, record, sum}, &l.hint)
 }

@@ -31,7 +31,7 @@ func (l *List) FrozenIn(cells *tampv1.Cells) (frozen List, whole bool) {
 func (l *List) FrozenOutputs() List { return l.frozenWith(l.slabs.merged) }
 
 func (l *List) frozenWith(slabs []*Slab) List {
-	frozen := List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow}
+	frozen := List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow, frozen: true}
 	if len(slabs) == 0 {
 		return frozen
 	}

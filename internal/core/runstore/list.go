@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 )
 
@@ -20,12 +21,13 @@ const (
 type page struct {
 	last Place
 	data string
+	sum  uint64 // See damage.go.
 }
 
 // newPage needs the length of a suffix that starts with a record, to find the last one.
 func newPage(data string, suffix int) page {
 	last := firstRecord(lastRecord(data[len(data)-suffix:]))
-	return page{last.Place(), data}
+	return page{last.Place(), data, xxhash.Sum64String(data)}
 }
 
 // cutAt returns the packed runs at or after a place. Within the place's cell, whose packed form
@@ -82,7 +84,8 @@ type List struct {
 
 	pages *btree.BTreeG[page]
 	// The path of the last search. A job's plan, grant and commit all look in one place.
-	hint btree.PathHint
+	hint   btree.PathHint
+	frozen bool
 	// Set in a frozen list that was taken with slabs. See frozen.go.
 	settle func() struct{}
 }
@@ -120,6 +123,9 @@ func (l *List) inPages(at Place) func(yield func(*Run) bool) {
 		first := true
 		l.tree().Ascend(page{last: at}, func(p page) bool {
 			Prefetch(p.data)
+			if l.frozen {
+				p.check()
+			}
 			if first {
 				p.data, first = p.from(at), false
 			}
@@ -257,6 +263,9 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 			old = append(old, p)
 		}
 	}
+	for i := range old {
+		old[i].check()
+	}
 	var head, tail, next string
 	if len(old) > 0 {
 		head = old[0].before(old[0].from(first))
@@ -274,6 +283,7 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 	if len(old) > 0 && len(head)+len(packed)+len(tail) < MinPageBytes {
 		last := old[len(old)-1].last
 		l.pages.AscendHint(page{last: Place{last.Cell, last.Position + 1}}, func(p page) bool {
+			p.check()
 			old, next = append(old, p), p.data
 			return false
 		}, &l.hint)
@@ -283,6 +293,9 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 
 // insert puts the runs of some slabs into the tree. It sorts them, so that it copies each page once.
 func (l *List) insert(slabs []slabRuns) {
+	for _, s := range slabs {
+		checkSum(sumRecords(s.packed), s.sum)
+	}
 	slices.SortFunc(slabs, func(a, b slabRuns) int { return a.first.Compare(b.first.Cell) })
 	pieces := make([]string, 0, 32)
 	for len(slabs) > 0 {
@@ -301,6 +314,7 @@ func (l *List) insert(slabs []slabRuns) {
 		if len(old) > 0 {
 			rest = old[0]
 			Prefetch(rest.data)
+			rest.check()
 		}
 		pieces = pieces[:0]
 		for ; len(slabs) > 0 && (isLast || slabs[0].first.Less(rest.last)); slabs = slabs[1:] {

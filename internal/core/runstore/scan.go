@@ -11,6 +11,7 @@ func (l *List) PackedIn(cells *tampv1.Cells, yield func(string) bool) {
 		first := true
 		seek = false
 		l.tree().Ascend(page{last: next}, func(p page) bool {
+			p.check()
 			if first {
 				p.data, first = p.from(next), false
 			}
@@ -86,6 +87,7 @@ func (l *List) EachCell(visit func(CellSize)) {
 func (l *List) FullPages(buf []byte, yield func([]byte) bool) {
 	more := true
 	l.tree().Scan(func(p page) bool {
+		p.check()
 		for rest := p.data; rest != "" && more; {
 			record := firstRecord(rest).s
 			if len(buf) > 0 && len(buf)+len(record) > MaxPageBytes {

@@ -33,6 +33,7 @@ type Slab struct {
 	cell Cell
 	// The packed runs. Bytes that are written never change, since jobs share them.
 	packed strings.Builder
+	sum    uint64 // Of their hashes.
 	// The cell's runs from this position on are in the slab, and the earlier ones in the tree.
 	first Position
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
@@ -64,11 +65,12 @@ type slabs struct {
 type slabRuns struct {
 	first  Place // At or before its first run, and after the cell's runs in the tree.
 	packed string
+	sum    uint64
 }
 
 func appendRunsOf(runs []slabRuns, slabs []*Slab) []slabRuns {
 	for _, s := range slabs {
-		runs = append(runs, slabRuns{Place{s.cell, s.first}, s.packed.String()})
+		runs = append(runs, slabRuns{Place{s.cell, s.first}, s.packed.String(), s.sum})
 	}
 	return runs
 }
@@ -92,7 +94,8 @@ func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts)
 		s.grow(len(record))
 	}
 	s.packed.Write(record)
-	s.list.sum += xxhash.Sum64(record)
+	hash := xxhash.Sum64(record)
+	s.sum, s.list.sum = s.sum+hash, s.list.sum+hash
 	s.nextNumber++
 	s.used = true
 	s.counter.Pairs, s.counter.OverlaidRows = 0, 0
@@ -138,7 +141,9 @@ func (s *Slab) splice(first, last Place, packed string) {
 	l, data, key := s.list, s.packed.String(), appendCell(make([]byte, 0, 64), s.cell)
 	rest := cutAt(data, &first, key)
 	head, tail := data[:len(data)-len(rest)], cutAt(rest, &Place{last.Cell, last.Position + 1}, key)
-	l.sum -= sumRecords(rest[:len(rest)-len(tail)])
+	gone, kept := sumRecords(rest[:len(rest)-len(tail)]), sumRecords(head)+sumRecords(tail)
+	checkSum(gone+kept, s.sum)
+	l.sum, s.sum = l.sum-gone, kept+sumRecords(packed)
 	l.slabs.usualBytes = len(data) + len(data)/16 // Records differ a little in size.
 
 	s.packed.Reset()
