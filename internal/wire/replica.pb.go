@@ -1002,7 +1002,9 @@ func (x *SnapshotOffer) GetIndex() uint64 {
 
 // From a recovering member: refuse my earlier generations and say what you hold.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each round of hellos in a generation. An earlier release sends 0.
+	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1039,13 @@ func (*Hello) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *Hello) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 // The reply to a Hello. All of it is on the sender's disk.
 type Standing struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1051,7 +1060,9 @@ type Standing struct {
 	// The generation of the receiver's seat that the sender, running, knew until it heard of the present one. Unset if it cannot tell.
 	Predecessor *Generation `protobuf:"bytes,7,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// The sender's own census is not over, so few may know its generation. An earlier release does not say.
-	Recovering    bool `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// That of the Hello which this answers.
+	Round         uint64 `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1151,13 @@ func (x *Standing) GetRecovering() bool {
 		return x.Recovering
 	}
 	return false
+}
+
+func (x *Standing) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // Asks for the entries that follow a position.
@@ -1627,8 +1645,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05offer\x18\v \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"=\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\a\n" +
-	"\x05Hello\"\xcf\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1d\n" +
+	"\x05Hello\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\xe5\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x04last\x12)\n" +
@@ -1639,7 +1658,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vpredecessor\x18\a \x01(\v2\x15.tamp.wire.GenerationR\vpredecessor\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
-	"recovering\"B\n" +
+	"recovering\x12\x14\n" +
+	"\x05round\x18\t \x01(\x04R\x05round\"B\n" +
 	"\x05Fetch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
 	"\x05after\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x05after\"\xa2\x01\n" +

@@ -11,6 +11,6 @@ so the seat's old holder could still have made a majority.
 
 **Rejected.** The same rule for running members: one follower may never hear of another's generation, so a census could wait for ever.
 
-**Cost.** Members that recover together may need one more round of hellos, 100 ms. If one of them cannot reach a running member, the other's census may wait too. An earlier release's replies do not say, so the gap stays until all members are upgraded.
+**Cost.** Members that recover together may need one more round of hellos, 100 ms. It also [stopped four members of five](stale-reply-stops-four-of-five.md) until that was mended. An earlier release's replies do not say, so the gap stays until all members are upgraded.
 
 **Test.** `TestACensusDoesNotCountAGenerationThatNobodyElseKnows`.

@@ -14,7 +14,10 @@ type Census struct {
 	members []uint64
 	// The latest reply of each member. The member's own disk is among them.
 	standings map[uint64]*wire.Standing
-	trusting  bool
+	// round is that of the latest hellos, and since is what it was at each member's first reply.
+	round    uint64
+	since    map[uint64]uint64
+	trusting bool
 }
 
 // Proof says what a recovering member must hold before it starts.
@@ -28,11 +31,20 @@ type Proof struct {
 
 // NewCensus starts a census with the member's own standing.
 func NewCensus(self uint64, members []uint64, own *wire.Standing) *Census {
-	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}}
+	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}, since: map[uint64]uint64{}}
+}
+
+// Ask begins a round of hellos.
+func (c *Census) Ask() *wire.Hello {
+	c.round++
+	return &wire.Hello{Round: c.round}
 }
 
 // Record takes a reply to this generation's Hello.
 func (c *Census) Record(from uint64, s *wire.Standing) {
+	if c.standings[from] == nil {
+		c.since[from] = c.round
+	}
 	c.standings[from] = s
 	c.trusting = c.trusting || s.GetOverride()
 }
@@ -96,12 +108,16 @@ func (c *Census) Proof() (Proof, bool) {
 
 // unwitnessed lists the recovering members whose generation some other reply does not know. If one of those lost its
 // disk, its next generation could rank lower, and nothing would show that it has forgotten its reply.
+// A member that had replied before that one was last asked need not know: it would tell any later recovery of this census.
 func (c *Census) unwitnessed() (members []uint64) {
 	for place, id := range slices.Sorted(slices.Values(c.members)) {
 		s := c.standings[id]
 		isUnaware := func(other uint64) bool {
 			known := c.standings[other].GetGenerations()
-			return other != c.self && place < len(known) && CompareGenerations(known[place], s.GetGenerations()[place]) < 0
+			if other == c.self || place >= len(known) || CompareGenerations(known[place], s.GetGenerations()[place]) >= 0 {
+				return false
+			}
+			return c.since[other] >= s.GetRound() || CompareHolders(known[place], s.GetGenerations()[place]) > 0
 		}
 		if s.GetRecovering() && slices.ContainsFunc(c.members, isUnaware) {
 			members = append(members, id)

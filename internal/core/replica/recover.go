@@ -71,7 +71,7 @@ func (r *Replica) isStillHolder(known *wire.Generation) bool {
 
 func (r *Replica) learn(p *peer, generation *wire.Generation) {
 	if known := r.generations[p.place]; r.generations.Learn(p.place, generation) {
-		r.disk.dirty, p.barrier, p.owed = true, position{}, false
+		r.disk.dirty, p.barrier, p.owed = true, position{}, nil
 		p.predecessor, p.vouchesFor = nil, nil
 		if r.raft != nil {
 			p.predecessor = known
@@ -118,8 +118,9 @@ func (r *Replica) standing() *wire.Standing {
 }
 
 func (r *Replica) sendHellos() {
+	hello := r.census.Ask()
 	for _, p := range r.peers {
-		r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hello{Hello: &wire.Hello{}}})
+		r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hello{Hello: hello}})
 	}
 }
 
@@ -138,8 +139,8 @@ func (r *Replica) tickRecovery() {
 	}
 }
 
-func (r *Replica) receiveHello(p *peer) {
-	p.owed = true
+func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
+	p.owed = hello
 	// In a group of three, a barrier would need both of the others, as the census does.
 	if r.leads() && len(r.peers) > 2 && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
@@ -149,11 +150,11 @@ func (r *Replica) receiveHello(p *peer) {
 // answerHellos runs between writes, so that a stalled disk gathers no replies.
 func (r *Replica) answerHellos() {
 	for _, p := range r.peers {
-		if !p.owed {
+		if p.owed == nil {
 			continue
 		}
-		p.owed = false
 		s := r.standing()
+		s.Round, p.owed = p.owed.GetRound(), nil
 		s.Predecessor, s.Recovering = p.predecessor, r.census != nil
 		if p.barrier.Term == r.log.term && p.barrier.Index != 0 && p.barrier.Index <= r.log.commit {
 			s.Barrier = p.barrier.Wire()

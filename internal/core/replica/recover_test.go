@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -253,11 +251,7 @@ func TestFourOfFiveResumeAfterAPowerCutThoughOneThatRepliedIsDead(t *testing.T) 
 	w.run(time.Second)
 	w.nodes[3].crash()
 	w.nodes[4].start()
-	var wrong error
-	if !w.runUntil(10*time.Second, func() bool { return w.leader() != nil }) {
-		wrong = errors.New("every member has replied, and no leader is elected")
-	}
-	known.Bug(t, wrong)
+	w.require(t, w.runUntil(10*time.Second, func() bool { return w.leader() != nil }), "every member has replied, and no leader is elected")
 	w.nodes[3].start()
 	w.require(t, w.progresses(5*time.Second), "the group did not resume with every member up")
 }

@@ -59,8 +59,8 @@ type peer struct {
 	id, member uint64
 	place      int
 	outside    bool
-	// owed says that a Hello awaits its Standing.
-	owed bool
+	// owed is the Hello that awaits its Standing.
+	owed *wire.Hello
 	// replaying is from the peer's latest message.
 	replaying bool
 	// So is punctual.
@@ -185,7 +185,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	case *wire.ReplicaMessage_Raft:
 		r.receiveRaft(p, body.Raft)
 	case *wire.ReplicaMessage_Hello:
-		r.receiveHello(p)
+		r.receiveHello(p, m.GetHello())
 	case *wire.ReplicaMessage_Standing:
 		r.receiveStanding(p, body.Standing)
 	case *wire.ReplicaMessage_Fetch:
