@@ -40,6 +40,14 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: pick[uint32](excused, 5, 3), Inputs: []*tampv1.Run{s.ingest()}})
 			s.idle(leaseTime + time.Minute)
 		}},
+		{"a job that keeps making no progress may back off", "late reassignment", func(s *script, excused bool) {
+			l := s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 3, Inputs: []*tampv1.Run{s.ingest()}})
+			for range pick(excused, 119, 100) {
+				s.now += leaseTime / 2
+				s.answer(&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: l.GetToken()}}}, renewed)
+			}
+			s.idle(leaseTime + 5*time.Second)
+		}},
 		{"the quiet time stands still for an outage, and no longer", "late job start", func(s *script, excused bool) {
 			s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 10_000, 10
 			a, b := s.ingest(), s.ingest()

@@ -80,6 +80,8 @@ type lease struct {
 	acknowledged stamp
 	// expiry is the earliest time at which the lease can run out.
 	expiry deadline
+	// limit is the part of that which renewals alone do not put off: the no-progress limit, or a pin's maximum age.
+	limit deadline
 	// givenUp is when its release, its job's cancel, its table's drop or an override was first asked for.
 	givenUp time.Duration
 	// taken is the same without the release: when others may first have ended it.
@@ -203,7 +205,7 @@ func (c *Checker) resolveLife(l *lease) {
 		l.taken = min(l.taken, cancelled.sent)
 	}
 	l.givenUp = min(l.givenUp, l.taken)
-	l.expiry = c.sooner(deadline{l.lastOpen.sent, l.duration}, limit)
+	l.expiry, l.limit = c.sooner(deadline{l.lastOpen.sent, l.duration}, limit), limit
 	if l.block != nil {
 		c.resolveBlockToken(l)
 	}

@@ -22,6 +22,8 @@ const (
 	transit = 500 * time.Millisecond
 	// A door takes a silent client for alive this long, and so may give it a job.
 	silence = 600 * time.Millisecond
+	// A job backs off only after more attempts than this, and not after a lease that ran out.
+	freeRetries = 2
 )
 
 type fault struct {
@@ -209,6 +211,9 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 		if u.release && u.saysLost() && u.received < due {
 			cause, due = u.stamp, u.received
 		}
+	}
+	if l.attempt > freeRetries && c.earliest(l.limit) <= due {
+		return // It may have been ended for making no progress, which is a failure.
 	}
 	// The second failure of a job that has been split is its last.
 	if l.attempt == 1 || c.quarantineFrom(l) > due+startBound {
