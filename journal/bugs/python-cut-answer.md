@@ -16,6 +16,6 @@
 with the usual mimalloc it was an error in all of 640 reads, as is to be expected of an allocator that writes in a freed block's start. With the other two, pyarrow now reads through a Python file that marks its buffers
 (`test_an_answer_that_ends_in_its_headers_gives_no_other_files_rows`). That is slower. Such a file hung the process at its exit when it was tried before, so reads are stopped, and awaited, before Python ends.
 
-A pickled dataset fetched its footers again, unchecked. It now carries their checksums (`test_a_pickled_dataset_takes_no_other_footer`). A fragment that is pickled by itself is pyarrow's own object, and cannot.
+A pickled dataset fetched its footers again, unchecked. It now carries their checksums (`test_a_pickled_dataset_takes_no_other_footer`). [One check of every read](python-damage-after-the-check.md) has since replaced these guards.
 
 The columns of a table that declares none were read with no such guard, as a model saw by reading (`test_a_cut_answer_changes_no_columns_that_are_taken_from_files`).

@@ -1,9 +1,13 @@
-# Python reads a sealed file one request at a time (open)
+# Python read a sealed file one request at a time (partly open)
 
 **Found** by a model, in a test of the real programs with 30 ms to the store. 20 of 41 columns of a 33 MB file took 3.5 s, against 0.45 s for the same file with no seal. One column of 8 files took 0.33 s against 0.13.
 
 **Cause.** To [compare page headers](parquet-damaged-page-header.md), pyarrow reads a sealed file of over 1 MiB through a Python file, and it holds one lock across each seek and read. Each open also asks for the size.
 
-**Not fixed.** The cost is kept, since the check prevents wrong rows. No code was tried. A Python file is not told which ranges will follow, so it could overlap them only by fetching columns that nobody asked for.
+**Fix.** A dataset notes which columns its scan reads. When pyarrow asks for a range, the file fetches up to 15 that will follow, joined as pyarrow joins them: those of the same row group, and with no filter up to 32 MiB of later ones. The object stays open, so its size is not asked again.
 
-**Test.** `test_the_columns_of_a_sealed_file_are_fetched_at_once`, an expected failure.
+**Cost.** A scan that is given up may have fetched that much in vain, and so may two scans of other columns that share a dataset.
+
+**Tests.** `test_the_columns_of_a_sealed_file_are_fetched_at_once`, `test_nothing_is_fetched_ahead_that_the_scan_does_not_read`.
+
+**Still open.** A fragment that is read by itself, or a union of datasets, is pyarrow's own class, and tells Python nothing of its columns. Its ranges could overlap only by fetching columns that nobody asked for (`test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once`).

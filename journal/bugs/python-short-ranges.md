@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_store_that_shortens_ranges_gives_no_wrong_rows`, `test_a_read_is_whole_whatever_its_last_byte`.
 
-**Not covered.** A gateway that shortens only now and then, with a file that has no page checksums.
+**Since then.** [Every read is checked](python-damage-after-the-check.md), so the trial of a long range is gone, and a gateway that shortens only now and then is covered.

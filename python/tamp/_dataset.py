@@ -11,23 +11,23 @@ from typing import Any, Self
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
-import pyarrow.parquet as pq
 
+from ._ahead import Wanted
+from ._checked import FORKED, Checked
 from ._columns import RESERVED_NAMES, holds, plain
 from ._duckdb import has_far_times
 from ._errors import Error
 from ._mending import mended_footer
 from ._newest import without_overwritten
-from ._opening import File, Opener, with_footer
+from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import Pool
-from ._ranges import for_pyarrow, headers_in
 from ._run import sort_types
-from ._seal import Headers
 from ._seek import LEAST_BYTES, narrowed
-from ._store import checksum
 
 _FILES_AT_ONCE = 16
+
+_Columns = Sequence[str] | Mapping[str, ds.Expression] | None
 
 
 def files_dataset(
@@ -58,8 +58,10 @@ def files_dataset(
     # Bounds that leave NaNs out cannot say where a range of floats ends.
     seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
+    wanted = Wanted()
+
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
-        whole = opener.open(file, parquet)
+        whole = opener.open(file, parquet, wanted)
         if undeclared := set(whole.physical_schema.names) - set(schema.names):
             raise Error(
                 f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
@@ -80,7 +82,7 @@ def files_dataset(
         runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
     dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
-    dataset.process = os.getpid()
+    dataset.process, dataset.wanted = os.getpid(), wanted
     if keys is None:
         return dataset
     if compared == stored == schema:
@@ -98,33 +100,49 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
 
     # The one whose connections its filesystem has.
     process: int
+    wanted: Wanted
     in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
     # The dataset and the filter that this one was made from, if any.
     _origin: tuple[ds.Dataset, ds.Expression] | None = None
 
     def scanner(
         self,
-        columns: Sequence[str] | Mapping[str, ds.Expression] | None = None,
+        columns: _Columns = None,
         filter: ds.Expression | None = None,
         **options: Any,
     ) -> ds.Scanner:
         if self.process != os.getpid():
-            raise Error("a dataset cannot be read across a fork. Call the snapshot's dataset() in this process")
+            raise Error(FORKED)
         if not self._names_floats(filter):
+            self._foresee(columns, filter)
             return super().scanner(columns=columns, filter=filter, **options)
-        if columns is None:
-            needed = self.schema.names
-        else:
-            outputs = columns.values() if isinstance(columns, Mapping) else columns
-            needed = [field.name for field in _fields_in(self.schema, filter, *outputs)]
+        needed = self._names_in(columns, [filter])
+        self._foresee(needed, None)
         rows = super().scanner(columns=needed, **options).to_reader()
         return ds.Scanner.from_batches(rows, columns=columns, filter=filter)
+
+    def _names_in(self, columns: _Columns, filters: Sequence[ds.Expression]) -> list[str]:
+        names: list[str] = self.schema.names
+        if columns is None:
+            return names
+        outputs, known = columns.values() if isinstance(columns, Mapping) else columns, set(names)
+        bare = {output for output in outputs if isinstance(output, str) and output in known}
+        others = [*filters, *(output for output in outputs if not isinstance(output, str) or output not in known)]
+        used = bare | {field.name for field in (_fields_in(self.schema, *others) if others else ())}
+        return [name for name in names if name in used]
+
+    def _foresee(self, columns: _Columns, filter: ds.Expression | None) -> None:
+        filters, dataset = [] if filter is None else [filter], self
+        while dataset._origin:
+            dataset, earlier = dataset._origin
+            filters.append(earlier)
+        self.wanted.columns, self.wanted.is_filtered = frozenset(self._names_in(columns, filters)), bool(filters)
 
     def filter(self, expression: ds.Expression) -> ds.Dataset:
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))
         filtered = super().filter(expression)
-        filtered.process, filtered._origin = self.process, (self, expression)
+        filtered.process, filtered.wanted, filtered._origin = self.process, self.wanted, (self, expression)
         return filtered
 
     def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
@@ -133,13 +151,14 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         if self._origin:
             return self._origin[0].replace_schema(schema).filter(self._origin[1])
         replaced = type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
-        replaced.process = self.process
+        replaced.process, replaced.wanted = self.process, self.wanted
         return replaced
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """pyarrow's own would leave out this class, and take any footer."""
+        """pyarrow's own would leave out this class, and may change the order of row groups."""
         fragments, *others = super().__reduce__()[1]
-        return _unpickled, (type(self), [f if f.buffer is not None else _Sent.of(f) for f in fragments], *others)
+        parts = [f if f.buffer is not None else _Sent.of(f) for f in fragments]
+        return _unpickled, (type(self), self.wanted, parts, *others)
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
         fields = [] if expression is None else _fields_in(self.schema, expression)
@@ -148,32 +167,22 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
 
 @dataclass(frozen=True)
 class _Sent:
-    """Some row groups of a stored file, with the checksum of its footer."""
+    """Some row groups of a stored file."""
 
-    path: str
+    file: Checked
     groups: list[int]
-    footer: int
-    headers: Headers | None
 
     @classmethod
     def of(cls, fragment: ds.ParquetFileFragment) -> Self:
-        groups = [group.id for group in fragment.row_groups]
-        return cls(fragment.path, groups, _checksum_of(fragment.metadata), headers_in(fragment.filesystem))
+        return cls(fragment.filesystem.handler, [group.id for group in fragment.row_groups])
 
-    def fetch(self, parquet: ds.ParquetFileFormat, filesystem: pa.fs.FileSystem) -> ds.ParquetFileFragment:
-        checked = for_pyarrow(filesystem, self.headers)
-        whole = with_footer(parquet, self.path, checked, None, lambda found: _checksum_of(found) == self.footer)
-        return whole.subset(row_group_ids=self.groups)
-
-
-def _checksum_of(footer: pq.FileMetaData) -> int:
-    sink = pa.BufferOutputStream()
-    footer.write_metadata_file(sink)
-    return checksum(sink.getvalue())
+    def fetch(self, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+        return fragment_of(self.file, parquet).subset(row_group_ids=self.groups)
 
 
 def _unpickled(
     kind: type[_Files],
+    wanted: Wanted,
     parts: Sequence[ds.ParquetFileFragment | _Sent],
     schema: pa.Schema,
     parquet: ds.ParquetFileFormat,
@@ -181,11 +190,9 @@ def _unpickled(
     *others: Any,
 ) -> ds.Dataset:
     with Pool(_FILES_AT_ONCE) as pool:
-        fragments = list(
-            pool.map(lambda part: part.fetch(parquet, filesystem) if isinstance(part, _Sent) else part, parts)
-        )
+        fragments = list(pool.map(lambda part: part.fetch(parquet) if isinstance(part, _Sent) else part, parts))
     dataset = kind(fragments, schema, parquet, filesystem, *others)
-    dataset.process = os.getpid()
+    dataset.process, dataset.wanted = os.getpid(), wanted
     return dataset
 
 

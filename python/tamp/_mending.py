@@ -98,10 +98,7 @@ def local_copy(pieces: Iterable[bytes]) -> pa.Buffer:
 
 
 def local_file(write: Callable[[str], None]) -> pa.Buffer:
-    """Returns what is written to a path, in a temporary file that lasts as long as the buffer.
-
-    A file object of Python's could change a footer with no copy, but pyarrow's threads then hang the process at its exit.
-    """
+    """Returns what is written to a path, in a temporary file that lasts as long as the buffer."""
     with tempfile.NamedTemporaryFile() as copy:
         write(copy.name)
         with pa.memory_map(copy.name) as mapped:

@@ -1,27 +1,27 @@
 """Checks a stored file before pyarrow reads it, since pyarrow checks only the pages that have checksums."""
 
 import contextlib
-import functools
 import itertools
-import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-import google_crc32c
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
 import pyarrow.parquet as pq
 
 from . import _deltas, _mending, _seal
+from ._ahead import Wanted
+from ._checked import Checked
 from ._errors import Error
-from ._ranges import for_pyarrow, read_range, read_whole
+from ._known import Known
+from ._ranges import read_range, read_whole
+from ._recorded import Recorded, Records, ShutOutError, of_crc32c
 
 # A file of up to this size takes one request, and is checked whole.
 WHOLE_BYTES = 1 << 20
 _END_BYTES = 64 << 10
 _PIECE_BYTES = 8 << 20
-_READS = 3
 
 
 @dataclass(frozen=True)
@@ -44,33 +44,32 @@ class Opener:
 
     def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
         self.filesystem = filesystem
-        self._trying = threading.Lock()
-        # The store has given a range of this many bytes whole.
-        self._longest_read = 0
+        self._records = Records(filesystem) if isinstance(filesystem, pa.fs.S3FileSystem) else None
 
-    def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
-        fragment = parquet.make_fragment(file.path, self.filesystem, file_size=file.bytes)
-        with fragment.open() as source:
-            tail, is_sealed, headers = self._checked_tail(file, source)
-            footer = _footer_of(file, tail)
-            if (rows := _mending.rows_in(footer)) != file.rows:
-                raise _damaged(file, f"it has {rows} rows, not {file.rows}")
+    def open(self, file: File, parquet: ds.ParquetFileFormat, wanted: Wanted | None = None) -> ds.ParquetFileFragment:
+        stored = self.filesystem.open_input_file(file.path)
+        # An open object of S3's holds no connection, and spares each scan a request for its size.
+        with contextlib.nullcontext() if self._records else stored:
+            tail, is_sealed, known = self._check(file, stored)
+        footer = _footer_of(file, tail)
+        if (rows := _mending.rows_in(footer)) != file.rows:
+            raise _damaged(file, f"it has {rows} rows, not {file.rows}")
+        checked = Checked(self.filesystem, file.path, known, wanted or Wanted(), stored if self._records else None)
+        with checked.open_input_file(file.path) as source:
 
             def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
                 pages = _pieces(file, source, file.bytes - _seal.footer_bytes(tail))
                 end = _mending.mended_footer(footer, types=types, bounds=bounds)
                 return parquet.make_fragment(_mending.local_copy(itertools.chain(pages, [end])))
 
-            if not is_sealed:
-                self._try_longest_read(file, source, footer, parquet)
-                if _deltas.has_wide_deltas(footer, source):
-                    return _deltas.plain_copy(footer, source, parquet)
+            if not is_sealed and _deltas.has_wide_deltas(footer, source):
+                return _deltas.plain_copy(footer, source, parquet)
             floats = [] if is_sealed else _mending.may_hide_nan(footer)
             if _mending.has_unreadable_types(footer, is_sealed):
                 return copy(types=True, bounds=bool(floats))
             if footer.num_rows != rows:
                 return copy(types=False, bounds=bool(floats))
-            fragment = with_footer(parquet, file.path, for_pyarrow(self.filesystem, headers), file.bytes, footer.equals)
+            fragment = fragment_of(checked, parquet)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 
     def footer(self, file: File) -> pq.FileMetaData:
@@ -81,23 +80,8 @@ class Opener:
                 end = _read(file, source, file.bytes - length, length)
         return _footer_of(file, end)
 
-    def _try_longest_read(
-        self, file: File, source: pa.NativeFile, footer: pq.FileMetaData, parquet: ds.ParquetFileFormat
-    ) -> None:
-        """pyarrow takes a range that a gateway has shortened for whole, and only a page's checksum would show it."""
-        if file.bytes <= max(self._longest_read, WHOLE_BYTES):
-            return
-        groups = map(footer.row_group, range(footer.num_row_groups))
-        chunks = (group.column(leaf).total_compressed_size for group in groups for leaf in range(footer.num_columns))
-        joined = parquet.default_fragment_scan_options.cache_options.range_size_limit
-        longest = min(file.bytes, max(joined, max(chunks, default=0)))
-        with self._trying:
-            if longest > self._longest_read:
-                _read(file, source, 0, longest)
-                self._longest_read = longest
-
-    def _checked_tail(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool, _seal.Headers | None]:
-        """Returns a file's last bytes, with its footer, whether it has a seal, and the page headers that are yet to be checked."""
+    def _check(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool, Known]:
+        """Returns a file's last bytes, with its footer, whether it has a seal, and what later reads must agree with."""
 
         def since(start: int, held: bytes = b"") -> bytes:
             missing = file.bytes - len(held) - start
@@ -109,42 +93,47 @@ class Opener:
             raise _damaged(file, "it does not end with a footer")
         end = since(min(seal_at, file.bytes - len(end)), end)
         start, headers = _seal.start_of_sealed(end), None
-        if len(end) == file.bytes and file.checksum is not None:
-            _compare(file, google_crc32c.value(end), file.checksum)
-        elif start is not None:
+        declared = None if file.checksum is None else of_crc32c(file.checksum)
+        if start is not None and (len(end) < file.bytes or not declared):
             if start > seal_at or not _seal.is_whole(tail := since(start, end)):
                 raise _damaged(file, "its footer or its indexes differ from their checksum")
-            headers = _seal.Headers(tail)
-        elif file.checksum is not None:
-            _compare(file, functools.reduce(google_crc32c.extend, _pieces(file, source, file.bytes), 0), file.checksum)
-        elif len(end) < file.bytes and isinstance(self.filesystem, pa.fs.S3FileSystem):
-            read_whole(source, file.bytes)
-        return end, start is not None, headers
+            end, headers = max(end, tail, key=len), _seal.Headers(tail)
+        else:
+            # The end that is held is the one that is summed.
+            pieces = itertools.chain(_pieces(file, source, file.bytes - len(end)), [end])
+            try:
+                if recorded := declared or (self._records and self._records.of(file.path, file.bytes)):
+                    return end, start is not None, _summed(file, pieces, recorded)
+            except ShutOutError:
+                # pyarrow's comparison comes last, so that it sees any damage that was summed.
+                known = _summed(file, pieces, None)
+                if len(end) < file.bytes:
+                    read_whole(source, file.bytes)
+                return end, False, known
+        known = Known(file.bytes - len(end), headers)
+        known.add(end)
+        return end, start is not None, known
 
 
-def with_footer(
-    parquet: ds.ParquetFileFormat,
-    path: str,
-    filesystem: pa.fs.FileSystem,
-    size: int | None,
-    is_right: Callable[[pq.FileMetaData], bool],
-) -> ds.ParquetFileFragment:
-    """A fragment fetches its footer for itself, and keeps it. After a cut answer, it may have another file's."""
-    for _ in range(_READS):
-        fragment = parquet.make_fragment(path, filesystem, file_size=size)
-        with contextlib.suppress(pa.ArrowInvalid):
-            if is_right(fragment.metadata):
-                return fragment
-    raise Error(f"the store gave {_READS} answers for the footer of {path} that differ from its first")
+def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded | None) -> Known:
+    known = Known(0)
+    for piece in pieces:
+        known.add(piece)
+        if recorded:
+            recorded.add(piece)
+    if recorded and not recorded.agrees():
+        raise _damaged(file, "its bytes differ from its checksum")
+    return known
+
+
+def fragment_of(file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+    fragment = parquet.make_fragment(file.path, pa.fs.PyFileSystem(file))
+    file.footer = fragment.metadata
+    return fragment
 
 
 def _damaged(file: File, cause: str) -> Error:
     return Error(f'{file.path} is damaged: {cause}. See "tamp verify --contents"')
-
-
-def _compare(file: File, found: int, declared: int) -> None:
-    if found != declared:
-        raise _damaged(file, "its bytes differ from its checksum")
 
 
 def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:

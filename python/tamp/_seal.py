@@ -27,12 +27,14 @@ def footer_bytes(end: bytes) -> int:
     return int.from_bytes(end[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
 
 
+def range_of(chunk: pq.ColumnChunkMetaData) -> tuple[int, int]:
+    start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
+    return start, start + chunk.total_compressed_size
+
+
 def _chunks(footer: pq.FileMetaData) -> Iterator[tuple[int, int]]:
-    """Yields where each starts and ends."""
     for group in map(footer.row_group, range(footer.num_row_groups)):
-        for chunk in map(group.column, range(group.num_columns)):
-            start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
-            yield start, start + chunk.total_compressed_size
+        yield from map(range_of, map(group.column, range(group.num_columns)))
 
 
 def _end_of_pages(footer: pq.FileMetaData) -> int:

@@ -1,11 +1,8 @@
 import base64
-import contextlib
 import copy
 import hashlib
 import os
 import re
-import threading
-from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,38 +10,12 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
+from ._aws import metadata_only_if_configured, s3_client
 from ._errors import Error
 from ._nodes import Message
 from ._opening import Opener
 
-_DISABLED = "AWS_EC2_METADATA_DISABLED"
 _CHECKSUM_PIECE_BYTES = 1 << 20
-# A flush uploads from many threads.
-_CONNECTIONS = 64
-_environment = threading.Lock()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(
-        before=_environment.acquire, after_in_parent=_environment.release, after_in_child=_environment.release
-    )
-
-
-@contextlib.contextmanager
-def _metadata_only_if_configured() -> Iterator[None]:
-    """The AWS SDK's only switch is a variable, which it reads while a client is made.
-
-    It is put back afterwards, so that the program's other AWS clients keep their instance role.
-    """
-    with _environment:
-        before = os.environ.get(_DISABLED)
-        if not os.environ.get("AWS_EC2_METADATA_SERVICE_ENDPOINT"):
-            os.environ[_DISABLED] = "true"
-        try:
-            yield
-        finally:
-            if before is None:
-                os.environ.pop(_DISABLED, None)
-            else:
-                os.environ[_DISABLED] = before
 
 
 def _region_of(host: str) -> str:
@@ -85,10 +56,10 @@ class Store:
             return self._given
         if self._given is not None:
             # A copy has the same settings, and its own connections.
-            with _metadata_only_if_configured():
+            with metadata_only_if_configured():
                 return copy.deepcopy(self._given)
         endpoint = urlsplit(self._settings["endpoint"])
-        with _metadata_only_if_configured():
+        with metadata_only_if_configured():
             return pa.fs.S3FileSystem(
                 scheme=endpoint.scheme,
                 endpoint_override=endpoint.netloc,
@@ -133,7 +104,7 @@ class Store:
                 stream.write(data)
 
     def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:
-        """pyarrow's client cannot send the encryption headers. botocore can, but is slow to load, so it does only this."""
+        """pyarrow's client cannot send the encryption headers."""
         from botocore.exceptions import BotoCoreError, ClientError
 
         encryption = {"ServerSideEncryption": self._encryption}
@@ -156,21 +127,8 @@ class Store:
         return self._encrypting[os.getpid()]
 
     def _connect_botocore(self) -> Any:
-        import botocore.config
-        import botocore.session
-
-        config = botocore.config.Config(
-            connect_timeout=10,
-            read_timeout=30,
-            retries={"mode": "standard", "total_max_attempts": 5},
-            max_pool_connections=_CONNECTIONS,
-            request_checksum_calculation="when_required",
-            s3={"addressing_style": "path"},
-        )
-        with _metadata_only_if_configured():
-            return botocore.session.get_session().create_client(
-                "s3", region_name=self._region, endpoint_url=self._settings["endpoint"], config=config
-            )
+        config = {"request_checksum_calculation": "when_required", "s3": {"addressing_style": "path"}}
+        return s3_client(config, region_name=self._region, endpoint_url=self._settings["endpoint"])
 
 
 class Stores:

@@ -106,6 +106,26 @@ def test_an_import_sums_a_file_that_was_uploaded_in_parts(client: tamp.Client, c
     assert '"v":2' in command("scan", table)
 
 
+def test_python_compares_a_manifests_file_that_was_uploaded_in_parts(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    create(command, table)
+    upload_row(command, f"lake/{table}/0.parquet", 2)
+    file = json.loads(command("import", "--prefix", f"lake/{table}", "--table", table, "--print").splitlines()[2])
+    del file["files"][0]["checksum"]
+    (tmp_path / "manifest").write_text(json.dumps({"table": table, "files": file["files"]}))
+    assert "Imported 1 file" in command("import", str(tmp_path / "manifest"))
+    with client.snapshot(table) as snapshot:
+        assert snapshot.files[0].checksum is None
+        assert snapshot.dataset().to_table()["v"].to_pylist() == [2]
+        [opener] = snapshot._store._openers.values()
+        assert opener._records
+        recorded = opener._records.of(snapshot.files[0].path, snapshot.files[0].bytes)
+        assert recorded
+        recorded.add(bytes(snapshot.files[0].bytes))
+        assert not recorded.agrees()
+
+
 def test_an_import_that_recorded_no_checksums_can_be_repeated(command: Command, table: str, tmp_path: Path) -> None:
     create(command, table)
     importing = "import", "--prefix", f"lake/{table}", "--table", table

@@ -1,11 +1,8 @@
 """Each of these shows one of the README's known issues, and fails once that is gone."""
 
-import base64
 import contextlib
 import io
-import pickle
 import threading
-import zlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -13,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from test_checked import flipped, record
 from test_ranges import Gateway, sealed_file, serving
 from test_readable import stored
 from test_types import merged
@@ -46,41 +44,21 @@ def test_int96_times_that_cannot_be_merged_are_refused(
     assert outcome.startswith("failed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow pickles a fragment without its footer")
-def test_a_fragment_that_is_pickled_alone_takes_no_other_footer() -> None:
-    with serving() as store:
-        store.add("other", pa.table({"k": [1]}))
-        sent = pickle.dumps(store.open(store.add("k", pa.table({"k": [1, 2]}))))
-        # This stands for a buffer that still has the footer that was read before.
-        store.objects["/b/k"] = store.objects["/b/other"]
-        with contextlib.suppress(tamp.Error, OSError):
-            assert pickle.loads(sent).count_rows() == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow fetches the pages again after their check")
-def test_damage_after_the_check_of_a_file_with_no_seal_is_an_error() -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filesystem shows none of the store's checksums")
+def test_damage_is_an_error_though_only_the_filesystem_can_reach_the_store() -> None:
     rows = pa.table({"k": pa.repeat(-1, 200_000)})
     with serving() as store:
-        fragment, sound = store.open(store.add("k", rows)), store.objects["/b/k"]
-        store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
-        with contextlib.suppress(tamp.Error, OSError):
-            assert fragment.to_table() == rows
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow compares no checksum of parts' checksums")
-def test_damage_to_a_file_with_only_a_checksum_of_its_parts_is_an_error() -> None:
-    rows = pa.table({"k": pa.repeat(-1, 200_000)})
-    with serving() as store:
-        file, sound = store.add("k", rows, has_checksum=False), store.objects["/b/k"]
-        of_parts = zlib.crc32(zlib.crc32(sound).to_bytes(4))
-        store.checksums["/b/k"] = base64.b64encode(of_parts.to_bytes(4)).decode() + "-1"
-        store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
+        file, store.for_botocore = store.add("k", rows, has_checksum=False), 403
+        record(store, "crc32", [1000])
+        store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
         with contextlib.suppress(tamp.Error, OSError):
             assert store.open(file).to_table() == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow locks a Python file for each read")
-def test_the_columns_of_a_sealed_file_are_fetched_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="pyarrow locks a Python file for each read, and tells no columns"
+)
+def test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
     both, answer = threading.Barrier(2, timeout=2), Gateway.do_GET
 
     def answer_in_pairs(gateway: Gateway) -> None:

@@ -34,8 +34,13 @@ class Gateway(http.server.BaseHTTPRequestHandler):
     server: "Store"
 
     def do_HEAD(self) -> None:
-        self.send_response(200)
-        self.send_header("Content-Length", str(len(self.server.objects[self.path])))
+        path, _, part = self.path.partition("?partNumber=")
+        is_botocore = "botocore" in self.headers["User-Agent"].lower()
+        self.send_response(self.server.for_botocore if is_botocore else 200)
+        size = self.server.parts[int(part) - 1] if part and self.server.parts else len(self.server.objects[path])
+        self.send_header("Content-Length", str(size))
+        if self.headers["x-amz-checksum-mode"] and path in self.server.checksums:
+            self.send_header(f"x-amz-checksum-{self.server.algorithm}", self.server.checksums[path])
         self.end_headers()
 
     def do_GET(self) -> None:
@@ -50,7 +55,7 @@ class Gateway(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Range", f"bytes {first}-{first + len(body) - 1}/{len(data)}")
         self.send_header("Content-Length", str(len(body)))
         if len(body) == len(data) and self.path in self.server.checksums:
-            self.send_header("x-amz-checksum-crc32", self.server.checksums[self.path])
+            self.send_header(f"x-amz-checksum-{self.server.algorithm}", self.server.checksums[self.path])
         self.end_headers()
         self.wfile.write(body)
 
@@ -60,6 +65,8 @@ class Store(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Gateway)
         self.objects: dict[str, bytes] = {}
         self.checksums: dict[str, str] = {}
+        self.algorithm, self.for_botocore = "crc32", 200
+        self.parts: list[int] = []
         self.cap: int | None = None
         self.cuts = 0
         address = f"127.0.0.1:{self.server_port}"
@@ -82,7 +89,7 @@ class Store(http.server.ThreadingHTTPServer):
 @contextlib.contextmanager
 def serving() -> Iterator[Store]:
     with Store() as store:
-        threading.Thread(target=store.serve_forever, daemon=True).start()
+        threading.Thread(target=store.serve_forever, args=(0.01,), daemon=True).start()
         try:
             yield store
         finally:
@@ -98,7 +105,7 @@ def test_a_store_that_shortens_ranges_gives_no_wrong_rows(missing: int, has_chec
         footer = pq.read_metadata(pa.BufferReader(store.objects["/b/k"]))
         store.cap = footer.row_group(0).column(0).total_compressed_size - missing
         with pytest.raises(OSError, match="shortens"):
-            store.open(file)
+            store.open(file).to_table()
         store.cap = None
         assert store.open(file).to_table() == rows
 
@@ -160,17 +167,22 @@ def test_a_pickled_dataset_takes_no_other_footer() -> None:
 
 
 @pytest.mark.parametrize("count", [200_000, 5_000_000])
-def test_an_imported_file_is_compared_with_the_stores_checksum(count: int) -> None:
+@pytest.mark.parametrize("for_botocore", [200, 403])
+def test_an_imported_file_is_compared_with_the_stores_checksum(count: int, for_botocore: int) -> None:
     rows = pa.table({"k": pa.repeat(-1, count)})
     with serving() as store:
+        store.for_botocore = for_botocore
         file = store.add("k", rows, has_checksum=False)
         sound = store.objects["/b/k"]
         store.checksums["/b/k"] = base64.b64encode(zlib.crc32(sound).to_bytes(4)).decode()
         opener = _opening.Opener(store.filesystem)
-        assert opener.open(file, ds.ParquetFileFormat()).to_table() == rows
+        earlier = opener.open(file, ds.ParquetFileFormat())
+        assert earlier.to_table() == rows
         store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
-        with pytest.raises(OSError, match="(?i)checksum"):
+        with pytest.raises(tamp.Error if for_botocore == 200 else OSError, match="(?i)checksum"):
             opener.open(file, ds.ParquetFileFormat()).to_table()
+        with pytest.raises((tamp.Error, OSError), match="checksum"):
+            earlier.to_table()
 
 
 def test_a_cut_answer_changes_no_columns_that_are_taken_from_files() -> None:
@@ -214,7 +226,8 @@ def open_with_no_room_for_files() -> None:
         file = store.add("k", pa.table({"k": pa.repeat(-1, 5_000_000)}), has_checksum=False)
         store.checksums["/b/k"] = base64.b64encode(zlib.crc32(store.objects["/b/k"]).to_bytes(4)).decode()
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
-        assert store.open(file).count_rows() == file.rows
+        for store.for_botocore in 200, 403:
+            assert store.open(file).count_rows() == file.rows
 
 
 def test_the_check_of_an_imported_file_needs_no_disk() -> None:
@@ -230,9 +243,19 @@ def test_the_check_of_an_imported_file_keeps_none_of_it_in_memory() -> None:
                 while buffer[at]:
                     assert time.monotonic() < deadline, "what was read is still held"
                     time.sleep(0.001)
+            buffer[-1] = 0
             return len(buffer)
 
     _ranges.read_whole(Source(), 64 << 20)
+
+
+@pytest.mark.parametrize("size", [2 << 20, 20 << 20])
+def test_a_cut_answer_does_not_pass_for_the_check_of_a_whole_file(size: int) -> None:
+    with serving() as store:
+        store.objects["/b/k"], store.checksums["/b/k"] = bytes(size), "AAAAAA=="
+        store.cuts = 1
+        with store.filesystem.open_input_file("b/k") as source, pytest.raises(OSError, match="(?i)checksum"):
+            _ranges.read_whole(source, size)
 
 
 def sealed_file(store: Store, rows: pa.Table) -> tamp.File:
@@ -267,3 +290,33 @@ atexit.register(use)
 threading.Thread(target=lambda: (threading.main_thread().join(), use())).start()
 """
     assert run_apart(code) == "2\n4\n"
+
+
+def test_a_pool_that_began_before_the_main_thread_ended_takes_more_work() -> None:
+    code = """
+import threading
+from tamp._pool import Pool
+began = threading.Event()
+def use():
+    with Pool(2) as pool:
+        pool.submit(began.set)
+        threading.main_thread().join()
+        print(*pool.map(abs, [-1, -2]))
+threading.Thread(target=use).start()
+began.wait()
+"""
+    assert run_apart(code) == "1 2\n"
+
+
+def test_a_forked_process_that_ends_releases_no_pin() -> None:
+    code = """
+import os, sys, pyarrow as pa, tamp
+with tamp.Client() as client:
+    client.create_table("fork-exit", pa.schema({"k": pa.int64()}), sort_by=["k"])
+    with client.snapshot("fork-exit") as snapshot:
+        if not (child := os.fork()):
+            sys.exit()
+        assert os.waitpid(child, 0)[1] == 0
+        print(client._nodes.call("POST", "/v1/renew", {"token": snapshot._hold.granted["token"]})["kind"])
+"""
+    assert run_apart(code) == "VERDICT_KIND_RENEWED\n"

@@ -1,0 +1,193 @@
+"""The checksum that the store has of an object. pyarrow shows none, so botocore asks."""
+
+import base64
+import binascii
+import contextlib
+import functools
+import hashlib
+import itertools
+import ssl
+import threading
+import time
+import zlib
+from collections.abc import Callable
+from typing import Any, Protocol
+from urllib.parse import quote
+
+import google_crc32c
+import pyarrow as pa
+import pyarrow.fs
+
+from ._aws import s3_client
+from ._crc64 import Crc64
+from ._pool import Pool
+
+# S3 allows no more in an object.
+_MAX_PARTS = 10_000
+_PARTS_AT_ONCE = 8
+_SHUT_OUT_SECONDS = 60
+
+
+class _Hash(Protocol):
+    def update(self, data: bytes, /) -> None: ...
+
+    def digest(self) -> bytes: ...
+
+
+class _Crc32:
+    def __init__(self) -> None:
+        self._crc = 0
+
+    def update(self, data: bytes) -> None:
+        self._crc = zlib.crc32(data, self._crc)
+
+    def digest(self) -> bytes:
+        return self._crc.to_bytes(4)
+
+
+_HASHES: dict[str, Callable[[], _Hash]] = {
+    "crc32c": google_crc32c.Checksum,
+    "crc32": _Crc32,
+    "sha256": hashlib.sha256,
+    "sha512": hashlib.sha512,
+    "sha1": functools.partial(hashlib.sha1, usedforsecurity=False),
+    "md5": functools.partial(hashlib.md5, usedforsecurity=False),
+    "crc64nvme": Crc64,
+}
+
+
+class Recorded:
+    """Compares the bytes that it is given with a checksum of them all, or with one of the checksums of parts."""
+
+    def __init__(self, new: Callable[[], _Hash], digest: bytes, ends: list[int] | None = None) -> None:
+        self._new, self._digest, self._hash = new, digest, new()
+        self._of_parts = None if ends is None else new()
+        # Where the parts end that are yet to come, from the last back, but for the one that ends the object.
+        self._ends = (ends or [])[-2::-1]
+        self._at = 0
+
+    def add(self, data: bytes) -> None:
+        while self._of_parts and self._ends and (count := self._ends[-1] - self._at) <= len(data):
+            self._hash.update(data[:count])
+            self._of_parts.update(self._hash.digest())
+            self._hash, self._at, data = self._new(), self._ends.pop(), data[count:]
+        self._hash.update(data)
+        self._at += len(data)
+
+    def agrees(self) -> bool:
+        """Call it once, after the last bytes."""
+        if self._of_parts:
+            self._of_parts.update(self._hash.digest())
+        return (self._of_parts or self._hash).digest() == self._digest
+
+
+def of_crc32c(checksum: int) -> Recorded:
+    return Recorded(google_crc32c.Checksum, checksum.to_bytes(4))
+
+
+class ShutOutError(Exception):
+    """botocore cannot get into the store as the filesystem does."""
+
+
+class Records:
+    """Asks the store of one of pyarrow's filesystems, with the same settings."""
+
+    def __init__(self, filesystem: "pa.fs.S3FileSystem") -> None:
+        self._filesystem = filesystem
+        self._connecting = threading.Lock()
+        self._client: Any = None
+        self._shut_until = 0.0
+
+    def of(self, path: str, size: int) -> Recorded | None:
+        """An ETag does not count, since it is not always an MD5 of the bytes."""
+        if time.monotonic() < self._shut_until:
+            raise ShutOutError
+        try:
+            return self._ask(path, size)
+        except ShutOutError:
+            # A failure can take seconds, and a new client may find new keys.
+            with self._connecting:
+                self._client, self._shut_until = None, time.monotonic() + _SHUT_OUT_SECONDS
+            raise
+
+    def _ask(self, path: str, size: int) -> Recorded | None:
+        from botocore import exceptions
+
+        bucket, _, key = path.partition("/")
+        try:
+            with self._connecting:
+                client = self._client = self._client or _connect(**self._filesystem.__reduce__()[1][0])
+            return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), size)
+        except exceptions.SSLError as error:
+            raise ShutOutError from error
+        except (exceptions.ClientError, exceptions.ConnectionError, exceptions.HTTPClientError) as error:
+            if _status(error) in (400, 401, 403, 501):
+                raise ShutOutError from error
+            raise OSError(f"the store did not tell the checksum of {path}: {error}") from error
+        except (exceptions.BotoCoreError, ValueError) as error:
+            raise ShutOutError from error
+
+
+def _status(error: Exception) -> int:
+    return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
+
+
+def _recorded(head: Callable[..., dict[str, Any]], size: int) -> Recorded | None:
+    answer = head(ChecksumMode="ENABLED")["ResponseMetadata"]["HTTPHeaders"]
+    for name, new in _HASHES.items():
+        text, _, parts = answer.get(f"x-amz-checksum-{name}", "").partition("-")
+        digest = b""
+        with contextlib.suppress(binascii.Error):
+            digest = base64.b64decode(text, validate=True)
+        if not digest or len(digest) != len(new().digest()):
+            continue
+        if not parts and answer.get("x-amz-checksum-type", "FULL_OBJECT").upper() == "FULL_OBJECT":
+            return Recorded(new, digest)
+        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS:
+            ends = _ends_of_parts(head, int(parts))
+            # A server that ignores the part's number gives the whole size for each.
+            return Recorded(new, digest, ends) if ends[-1:] == [size] else None
+    return None
+
+
+def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]:
+    """Returns none if the server will not tell."""
+    from botocore.exceptions import ClientError
+
+    try:
+        with Pool(_PARTS_AT_ONCE) as pool:
+            sizes = pool.map(lambda part: head(PartNumber=part + 1)["ContentLength"], range(count))
+            return list(itertools.accumulate(sizes))
+    except ClientError as error:
+        if _status(error) in (400, 405, 416, 501):
+            return []
+        raise
+
+
+def _connect(**settings: Any) -> Any:
+    """Takes the arguments of pyarrow's S3FileSystem."""
+    from botocore import UNSIGNED
+
+    if settings["role_arn"]:
+        raise ShutOutError
+    endpoint, proxy, proxies = settings["endpoint_override"], settings["proxy_options"], {}
+    if proxy["host"]:
+        user = f"{quote(proxy['username'], '')}:{quote(proxy['password'], '')}@" if proxy["username"] else ""
+        proxies = dict.fromkeys(("http", "https"), f"{proxy['scheme']}://{user}{proxy['host']}:{proxy['port']}")
+    if endpoint and "://" not in endpoint:
+        endpoint = f"{settings['scheme']}://{endpoint}"
+    config = {
+        "proxies": proxies,
+        "signature_version": UNSIGNED if settings["anonymous"] else None,
+        "s3": {"addressing_style": "virtual" if settings["force_virtual_addressing"] else "path"},
+        "ignore_configured_endpoint_urls": True,
+    }
+    return s3_client(
+        config,
+        region_name=settings["region"] or None,
+        endpoint_url=endpoint or None,
+        verify=settings["tls_ca_file_path"] or ssl.get_default_verify_paths().cafile,
+        aws_access_key_id=settings["access_key"],
+        aws_secret_access_key=settings["secret_key"],
+        aws_session_token=settings["session_token"] or None,
+    )
