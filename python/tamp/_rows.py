@@ -1,6 +1,7 @@
 """Takes the caller's rows in, so that what is stored is what they held."""
 
 import sys
+from collections.abc import Sized
 from typing import Any
 
 import pyarrow as pa
@@ -29,6 +30,12 @@ def _with_index(rows: Any) -> pa.Table:
         repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
         return pa.Table.from_pandas(rows, preserve_index=not all(repeats))
     table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+    if not table.num_rows and not isinstance(rows, Sized):
+        # Taken for an empty batch, it would use up a sequence, or erase the cells that it replaces.
+        raise BadDataError(
+            "the stream gave no rows, and may have been read already, as by an earlier try; "
+            "pass a table, from its read_all() or DuckDB's to_arrow_table()"
+        )
     # A polars frame's categories are views, which Arrow cannot reorder or write.
     if any(stores(field.type, is_view) for field in table.schema):
         table = without_views(table)

@@ -70,3 +70,16 @@ def test_a_part_of_a_cell_cannot_stand_for_the_whole(client: tamp.Client, hours:
     with client.snapshot(hours, min_window=1) as read, pytest.raises(ValueError, match="which window"):
         client.replace(read, pa.table({"k": [12]}))
     assert values(client, hours) == [1, 2, 3]
+
+
+def test_a_stream_that_is_spent_is_not_taken_for_no_rows(client: tamp.Client, hours: str) -> None:
+    stream = pa.table({"k": [4]}).to_reader()
+    client.append(hours, stream, producer="p", sequence=1)
+    with pytest.raises(tamp.BadDataError, match="stream"):
+        client.append(hours, stream, producer="p", sequence=2)
+    with client.snapshot(hours) as read, pytest.raises(tamp.BadDataError, match="stream"):
+        client.replace(read, stream, partition="", window=1)
+    with pytest.raises(tamp.FlushError, match="stream"):
+        client.flush([tamp.Append(hours, stream, producer="p", sequence=2)])
+    assert (values(client, hours), client.sequence(hours, "p")) == ([1, 2, 3, 4], 1)
+    assert not client.append(hours, stream.read_all(), producer="p", sequence=2).duplicate
