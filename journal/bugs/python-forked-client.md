@@ -12,4 +12,4 @@
 
 **Test.** `test_a_forked_process_has_its_own_connections`.
 
-**A second try.** A model then found that a child refused a snapshot once the delete delay had passed, though its parent was renewing the pin. A child now asks the cluster, and its `close()` no longer releases its parent's pin (`test_a_forked_process_shares_its_parents_pin`).
+**A second try.** A model then found that a child refused a snapshot once the delete delay had passed, though its parent was renewing the pin. A child now asks the cluster, and its `close()` no longer releases its parent's pin (`test_a_forked_process_shares_its_parents_pin`). Nor does its exit, which leaves the same `with` blocks (`test_a_forked_process_that_ends_releases_no_pin`).

@@ -6,4 +6,6 @@
 
 **Fix.** All four users share a pool that then runs the work in its caller.
 
+**A second try.** A model found that a pool which was in use when the main thread ended refuses in other words, which were not caught (`test_a_pool_that_began_before_the_main_thread_ended_takes_more_work`).
+
 **Test.** `test_a_table_is_written_and_read_once_the_main_thread_has_ended`.

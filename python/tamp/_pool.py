@@ -14,7 +14,7 @@ class Pool(ThreadPoolExecutor):
         try:
             return super().submit(fn, *args, **kwargs)
         except RuntimeError as error:
-            if "after interpreter shutdown" not in str(error):
+            if "cannot schedule new futures" not in str(error):
                 raise
         done: Future[_Result] = Future()
         done.set_result(fn(*args, **kwargs))
