@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,6 +80,7 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 	}
 
 	checkUploadBesideUndeclaredFiles(ctx, t, c, store)
+	checkUploadOfAFileThatChanges(ctx, t, c, store)
 	checkUploadToADroppedTable(ctx, t, c, store)
 
 	var listing *tampv1.Listing
@@ -129,6 +132,40 @@ func checkUploadBesideUndeclaredFiles(ctx context.Context, t *testing.T, c *clie
 	must(err)
 	if options := table.GetSpec().GetFormatOptions(); !strings.Contains(options, `"note"`) {
 		t.Errorf("the options are %s, which hides a column of the older file", options)
+	}
+}
+
+// changingFile has its second bytes once it has been read so many times.
+type changingFile struct {
+	first, second []byte
+	reads         atomic.Int64
+}
+
+func (f *changingFile) ReadAt(p []byte, at int64) (int, error) {
+	if f.reads.Add(-1) < 0 {
+		return bytes.NewReader(f.second).ReadAt(p, at)
+	}
+	return bytes.NewReader(f.first).ReadAt(p, at)
+}
+
+func checkUploadOfAFileThatChanges(ctx context.Context, t *testing.T, c *client.Client, store worker.Store) {
+	ingest, err := c.BeginIngest(ctx, "t")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ingest.Close()
+	first, second := fileOf(t, base{2, 20}), fileOf(t, base{2, 21})
+	for reads := int64(1); ; reads++ {
+		file := &changingFile{first: first, second: second}
+		file.reads.Store(reads)
+		_, err := parquet.Upload(ctx, c, store, ingest, strconv.FormatInt(reads, 10), file, int64(len(first)))
+		changed := file.reads.Load() < 0
+		if changed == (err == nil) {
+			t.Fatalf("a file that changes after %d reads (changed: %v) gave %v", reads, changed, err)
+		}
+		if !changed {
+			return
+		}
 	}
 }
 

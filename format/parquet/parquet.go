@@ -72,6 +72,11 @@ func (*codec) NewWriter(io.Writer) (format.Writer, error) {
 // own string if the file adds none. Otherwise store them with [Declare] before the commit, so that no other writer
 // can give those columns other types. Give it the table as [WithStoredColumns] returns it.
 func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
+	// This comes first, so that the upload's checksum differs if the file changes at any time after.
+	checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return nil, "", err
+	}
 	return examine(table, file, size, func(c *codec, in *input) (*tampv1.File, error) {
 		found, err := c.summarize(context.Background(), in, nil)
 		if err != nil {
@@ -80,9 +85,8 @@ func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described 
 		if err := in.checkReadable(); err != nil {
 			return nil, err
 		}
-		checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
 		found.Checksum = &checksum
-		return found, err
+		return found, nil
 	})
 }
 

@@ -42,6 +42,9 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	if err != nil {
 		return nil, err
 	}
+	if stored.GetChecksum() != described.GetChecksum() {
+		return nil, errors.New("the file changed while it was being read; wait until its writer has finished")
+	}
 	described.Path = stored.Path
 	return described, nil
 }
