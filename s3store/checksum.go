@@ -2,8 +2,10 @@ package s3store
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -13,6 +15,9 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 )
 
 // Every body carries a checksum, so that the server refuses one that was damaged on the way. Nothing else
@@ -102,6 +107,26 @@ func unsupported(err error) bool {
 	}
 }
 
+// A CRC is what [Store.Checksum] returns for any of S3's CRCs of a whole object.
+type CRC struct{ hash.Hash }
+
+// algorithms are all that S3 offers.
+var algorithms = []struct {
+	header  string
+	newHash func() hash.Hash
+}{
+	{crcHeader, func() hash.Hash { return CRC{crc32.New(castagnoli)} }},
+	{"X-Amz-Checksum-Crc32", func() hash.Hash { return CRC{crc32.NewIEEE()} }},
+	{"X-Amz-Checksum-Crc64nvme", func() hash.Hash { return CRC{crc64.New(nvme)} }},
+	{"X-Amz-Checksum-Sha1", sha1.New},
+	{"X-Amz-Checksum-Sha256", sha256.New},
+	{"X-Amz-Checksum-Sha512", sha512.New},
+	{"X-Amz-Checksum-Md5", md5.New},
+	{"X-Amz-Checksum-Xxhash64", func() hash.Hash { return xxhash.New() }},
+	{"X-Amz-Checksum-Xxhash3", func() hash.Hash { return xxh3.New() }},
+	{"X-Amz-Checksum-Xxhash128", func() hash.Hash { return xxh3.New128() }},
+}
+
 // Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
 // The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
 func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
@@ -112,19 +137,11 @@ func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, e
 	if kind := header.Get(checksumTypeHeader); kind != "" && !strings.EqualFold(kind, fullObject) {
 		return s.checksumOfParts(ctx, path, header, size)
 	}
-	for _, known := range []struct {
-		header string
-		hash   hash.Hash
-	}{
-		{crcHeader, crc32.New(castagnoli)},
-		{"X-Amz-Checksum-Crc32", crc32.NewIEEE()},
-		{"X-Amz-Checksum-Crc64nvme", crc64.New(nvme)},
-		{"X-Amz-Checksum-Sha1", sha1.New()},
-		{"X-Amz-Checksum-Sha256", sha256.New()},
-	} {
+	for _, known := range algorithms {
 		// A checksum of the checksums of parts ends in their number, and so does not decode.
-		if sum, err := base64.StdEncoding.DecodeString(header.Get(known.header)); err == nil && len(sum) == known.hash.Size() {
-			return known.hash, sum, nil
+		h := known.newHash()
+		if sum, err := base64.StdEncoding.DecodeString(header.Get(known.header)); err == nil && len(sum) == h.Size() {
+			return h, sum, nil
 		}
 	}
 	return s.checksumOfParts(ctx, path, header, size)

@@ -3,12 +3,9 @@ package s3store
 import (
 	"cmp"
 	"context"
-	"crypto/sha1"
-	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"hash"
-	"hash/crc32"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -64,16 +61,11 @@ func (h *PartsHash) Reset() {
 
 // checksumOfParts takes the answer to a HEAD, where such a checksum ends in the number of parts.
 func (s *Store) checksumOfParts(ctx context.Context, path string, header http.Header, size int64) (hash.Hash, []byte, error) {
-	for name, newHash := range map[string]func() hash.Hash{
-		crcHeader:               func() hash.Hash { return crc32.New(castagnoli) },
-		"X-Amz-Checksum-Crc32":  func() hash.Hash { return crc32.NewIEEE() },
-		"X-Amz-Checksum-Sha1":   sha1.New,
-		"X-Amz-Checksum-Sha256": sha256.New,
-	} {
-		encoded, number, _ := strings.Cut(header.Get(name), "-")
+	for _, known := range algorithms {
+		encoded, number, _ := strings.Cut(header.Get(known.header), "-")
 		sum, err := base64.StdEncoding.DecodeString(encoded)
 		parts, countErr := strconv.Atoi(number)
-		if cmp.Or(err, countErr) != nil || len(sum) != newHash().Size() || parts < 1 || parts > maxSummedParts {
+		if cmp.Or(err, countErr) != nil || len(sum) != known.newHash().Size() || parts < 1 || parts > maxSummedParts {
 			continue
 		}
 		ends, err := s.endsOfParts(ctx, path, parts)
@@ -81,7 +73,7 @@ func (s *Store) checksumOfParts(ctx context.Context, path string, header http.He
 		if err != nil || ends == nil || ends[parts-1] != size {
 			return nil, nil, err
 		}
-		return &PartsHash{Hash: newHash(), newHash: newHash, ends: ends}, sum, nil
+		return &PartsHash{Hash: known.newHash(), newHash: known.newHash, ends: ends}, sum, nil
 	}
 	return nil, nil, nil
 }

@@ -2,8 +2,10 @@ package s3store
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -16,6 +18,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -74,7 +79,10 @@ func testChecksumsOfParts(t *testing.T, config *tampv1.Store) {
 }
 
 func TestAWholeObjectsSHAIsCompared(t *testing.T) {
-	for header, h := range map[string]hash.Hash{"X-Amz-Checksum-Sha256": sha256.New(), "X-Amz-Checksum-Sha1": sha1.New()} {
+	for header, h := range map[string]hash.Hash{
+		"X-Amz-Checksum-Sha256": sha256.New(), "X-Amz-Checksum-Sha1": sha1.New(), "X-Amz-Checksum-Sha512": sha512.New(), "X-Amz-Checksum-Md5": md5.New(),
+		"X-Amz-Checksum-Xxhash64": xxhash.New(), "X-Amz-Checksum-Xxhash3": xxh3.New(), "X-Amz-Checksum-Xxhash128": xxh3.New128(),
+	} {
 		h.Write([]byte("sound"))
 		for stored, want := range map[string]error{"sound": nil, "bound": ErrDiffers} {
 			s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {

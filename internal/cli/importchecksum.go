@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"hash/crc64"
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -16,9 +15,8 @@ import (
 func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, table *tampv1.Table, run *tampv1.Run) error {
 	file := run.Files[0]
 	recorded, _, err := store.Checksum(ctx, file.Path)
-	// The Python package cannot compare one of parts, and not every store gives it a SHA.
-	_, ofParts := recorded.(*s3store.PartsHash)
-	hasCRC := recorded != nil && !ofParts && recorded.Size() <= crc64.Size
+	// Not every reader can compare the other kinds.
+	_, hasCRC := recorded.(s3store.CRC)
 	if err != nil || hasCRC && table.Version == 0 {
 		return err
 	}

@@ -6,4 +6,6 @@
 
 **Fix.** SHA1 and SHA256 count too.
 
+**A second try.** A model showed the same with SHA512 and MD5. One table now has all ten of S3's algorithms, for whole objects and for parts. Python has no library for the three xxhashes, so it relies on the checksum that `import --prefix` records.
+
 **Test.** `TestAWholeObjectsSHAIsCompared`.

@@ -44,12 +44,14 @@ def test_int96_times_that_cannot_be_merged_are_refused(
     assert outcome.startswith("failed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filesystem shows none of the store's checksums")
-def test_damage_is_an_error_though_only_the_filesystem_can_reach_the_store() -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="botocore is shut out, or no library has the algorithm")
+@pytest.mark.parametrize(("for_botocore", "algorithm"), [(403, "crc32"), (200, "xxhash64")])
+def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_botocore: int, algorithm: str) -> None:
     rows = pa.table({"k": pa.repeat(-1, 200_000)})
     with serving() as store:
-        file, store.for_botocore = store.add("k", rows, has_checksum=False), 403
+        file, store.for_botocore = store.add("k", rows, has_checksum=False), for_botocore
         record(store, "crc32", [1000])
+        store.algorithm = algorithm
         store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
         with contextlib.suppress(tamp.Error, OSError):
             assert store.open(file).to_table() == rows
