@@ -3,6 +3,7 @@ package client_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -273,5 +274,23 @@ func TestANodeThatHasJustComeBackAnswersAtOnce(t *testing.T) {
 		if _, err := cluster.Client.NodeStatus(ctx, node.Address); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestASnapshotIsToldWhenItsPinReachesItsMaximumAge(t *testing.T) {
+	t.Parallel()
+	ctx := timeout(t, 2*time.Minute)
+	cluster, err := local.Start(ctx, local.Config{Nodes: 1, Shards: 1, MetadataOnly: true, Settings: &tampv1.Settings{LeaseMs: 1000, MaxPinMs: 1000}})
+	check(err)
+	defer cluster.Close()
+	ok(cluster.Client.CreateTable(ctx, events))
+	snapshot := ok(cluster.Client.Snapshot(ctx, &tampv1.ListFilesRequest{Table: "events"}))
+	defer snapshot.Close()
+	select {
+	case <-snapshot.Context().Done():
+	case <-ctx.Done():
+	}
+	if cause := context.Cause(snapshot.Context()); !errors.Is(cause, client.ErrLeaseLost) {
+		t.Errorf("the snapshot ended with %v", cause)
 	}
 }
