@@ -56,6 +56,9 @@ func (h *shardHost) decode(r io.Reader) (any, error) {
 }
 
 func (h *shardHost) noteState(state *wire.DiskState) {
+	if state != nil {
+		h.snapshotBytes.Store(state.GetSnapshot().GetBytes())
+	}
 	if state.GetOrigin() == wire.Origin_ORIGIN_RECOVERED {
 		h.founded.Store(true)
 	}
@@ -111,13 +114,16 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 		start := time.Now()
 		var snapshot *wire.Snapshot
 		var state any
-		err := h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, func(donated *wire.Snapshot, r io.Reader) (err error) {
+		receive := func(donated *wire.Snapshot, r io.Reader) (err error) {
 			if state, donated.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
 				snapshot = donated
 			} else if !errors.Is(err, logstore.ErrBadSource) {
 				h.node.fail(h.node.diskFault("store a snapshot", err))
 			}
 			return err
+		}
+		err := h.node.copyTurns.take(ctx, h.snapshotBytes.Load(), h.node.freeDisk, func() error {
+			return h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, receive)
 		})
 		switch {
 		case h.ctx.Err() != nil:

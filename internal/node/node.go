@@ -79,6 +79,7 @@ type Config struct {
 	// Tests replace the disk, and make the log's segments small.
 	fs           vfs.FS
 	segmentBytes uint64
+	diskSpace    func() (size, free uint64)
 }
 
 // Node is one running member, or an empty node that waits to become one.
@@ -110,6 +111,7 @@ type Node struct {
 	savingIdentity sync.Mutex
 	// Shards grow alike, so their snapshots fall due together. They take turns at the disk and the cores.
 	savingSnapshot sync.Mutex
+	copyTurns      copyTurns
 }
 
 // member is the part of a node that exists once it has a genesis. Only its replicas change.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"syscall"
 	"time"
@@ -103,12 +104,29 @@ func (n *Node) keepReserves(m *member) {
 
 // diskGauges is empty if the file system does not give its size.
 func (n *Node) diskGauges(nextSnapshot uint64) []gauge {
-	var fs syscall.Statfs_t
-	if err := syscall.Statfs(n.cfg.DataDir, &fs); err != nil || fs.Blocks == 0 {
+	size, free := n.diskSpace()
+	if size == 0 {
 		return nil
 	}
+	return []gauge{diskGauge(size, free, nextSnapshot)}
+}
+
+// diskSpace gives a size of 0, and no limit on what is free, if the file system does not say.
+func (n *Node) diskSpace() (size, free uint64) {
+	if n.cfg.diskSpace != nil {
+		return n.cfg.diskSpace()
+	}
+	var fs syscall.Statfs_t
+	if err := syscall.Statfs(n.cfg.DataDir, &fs); err != nil || fs.Blocks == 0 {
+		return 0, math.MaxUint64
+	}
 	block := uint64(fs.Bsize)
-	return []gauge{diskGauge(fs.Blocks*block, fs.Bavail*block, nextSnapshot)}
+	return fs.Blocks * block, fs.Bavail * block
+}
+
+func (n *Node) freeDisk() uint64 {
+	_, free := n.diskSpace()
+	return free
 }
 
 // files returns the number of live files in the member's replicas.

@@ -44,6 +44,7 @@ type shardHost struct {
 	view              atomic.Pointer[view]
 	detail            atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	stalledRetentions atomic.Uint64
+	snapshotBytes     atomic.Uint64 // Of the one that the log names.
 
 	// The leader's commands as of its last turn, for the flusher.
 	waiting, inFlight atomic.Int64
