@@ -24,9 +24,8 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 		return
 	}
 	var collectors sync.WaitGroup
-	clock := retention.NewClock(service.OtherClocks)
 	for id := range n.Genesis().Shards {
-		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, clock, log.With("shard", id)) })
+		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })
 		runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
 		all := roster.Chores(runner.Env, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })

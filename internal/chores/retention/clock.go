@@ -3,9 +3,12 @@ package retention
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -54,4 +57,14 @@ func (c *Clock) limit(ctx context.Context, own time.Time) (time.Time, error) {
 		return theirs, nil
 	}
 	return own, nil
+}
+
+// CheckCutoff refuses a caller's cutoff that is far ahead of most clocks. The caller may share this node's, wrong as it is.
+func (c *Clock) CheckCutoff(ctx context.Context, r *tampv1.Retention, own time.Time) error {
+	limit, err := c.limit(ctx, own)
+	if err == nil && r.GetCutoff() > Cutoff(r, limit)+minLeapSeconds {
+		err = fmt.Errorf("this node's clock is %v ahead of the other members' or the store's, so the cutoff could drop live rows: put the wrong one right, and wait %v",
+			own.Sub(limit).Round(time.Second), compareEvery)
+	}
+	return err
 }

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/intake"
@@ -38,6 +39,8 @@ const (
 type Service struct {
 	// CopiedFolder is what NodeStatus says of the data folder.
 	CopiedFolder atomic.Bool
+	// Clock bounds every cutoff of retention that this node logs.
+	Clock *retention.Clock
 
 	tampv1.UnimplementedTampServer
 	node         *node.Node
@@ -53,7 +56,9 @@ type Service struct {
 
 // New returns the service of a node, which need not be in a cluster yet.
 func New(n *node.Node, certificate Certificate) *Service {
-	return &Service{node: n, certificate: certificate}
+	s := &Service{node: n, certificate: certificate}
+	s.Clock = retention.NewClock(s.otherClocks)
+	return s
 }
 
 // LimitListings ends listings at an age. The deadline is put on the stream itself because a handler's

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// OtherClocks is a retention.Witnesses. A member of an earlier release gives no time, and does not count.
-func (s *Service) OtherClocks(ctx context.Context) (times []time.Time, asked int) {
+// otherClocks is a retention.Witnesses. A member of an earlier release gives no time, and does not count.
+func (s *Service) otherClocks(ctx context.Context) (times []time.Time, asked int) {
 	for _, status := range s.Statuses(ctx) {
 		switch {
 		case status == nil:

@@ -8,7 +8,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// checkRetention refuses a retention that does not fit this node's clock, or the table's windows.
+// checkRetention refuses a retention that does not fit this node's clock, the others' clocks, or the table's windows.
 func (s *Service) checkRetention(ctx context.Context, req *tampv1.AlterTableRequest) error {
 	if req.GetRetention().GetSeconds() == 0 {
 		return nil
@@ -22,6 +22,12 @@ func (s *Service) checkRetention(ctx context.Context, req *tampv1.AlterTableRequ
 	}
 	if err := retention.CheckWindows(req.GetRetention(), found.GetTable()); err != nil {
 		return badRequest(err)
+	}
+	if has := found.GetTable().GetRetention(); has != nil && req.GetRetention().GetCutoff() <= has.GetCutoff() {
+		return nil // It drops nothing.
+	}
+	if err := s.Clock.CheckCutoff(ctx, req.GetRetention(), time.Now()); err != nil {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
 	}
 	return nil
 }
