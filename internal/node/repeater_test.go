@@ -18,16 +18,20 @@ func TestOnlyABusyLoopHasItsHeartbeatsRepeatedAndNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		sent        []*wire.ReplicaMessage
 		ticks, want int
+		// latelyBusy says that it had a long turn before.
+		latelyBusy bool
 	}{
-		"a leader":              {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), raft(pb.MsgApp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks},
-		"a follower":            {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks},
-		"a candidate":           {[]*wire.ReplicaMessage{raft(pb.MsgVote)}, 2, 0},
-		"one that resigned":     {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), resign}, 1, 0},
-		"one that hears nobody": {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 40, 0},
+		"a busy leader":            {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), raft(pb.MsgApp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks, true},
+		"a prompt leader":          {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), raft(pb.MsgApp)}, 2, timing.SuddenRepeatedTicks / timing.RepeatTicks, false},
+		"a busy one that resigned": {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), resign}, 1, 0, true},
+		"a follower":               {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 2, timing.MaxRepeatedTicks / timing.RepeatTicks, false},
+		"a candidate":              {[]*wire.ReplicaMessage{raft(pb.MsgVote)}, 2, 0, false},
+		"one that resigned":        {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeat), resign}, 1, 0, false},
+		"one that hears nobody":    {[]*wire.ReplicaMessage{raft(pb.MsgHeartbeatResp)}, 40, 0, false},
 	} {
 		repeats := 0
 		r := newHeartbeatRepeater(func(uint64, *wire.ReplicaMessage) { repeats++ })
-		if name == "a leader" { // Only one that has just had a long turn gets them all.
+		if c.latelyBusy {
 			for range timing.RepeatTicks {
 				r.tick()
 			}

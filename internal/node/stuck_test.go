@@ -33,8 +33,8 @@ func electionAfterStopping(longTurnTicks, promptTicks int) time.Duration {
 // No job of its shard can start until then.
 func TestALeaderWhoseLoopIsStuckIsReplacedWithinASecond(t *testing.T) {
 	for _, before := range [][2]int{{0, 0}, {1, 10}, {10, busyTicks}} {
-		if election := electionAfterStopping(before[0], before[1]); election >= time.Second {
-			t.Errorf("after %v, its followers may campaign only after %v", before, election)
+		if election := electionAfterStopping(before[0], before[1]); election < 750*time.Millisecond || election >= time.Second {
+			t.Errorf("after %v, its followers campaign after %v", before, election)
 		}
 	}
 }
