@@ -8,7 +8,7 @@
 
 **Fix.** There is no backoff after a lease that ran out: the lease has spaced the attempts already. The worker leaves every job to others for 150 ms, until it commits again or 10 minutes have passed.
 
-**What has no fix.** The jobs that such a client gets before its first lease ends, or while no other worker is idle, still wait for the lease, and five lost leases still split a job. [The reasons](../exceptions-to-the-brief.md#no-fix-is-possible) are the same as for a worker that freezes.
+**What has no fix.** The jobs that such a client gets before its first lease ends, or while no other worker is idle, still wait for the lease, and five lost leases still split a job. [The reasons](starts-that-no-safe-fix-bounds.md) are the same as for a worker that freezes.
 
 **Cost.** A sound worker that lost a lease starts its next job in that shard up to about 250 ms later.
 
