@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -70,7 +71,7 @@ type importing struct {
 	altered   bool
 	// importName comes from the manifest, so that a repeat has the same.
 	importName string
-	// unfinished is the table, if an import of another name has not ended. givesUp is set if the manifest is meant to end that as it is.
+	// unfinished is the table, if an import that may be another has not ended. givesUp is set if the manifest is meant to end that as it is.
 	unfinished *tampv1.Table
 	givesUp    bool
 	// uncompared is set if an export adds nothing to a table that has been in use, and so may have other rows by now.
@@ -182,7 +183,10 @@ func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_
 	}
 	tables := make([]*importing, len(read))
 	for i, t := range read {
-		tables[i] = &importing{Table: t, importName: fmt.Sprintf("manifest %016x", t.Fingerprint())}
+		tables[i] = &importing{Table: t}
+		if conn.node.GetStoredLevel() >= wire.Level2 { // Until then a member may not know the field.
+			tables[i].importName = fmt.Sprintf("manifest %016x", t.Fingerprint())
+		}
 	}
 	return tables, inspected, err
 }
@@ -258,7 +262,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
 	t.id, t.retention = table.GetId(), table.GetRetention()
-	if table.GetImporting() && table.GetImportName() != t.importName {
+	if table.GetImporting() && (t.importName == "" || table.GetImportName() != t.importName) {
 		t.unfinished = table
 	}
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.
@@ -327,7 +331,7 @@ type importBatch struct {
 func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch) {
 	for sequences, more := t.Sequences, true; more; {
 		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun, Name: t.importName}
-		if t.unfinished != nil { // Nothing is sent unless checkGoesOn allows this.
+		if t.unfinished.GetImportName() != "" { // Nothing is sent unless checkGoesOn allows this.
 			request.TakeOverVersion = &t.unfinished.Version
 		}
 		n := min(len(sequences), importBatchSequences)

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -358,4 +359,27 @@ func TestABackupsManifestCanBeRepeatedOnceItsRetentionIsResumed(t *testing.T) {
 	r.expect("Imported 0 files", ofBackup(86400, 1), "import", "-")
 	r.expect("the manifest keeps them for 2d", ofBackup(2*86400, 1), "import", "-")
 	r.expect("the manifest keeps them for ever", ofBackup(86400, 2), "import", "-")
+}
+
+func TestAnImportSendsAMemberOfLevel1NoFieldThatItLacks(t *testing.T) {
+	conn := &connection{node: &tampv1.NodeStatus{StoredLevel: wire.BaseLevel}}
+	tables, _, err := (&importCmd{Manifest: "-"}).read(t.Context(), &console{stdin: strings.NewReader(manifestOf("t", 0, 1))}, conn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tables[0].unfinished = &tampv1.Table{Importing: true}
+	if request := tables[0].batches(nil, false)[0].request; request.Name != "" || request.TakeOverVersion != nil {
+		t.Errorf("it sends %v", request)
+	}
+}
+
+func TestAtLevel1AnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
+	r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	text := manifestOf("t", 0, 2*importBatchFiles)
+	_ = Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(text), io.Discard, interrupter{cancel})
+	r.expect("an unfinished import of another manifest", manifestOf("t", -2, 0), "import", "-")
+	r.expect("level 2", "", "upgrade", "finish")
+	r.expect("Imported 2,000 files", text, "import", "-")
 }

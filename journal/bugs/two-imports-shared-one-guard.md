@@ -11,4 +11,6 @@ A mended manifest has another name, so it takes the import over: only if it name
 
 **Cost.** A program that sends `more` with no name, as an older `tamp import` does for over 2,000 files, is refused before anything is added. With no name, nothing tells its second request from another import's. Until the upgrade is finished, imports are still not told apart.
 
+**A first mistake.** The command always sent the name, which a real member of the last release refused. It now sends it from level 2: `TestAnImportSendsAMemberOfLevel1NoFieldThatItLacks`.
+
 **Tests.** `TestOneOfTwoImportsAtOnceDoesNotLiftTheOthersGuard`, `TestARepeatOfAnEarlierManifestEndsNoImportOfWhichOnlyTheSequencesCame`, `TestOnlyAnImportThatBeganAtLevel1GoesOnWithNoName` and `TestAnInterruptedImportCanBeUndoneOrFinishedByALongerManifest`.
