@@ -27,6 +27,7 @@ type input struct {
 	rows   int64
 	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
 	isOlderOutput bool
+	isDuckDBs     bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
 	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.
@@ -43,6 +44,7 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 		return nil, err
 	}
 	in := &input{schema: like, data: data, size: size, isOlderOutput: strings.HasPrefix(metadata.CreatedBy, olderCreatedBy)}
+	in.isDuckDBs = strings.HasPrefix(metadata.CreatedBy, "DuckDB")
 	// Ordered categories are part of a schema, and are not in the footer.
 	if like == nil || !like.isOf(metadata) || slices.ContainsFunc(like.leaves, (*node).hasOrderedCategories) {
 		if in.schema, err = newSchema(metadata.Schema, metadata.KeyValues); err != nil {

@@ -149,7 +149,7 @@ func (j *job) merge(p *pass) error {
 	defer out.close()
 	// An upload reads the output's pages, so it ends first.
 	defer j.uploader.Close()
-	p.progress = j.task.Progress
+	p.progress, p.mends = j.task.Progress, !j.keepRowDigests
 	if err := p.weigh(); err != nil {
 		return err
 	}

@@ -39,8 +39,14 @@ func (p *pass) readBatch(c *passColumn, b *batch) error {
 		cursor := &c.cursors[t.run]
 		cursor.reader.MaxItems = p.maxItems
 		cursor.reader.Recycle()
+		before := p.unsorted.Len()
 		if err := cursor.read(t.in, &p.unsorted, t.rows); err != nil {
 			return err
+		}
+		if p.mends {
+			if err := dropSurplus(&p.unsorted, before, c.leaf); err != nil {
+				return t.in.blame(err)
+			}
 		}
 	}
 	return nil

@@ -121,6 +121,9 @@ func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*c
 	if err == nil {
 		described, err = read(c, in)
 	}
+	if err == nil {
+		err = in.refuseSurplus(&pass{ctx: context.Background()})
+	}
 	if err != nil {
 		return nil, "", fmt.Errorf("table %q cannot take the file: %w", table.GetName(), err)
 	}

@@ -49,6 +49,8 @@ type pass struct {
 	keepReaders bool
 	// rowsWithinKey is set if a file should have only one row group. That may grow to so many rows before it parts equal keys.
 	rowsWithinKey int64
+	// mends is set if surplus items are dropped, which would change the older kind of digest.
+	mends bool
 	// maxItems bounds a batch of one column, unless it is 0.
 	maxItems int
 

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -33,7 +34,9 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err := in.checkNames(); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
-	for _, check := range []func(*pass, *input) error{(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes, (*pass).checkFilters} {
+	for _, check := range []func(*pass, *input) error{
+		(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes, (*pass).checkFilters, (*pass).checkSurplus, (*pass).checkBounds,
+	} {
 		if err := check(&pass{ctx: context.Background()}, in); err != nil {
 			return nil, fmt.Errorf(`%w. Its rows are whole, and "tamp table merge" rewrites it once its cell has another run`, err)
 		}
@@ -184,6 +187,37 @@ func (p *pass) checkFilters(in *input) error {
 			})
 			if err == nil && hidden {
 				err = fmt.Errorf("the Bloom filter of its column %q hides some rows from DuckDB", leaf.path)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkBounds looks at unsigned integers and at decimals in bytes, whose bounds polars takes in another order.
+func (p *pass) checkBounds(in *input) error {
+	for _, leaf := range in.leaves {
+		if !leaf.unsigned() && (!leaf.stored.HasTexts() || !annotated[*footer.DecimalType](leaf)) {
+			continue
+		}
+		for group := range in.groups {
+			bounds := &in.chunk(group, leaf).Statistics
+			least, most := leaf.keyOfBound(bounds.MinValue), leaf.keyOfBound(bounds.MaxValue)
+			if least == nil || most == nil {
+				continue
+			}
+			var key []byte
+			hidden := false
+			err := p.visit(in.onlyGroup(group), leaf, func(v *column.Vector) {
+				for i := 0; i < v.Len() && !hidden; i++ {
+					key = appendKey(key[:0], leaf, v, i)
+					hidden = key[0] == keyPresent && (bytes.Compare(key, least) < 0 || bytes.Compare(key, most) > 0)
+				}
+			})
+			if err == nil && hidden {
+				err = fmt.Errorf("the bounds of its column %q hide some rows from other readers", leaf.path)
 			}
 			if err != nil {
 				return err

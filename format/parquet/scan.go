@@ -197,8 +197,11 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 			if !leaf.isLeaf() {
 				return
 			}
+			levels := leaf.listLevels()
 			for it, more := next(leaf); more; it, more = next(leaf) {
-				unread[leaf] = append(unread[leaf], it)
+				if !levels.isSurplus(it.definition, it.repetition) {
+					unread[leaf] = append(unread[leaf], it)
+				}
 			}
 		})
 		columns[c.Name] = unread.field(c)

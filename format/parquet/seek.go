@@ -91,13 +91,18 @@ func (in *input) findStart(leaf *node, keys format.KeyRange) (group int, row int
 
 // isBelow reports whether every key that starts with a value up to bound is below key. An empty bound may be missing.
 func (n *node) isBelow(bound, key []byte) bool {
+	prefix := n.keyOfBound(bound)
+	return prefix != nil && bytes.Compare(prefix, key) < 0 && !bytes.HasPrefix(key, prefix)
+}
+
+// keyOfBound returns nil for one that is missing.
+func (n *node) keyOfBound(bound []byte) []byte {
 	value, ok := n.stored.ParseValue(bound)
 	if !ok || len(bound) == 0 {
-		return false
+		return nil
 	}
 	value.Definitions = []byte{n.maxDefinition}
-	prefix := appendKey(nil, n, &value, 0)
-	return bytes.Compare(prefix, key) < 0 && !bytes.HasPrefix(key, prefix)
+	return appendKey(nil, n, &value, 0)
 }
 
 // readIndex leaves index empty if the file has none.

@@ -36,12 +36,14 @@ class Checked(pa.fs.FSSpecHandler):  # type: ignore[misc]
         """source is the file, if it may be kept open."""
         super().__init__(filesystem)
         self.path, self.known, self.wanted, self.source = path, known, wanted, source
+        # From this place on, the file is shown with these bytes.
+        self.ending = known.size, b""
         # The fragment's own, once it has one.
         self.footer: pq.FileMetaData | None = None
         self.process = os.getpid()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Checked, (self.fs, self.path, self.known, self.wanted)
+        return Checked, (self.fs, self.path, self.known, self.wanted), {"ending": self.ending}
 
     def get_type_name(self) -> str:
         return "tamp"
@@ -94,7 +96,8 @@ class _Fetcher:
 
 class _File(io.RawIOBase):
     def __init__(self, file: Checked) -> None:
-        self._fetcher, self._size, self._at = _Fetcher(file), file.known.size, 0
+        self._fetcher, (self._stored, self._ending) = _Fetcher(file), file.ending
+        self._size, self._at = self._stored + len(self._ending), 0
         self._ahead: dict[Range, Future[memoryview]] = {}
         self._plan = Plan(file.footer, file.wanted) if file.footer and file.wanted.columns else None
         activity.lend(self)
@@ -111,13 +114,21 @@ class _File(io.RawIOBase):
         if asked[0] >= asked[1]:
             return b""
         with activity.call():
-            for later in self._plan.after(asked) if self._plan and not activity.exiting else ():
-                self._ahead[later] = _pool(os.getpid()).submit(self._fetcher.fetch, *later)
-            begun = self._ahead.pop(asked, None)
-            data = begun.result() if begun and not begun.cancel() else self._fetcher.fetch(*asked)
+            if asked[1] <= self._stored:
+                data = self._take(asked)
+            else:
+                stored = self._take((asked[0], self._stored)) if asked[0] < self._stored else b""
+                ending = self._ending[max(asked[0] - self._stored, 0) : asked[1] - self._stored]
+                data = memoryview(_Buffer(b"".join([stored, ending])))
             activity.lend(data.obj)
         self._at += len(data)
         return data
+
+    def _take(self, asked: Range) -> memoryview:
+        for later in self._plan.after(asked) if self._plan and not activity.exiting else ():
+            self._ahead[later] = _pool(os.getpid()).submit(self._fetcher.fetch, *later)
+        begun = self._ahead.pop(asked, None)
+        return begun.result() if begun and not begun.cancel() else self._fetcher.fetch(*asked)
 
     def close(self) -> None:
         for begun in self._ahead.values():

@@ -14,7 +14,7 @@ from ._marks import parts_of
 
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
-_FILE_ROWS = 3
+_FILE_ROWS, _COLUMN_INDEX = 3, 6  # The index's length follows its offset.
 
 
 def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
@@ -60,6 +60,22 @@ def may_hide_nan(footer: pq.FileMetaData) -> list[str]:
     ]
 
 
+def doubtful_leaves(footer: pq.FileMetaData) -> set[int]:
+    """Returns those whose bounds some writers take in another order than their type's."""
+    if footer.created_by.startswith(("tamp ", "parquet-cpp-arrow ")):
+        return set()
+
+    def is_doubtful(column: pq.ColumnSchema) -> bool:
+        is_bytes = column.physical_type.endswith("BYTE_ARRAY")
+        return bool(
+            column.converted_type in ("UINT_32", "UINT_64") or (column.converted_type == "DECIMAL" and is_bytes)
+        )
+
+    # It takes the first and last of any categories.
+    doubts_all = footer.created_by.startswith("fastparquet")
+    return {leaf for leaf in range(footer.num_columns) if doubts_all or is_doubtful(footer.schema.column(leaf))}
+
+
 def has_nan(file: ds.ParquetFileFragment, columns: Sequence[str]) -> bool:
     for batch in file.to_batches(columns={name: ds.field(name) for name in columns}):
         for column, values in zip(batch.schema, batch.columns, strict=True):
@@ -75,17 +91,22 @@ def rows_in(footer: pq.FileMetaData) -> int:
 
 
 def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool) -> bytes:
-    """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats."""
+    """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats, and any that are doubtful."""
     metadata = _thrift.of_footer(footer)
     metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer)
     if types and _FILE_ENTRIES in metadata:
         entries = metadata[_FILE_ENTRIES][1][1]
         entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]
-    for group in metadata[_FILE_GROUPS][1][1] if bounds else ():
-        for leaf, chunk in enumerate(group[_GROUP_CHUNKS][1][1]):
-            stored = footer.schema.column(leaf)
-            if stored.physical_type in ("FLOAT", "DOUBLE") or stored.logical_type.type == "FLOAT16":
-                chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
+    unbounded = doubtful_leaves(footer)
+    for leaf in range(footer.num_columns if bounds else 0):
+        stored = footer.schema.column(leaf)
+        if stored.physical_type in ("FLOAT", "DOUBLE") or stored.logical_type.type == "FLOAT16":
+            unbounded.add(leaf)
+    for group in metadata[_FILE_GROUPS][1][1]:
+        for chunk in map(group[_GROUP_CHUNKS][1][1].__getitem__, unbounded):
+            chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
+            chunk.pop(_COLUMN_INDEX, None)
+            chunk.pop(_COLUMN_INDEX + 1, None)
     return _thrift.as_footer(metadata)
 
 

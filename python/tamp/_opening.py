@@ -69,6 +69,11 @@ class Opener:
                 return copy(types=True, bounds=bool(floats))
             if footer.num_rows != rows:
                 return copy(types=False, bounds=bool(floats))
+            if _mending.doubtful_leaves(footer):
+                checked.ending = (
+                    file.bytes - _seal.footer_bytes(tail),
+                    _mending.mended_footer(footer, types=False, bounds=False),
+                )
             fragment = fragment_of(checked, parquet)
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 

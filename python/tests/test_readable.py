@@ -545,3 +545,37 @@ def test_categories_that_parquet_cannot_store_are_refused_with_the_cause(client:
         client.append(table, frame)
     client.append(table, frame.assign(band=pd.cut([1, 7], [0, 5, 10], labels=["low", "high"])))
     assert [row["band"] for row in read(client, table)] == ["low", "high"]
+
+
+@pytest.mark.parametrize("kind", ["unsigned", "decimal"])
+@pytest.mark.parametrize("has_views", [False, True])
+def test_false_bounds_hide_no_rows(
+    client: tamp.Client, command: Command, table: str, kind: str, has_views: bool, tmp_path: Path
+) -> None:
+    """polars writes such bounds, by joining those of its pages in another order than the type's."""
+    values = pa.array([1, 2, 2**63], pa.uint64()) if kind == "unsigned" else pa.array([-5, 0, 20], pa.decimal128(38, 2))
+    rows = pa.table({"k": values, "v": pa.array(["a", "b", "c"], pa.string_view() if has_views else pa.string())})
+    pq.write_table(rows, path := tmp_path / "a.parquet", write_page_index=True)
+    data, footer = path.read_bytes(), _thrift.of_footer(pq.read_metadata(path))
+    bounds = footer[4][1][1][0][1][1][1][0][3][1][12][1]
+    bounds[6], footer[6] = bounds[5], (_thrift.BINARY, b"Polars")
+    path.write_bytes(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(footer))
+    client.create_table(table := table + "-sorted", pa.schema({"k": values.type}), sort_by=["k"])
+    assert command("put", table, str(path)).startswith("Committed")
+    with client.snapshot(table) as whole, client.snapshot(table, key=values[0]) as first:
+        assert first.dataset().to_table()["v"].to_pylist() == ["a"]
+        for dataset in whole.dataset(), pickle.loads(pickle.dumps(whole.dataset())):
+            assert dataset.count_rows(filter=ds.field("k") < values[2]) == 2
+    assert command("verify", "--contents", table).startswith("failed")
+    client.append(table, rows)
+    assert not command("table", "merge", table).startswith("failed")
+    merged(client, table)
+    assert not command("verify", "--contents", table).startswith("failed")
+
+
+def test_a_null_array_of_duckdbs_is_refused(command: Command, table: str, tmp_path: Path) -> None:
+    for array, is_taken in ("INT[2]", False), ("INT[]", True):
+        query = f"SELECT k::BIGINT AS k, v FROM (VALUES (1, [1, 2]::{array}), (2, NULL)) t(k, v)"
+        duckdb.sql(f"COPY ({query}) TO '{tmp_path}/a.parquet'")
+        outcome = command("put", table, f"{tmp_path}/a.parquet")
+        assert outcome.startswith("Committed") if is_taken else "cast it to a list" in outcome
