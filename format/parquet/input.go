@@ -28,6 +28,8 @@ type input struct {
 	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
 	isOlderOutput bool
 	isDuckDBs     bool
+	// timesInspected is set if its INT96 leaves have their traits.
+	timesInspected bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
 	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.

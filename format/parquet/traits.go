@@ -23,16 +23,9 @@ type traits struct {
 // inspectValues finds the traits of the inputs' nodes. It reads pages only where the footers leave a doubt.
 func (j *job) inspectValues() error {
 	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: j.maxItems(), reserve: j.task.ReserveMemory}
-	units := map[string]map[arrow.TimeUnit]bool{}
 	for _, in := range j.inputs {
 		for _, leaf := range in.leaves {
 			leaf.found.nulls = leaf.found.nulls || in.mayHaveNulls(leaf)
-			if leaf.Type.V == footer.Int96 {
-				if units[leaf.path] == nil {
-					units[leaf.path] = map[arrow.TimeUnit]bool{}
-				}
-				units[leaf.path][leaf.int96Type().Unit] = true
-			}
 		}
 		lists, err := p.fixedListsWithNulls(in)
 		if err != nil {
@@ -42,9 +35,24 @@ func (j *job) inspectValues() error {
 			list.found.nulls = true
 		}
 	}
-	for _, in := range j.inputs {
+	return inspectTimes(p, j.inputs)
+}
+
+func inspectTimes(p *pass, inputs []*input) error {
+	units := map[string]map[arrow.TimeUnit]bool{}
+	for _, in := range inputs {
 		for _, leaf := range in.leaves {
-			if leaf.Type.V == footer.Int96 && len(units[leaf.path]) > 1 && units[leaf.path][arrow.Nanosecond] {
+			if leaf.Type.V == footer.Int96 {
+				if units[leaf.path] == nil {
+					units[leaf.path] = map[arrow.TimeUnit]bool{}
+				}
+				units[leaf.path][leaf.int96Type().Unit] = true
+			}
+		}
+	}
+	for _, in := range inputs {
+		for _, leaf := range in.leaves {
+			if leaf.Type.V == footer.Int96 && !in.timesInspected && len(units[leaf.path]) > 1 && units[leaf.path][arrow.Nanosecond] {
 				if err := p.visit(in, leaf, leaf.inspectTimes); err != nil {
 					return err
 				}

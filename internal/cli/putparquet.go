@@ -28,16 +28,22 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, err
 	}
 	task := worker.NewTask(ingest.Lease.Lease, store, ingest)
+	partition, window := *cmp.Or(c.Partition, new("")), *cmp.Or(c.Window, new(int64))
+	neighbours := parquet.NewNeighbours(worker.NewTask(&tampv1.Lease{Table: spec}, store, nil), func() (*tampv1.Listing, error) {
+		ctx, cancel := conn.bound(ctx)
+		defer cancel()
+		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Partition: &partition, MinWindow: &window, MaxWindow: &window})
+	})
 	var runs []*tampv1.Run
 	for i, name := range c.Files {
-		file, err := uploadParquetFile(ctx, task, spec, name, fmt.Sprintf("%d.parquet", i))
+		file, err := uploadParquetFile(ctx, task, spec, neighbours, name, fmt.Sprintf("%d.parquet", i))
 		if errors.Is(err, parquet.ErrNoRows) && c.Producer != "" {
 			continue // A producer's empty batch uses up its number, so that the next can follow.
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		runs = append(runs, &tampv1.Run{Partition: *cmp.Or(c.Partition, new("")), Window: *cmp.Or(c.Window, new(int64)), Files: []*tampv1.File{file}})
+		runs = append(runs, &tampv1.Run{Partition: partition, Window: window, Files: []*tampv1.File{file}})
 	}
 	if spec.FormatOptions == ingest.Table.FormatOptions {
 		return runs, nil
@@ -71,7 +77,7 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 }
 
 // uploadParquetFile adds the file's columns to spec.
-func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.TableSpec, path, name string) (*tampv1.File, error) {
+func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.TableSpec, neighbours *parquet.Neighbours, path, name string) (*tampv1.File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -83,6 +89,9 @@ func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.Tabl
 	}
 	described, options, err := parquet.Describe(spec, file, info.Size())
 	if err != nil {
+		return nil, err
+	}
+	if err := neighbours.Add(ctx, file, info.Size()); err != nil {
 		return nil, err
 	}
 	stored, err := task.Upload(ctx, name, io.NewSectionReader(file, 0, info.Size()), info.Size())

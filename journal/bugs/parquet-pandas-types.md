@@ -18,4 +18,12 @@
 - An opaque extension type, on the column or on the leaf, and a dictionary type, are converted as their storage is.
 - A row group of its own keeps a struct exact, but rows that interleave cannot have one. A list is rounded across row groups, and even across the unmerged files if pandas reads them together.
 
+A second attempt tried each channel through which a file can steer pandas:
+
+- Its metadata. Of the 16 registered dtypes that convert from Arrow, each family was named for a struct column, and each failed the read. Names of others were ignored.
+- Its Arrow types. A leaf declared as `duration[ns]`, `timestamp[ns]` or a decimal did stay exact beside a null in a struct. But pyarrow then reports that type too, so it would change the column for every reader.
+- Its layout, as above.
+
+So while pyarrow must read the same types from an output as from its inputs, no merge that writes the null can avoid this.
+
 What is left is to refuse the merge. That would quarantine sound runs of any table with nested ids and an occasional null, for every reader and with no way out, which is worse.

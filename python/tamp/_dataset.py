@@ -1,6 +1,7 @@
 """A pyarrow dataset of a snapshot's files, whose filters lose no rows."""
 
 import functools
+import inspect
 import itertools
 import os
 import re
@@ -213,7 +214,21 @@ class _RefusingDuckDB:
         self._scanner = scanner
 
     def __get__(self, dataset: ds.Dataset | None, owner: type) -> Callable[..., ds.Scanner]:
-        return self._for_duckdb if dataset is None else functools.partial(self._scanner, dataset)
+        return self._for_duckdb if dataset is None else functools.partial(self._for_others, dataset)
+
+    def _for_others(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
+        """polars also puts NaN above every number, and does not apply a filter again. pyarrow's methods leave no frame."""
+        caller = inspect.currentframe()
+        module = caller.f_back.f_globals.get("__name__", "") if caller and caller.f_back else ""
+        if options.get("filter") is not None and module.startswith("polars."):
+            names = [f.name for f in _fields_in(dataset.schema, options["filter"]) if pa.types.is_floating(f.type)]
+            for name in names:
+                if self._scanner(dataset, filter=ds.field(name).cast(pa.float64()).is_nan()).count_rows():
+                    raise Error(
+                        f"polars would lose rows by having pyarrow filter column {name!r}, which has a NaN. "
+                        "Give scan_pyarrow_dataset allow_pyarrow_filter=False"
+                    )
+        return self._scanner(dataset, *arguments, **options)
 
     def _for_duckdb(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
         for field in () if options.get("filter") is None else _fields_in(dataset.schema, options["filter"]):

@@ -4,10 +4,11 @@ import contextlib
 import io
 import threading
 from collections.abc import Callable
-from pathlib import Path
 
+import duckdb
 import pandas as pd
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from test_checked import flipped, record
@@ -33,15 +34,39 @@ def test_pandas_reads_the_same_nested_integers_after_a_merge(client: tamp.Client
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not declare the zone of an INT96 column")
-def test_int96_times_that_cannot_be_merged_are_refused(
-    client: tamp.Client, command: Command, table: str, tmp_path: Path
-) -> None:
+def test_an_import_refuses_int96_times_that_cannot_be_merged(client: tamp.Client, command: Command, table: str) -> None:
     client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
-    for zone in None, "Asia/Tokyo":
-        rows = pa.table({"k": [1], "at": pa.array([0], pa.timestamp("us", zone))})
-        pq.write_table(rows, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
-        outcome = command("put", table, f"{tmp_path}/a.parquet")
+    with client.snapshot(table) as snapshot:
+        for zone in None, "Japan":
+            rows, path = (
+                pa.table({"k": [1], "at": pa.array([0], pa.timestamp("us", zone))}),
+                f"tamp/int96/{zone}.parquet",
+            )
+            pq.write_table(rows, path, filesystem=snapshot.filesystem, use_deprecated_int96_timestamps=True)
+    outcome = command("import", "--prefix", "int96", "--table", table)
+    if "INT96" not in outcome and "Imported 2 files" not in outcome:
+        raise RuntimeError(outcome)
     assert outcome.startswith("failed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a union is pyarrow's own class, and calls none of ours")
+def test_duckdb_finds_nan_in_a_union_of_datasets(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    client.append(table, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
+    with client.snapshot(table) as snapshot, duckdb.connect() as db:
+        db.register("t", ds.dataset([snapshot.dataset(), snapshot.dataset()]))
+        with contextlib.suppress(tamp.Error, duckdb.Error):
+            assert db.sql("SELECT count(*) FROM t WHERE f > 5").fetchall() == [(2,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="pyarrow's UnionDataset drops the filters of its children"
+)
+def test_a_union_that_is_made_by_hand_keeps_a_range_of_keys(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    client.append(table, pa.table({"k": [1, 2]}))
+    with client.snapshot(table, key=1) as snapshot:
+        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows() == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="botocore is shut out, or no library has the algorithm")

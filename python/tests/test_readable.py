@@ -579,3 +579,36 @@ def test_a_null_array_of_duckdbs_is_refused(command: Command, table: str, tmp_pa
         duckdb.sql(f"COPY ({query}) TO '{tmp_path}/a.parquet'")
         outcome = command("put", table, f"{tmp_path}/a.parquet")
         assert outcome.startswith("Committed") if is_taken else "cast it to a list" in outcome
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize("fault", ["zone", "unit"])
+def test_int96_times_that_cannot_be_merged_are_refused(
+    command: Command, table: str, fault: str, at_once: bool, tmp_path: Path
+) -> None:
+    def file(name: str, value: int, unit: str, zone: str | None = None) -> str:
+        rows = pa.table({"k": [1], "at": pa.array([value], pa.timestamp(unit, zone))})
+        pq.write_table(rows, tmp_path / name, use_deprecated_int96_timestamps=True)
+        return str(tmp_path / name)
+
+    first = file("first", 1, "ns")
+    odd = file("odd", 0, "us", "Asia/Tokyo") if fault == "zone" else file("odd", 200_000 * 86400 * 10**6, "us")
+    assert command("put", table, first, file("near", 0, "us"), "--window=1").startswith("Committed")
+    outcome = command("put", table, first, odd) if at_once else command("put", table, odd, "--window=1")
+    assert outcome.startswith("failed") and "INT96" in outcome
+    # Files of other cells never meet.
+    assert command("put", table, odd, "--window=2").startswith("Committed")
+
+
+def test_polars_loses_no_nan_by_a_filter(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1, 2, 3], "f": [float("nan"), 1.0, 7.0], "g": [None, 1.0, 7.0]})
+    client.append(table, rows)
+    with client.snapshot(table) as snapshot:
+        for dataset in snapshot.dataset(), snapshot.dataset().sort_by("k"):
+            assert pl.scan_pyarrow_dataset(dataset).filter(pl.col("g") > 5).collect().height == 1
+            with pytest.raises((tamp.Error, pl.exceptions.ComputeError), match="allow_pyarrow_filter"):
+                pl.scan_pyarrow_dataset(dataset).filter(pl.col("f") > 5).collect()
+            assert (
+                pl.scan_pyarrow_dataset(dataset, allow_pyarrow_filter=False).filter(pl.col("f") > 5).collect().height
+                == 2
+            )
