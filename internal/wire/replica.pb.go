@@ -610,7 +610,9 @@ type ReplicaMessage struct {
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
-	Punctual      bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
+	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
+	// Only in a group of five: the latest generation that the sender knows of each seat, by rising id. An earlier release sends none.
+	Generations   []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +761,13 @@ func (x *ReplicaMessage) GetPunctual() bool {
 		return x.Punctual
 	}
 	return false
+}
+
+func (x *ReplicaMessage) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
 }
 
 type isReplicaMessage_Body interface {
@@ -948,7 +957,7 @@ func (x *RaftMessage) GetOffer() *SnapshotOffer {
 // Invites a member to copy the sender's state, which is frozen only when the copy begins.
 type SnapshotOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Good until the sender restarts or its term changes.
+	// Good until the sender restarts, its term changes or it hears of a new generation.
 	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The state will include this entry.
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
@@ -1611,7 +1620,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xd3\x04\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x8c\x05\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1627,7 +1636,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplaying\x12\x1a\n" +
-	"\bpunctual\x18\v \x01(\bR\bpunctualB\x06\n" +
+	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
+	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerationsB\x06\n" +
 	"\x04body\"\xe1\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -1752,28 +1762,29 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	16, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
 	17, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
 	18, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	2,  // 17: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 18: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	10, // 19: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	3,  // 20: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	1,  // 21: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	5,  // 22: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	3,  // 23: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	5,  // 24: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
-	3,  // 25: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 26: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	10, // 27: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 28: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
-	5,  // 29: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
-	0,  // 30: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	12, // 31: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 32: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	17, // 33: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	5,  // 17: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
+	2,  // 18: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 19: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	10, // 20: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	3,  // 21: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 22: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 23: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 24: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	5,  // 25: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 26: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 27: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	10, // 28: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 29: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 30: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 31: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	12, // 32: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 33: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	17, // 34: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

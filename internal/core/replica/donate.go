@@ -20,8 +20,15 @@ func (r *Replica) offer() *wire.SnapshotOffer {
 	return &wire.SnapshotOffer{Ticket: r.Ticket(), Index: r.applier.index}
 }
 
-// Ticket is what Donate needs now. It keeps a late copy from getting the state of another timeline than the one that the recipient was told of.
-func (r *Replica) Ticket() uint64 { return r.disk.boot ^ r.log.term }
+// Ticket is what Donate needs now. It keeps a late copy from getting the state of another timeline than the one that the
+// recipient was told of, or a barrier for a generation that it was not told of.
+func (r *Replica) Ticket() uint64 {
+	ticket := r.disk.boot ^ r.log.term
+	for _, generation := range r.generations {
+		ticket ^= generation.GetNonce()
+	}
+	return ticket
+}
 
 // Donate calls done, from Apply, with the frozen state and its place in the log. Both are nil if the ticket is out of date.
 func (r *Replica) Donate(_ time.Duration, ticket uint64, done func(*wire.Snapshot, io.WriterTo)) {

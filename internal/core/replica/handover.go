@@ -288,9 +288,7 @@ func (r *Replica) finishCopyAhead(c *copying) {
 
 // takeSeat goes on from the holder's state. Its term and a spent vote are already in the log.
 func (r *Replica) takeSeat(generations []*wire.Generation) {
-	for _, p := range r.peers {
-		r.learn(p, generations[p.place])
-	}
+	r.learnAll(generations)
 	r.generations[r.self] = generations[r.self]
 	r.adoptEpoch()
 	r.handover, r.origin = handover{}, wire.Origin_ORIGIN_RECOVERED

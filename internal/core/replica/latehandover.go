@@ -75,9 +75,7 @@ func (r *Replica) takeLateGrant(m *wire.SeatReply) {
 		return
 	}
 	// The holder may know that a member which vouched is a machine that has been replaced.
-	for _, p := range r.peers {
-		r.learn(p, generations[p.place])
-	}
+	r.learnAll(generations)
 	if recovery.SameGeneration(r.vouchedPredecessor(), m.GetRequest().GetPredecessor()) {
 		outsiders := r.handover.outsiders
 		r.census = nil

@@ -83,6 +83,21 @@ func (r *Replica) learn(p *peer, generation *wire.Generation) {
 	}
 }
 
+// learnAll takes another member's word on the peers' seats.
+func (r *Replica) learnAll(generations []*wire.Generation) {
+	if len(generations) == len(r.generations) {
+		for _, p := range r.peers {
+			r.learn(p, generations[p.place])
+		}
+	}
+}
+
+// usesBarriers is false in a group of three, where a barrier would need both of the others, as the census does.
+//
+// A barrier lets a recovery end though one member has not heard of it. So every message then names all the generations that its
+// sender knows. No later leader lacks the barrier, and so none counts the seat's earlier holder, which may still be running.
+func (r *Replica) usesBarriers() bool { return len(r.peers) > 2 }
+
 // beginRecovery starts a new generation. Its first write removes the sync marker, before anyone hears of it.
 func (r *Replica) beginRecovery() {
 	r.stopRaft()
@@ -141,8 +156,7 @@ func (r *Replica) tickRecovery() {
 
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
-	// In a group of three, a barrier would need both of the others, as the census does.
-	if r.leads() && len(r.peers) > 2 && p.barrier.Term != r.log.term && r.propose(nil) {
+	if r.leads() && r.usesBarriers() && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
 	}
 }
@@ -169,9 +183,7 @@ func (r *Replica) receiveStanding(from *peer, s *wire.Standing) {
 		return
 	}
 	// A lost disk has forgotten whom to refuse.
-	for _, p := range r.peers {
-		r.learn(p, s.GetGenerations()[p.place])
-	}
+	r.learnAll(s.GetGenerations())
 	if s.GetPredecessor() != nil {
 		from.vouchesFor = s.GetPredecessor()
 	}

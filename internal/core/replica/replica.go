@@ -180,6 +180,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	if p == nil || !r.admit(from, p, m) {
 		return
 	}
+	r.learnAll(m.GetGenerations())
 	p.replaying, p.punctual = m.GetReplaying(), m.GetPunctual()
 	switch body := m.GetBody().(type) {
 	case *wire.ReplicaMessage_Raft:
@@ -277,6 +278,9 @@ func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
 		m.Punctual = r.lateness.Punctual()
+		if r.usesBarriers() {
+			m.Generations = slices.Clone(r.generations)
+		}
 	}
 	return envelope{to: p.member, message: m}
 }
