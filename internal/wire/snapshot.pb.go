@@ -430,6 +430,8 @@ type Starts struct {
 	Skipped []*TokenRange `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// Nothing is deleted before this shard time.
 	PausedUntilMs int64 `protobuf:"varint,4,opt,name=paused_until_ms,json=pausedUntilMs,proto3" json:"paused_until_ms,omitempty"`
+	// From level 2: the settings' store_accepted at the last cold start.
+	StoreAccepted uint64 `protobuf:"varint,5,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Starts) GetSkipped() []*TokenRange {
 func (x *Starts) GetPausedUntilMs() int64 {
 	if x != nil {
 		return x.PausedUntilMs
+	}
+	return 0
+}
+
+func (x *Starts) GetStoreAccepted() uint64 {
+	if x != nil {
+		return x.StoreAccepted
 	}
 	return 0
 }
@@ -2005,12 +2014,13 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"oldDelayMs\x12 \n" +
 	"\fold_until_ms\x18\x03 \x01(\x03R\n" +
 	"oldUntilMs\x12\"\n" +
-	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"\x99\x01\n" +
+	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"\xc0\x01\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
 	"\askipped\x18\x03 \x03(\v2\x15.tamp.wire.TokenRangeR\askipped\x12&\n" +
-	"\x0fpaused_until_ms\x18\x04 \x01(\x03R\rpausedUntilMs\"6\n" +
+	"\x0fpaused_until_ms\x18\x04 \x01(\x03R\rpausedUntilMs\x12%\n" +
+	"\x0estore_accepted\x18\x05 \x01(\x04R\rstoreAccepted\"6\n" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

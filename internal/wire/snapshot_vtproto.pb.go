@@ -424,6 +424,11 @@ func (m *Starts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreAccepted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreAccepted))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PausedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedUntilMs))
 		i--
@@ -1998,6 +2003,9 @@ func (m *Starts) SizeVT() (n int) {
 	}
 	if m.PausedUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PausedUntilMs))
+	}
+	if m.StoreAccepted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreAccepted))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3686,6 +3694,25 @@ func (m *Starts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PausedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreAccepted", wireType)
+			}
+			m.StoreAccepted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreAccepted |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

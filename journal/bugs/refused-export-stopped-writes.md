@@ -4,8 +4,10 @@
 
 **Cause.** [The refusal beside a silent parent](drills-export-unconfirmed.md) came after the mark had been committed.
 
-**Fix.** The parent's stamp is awaited before the mark too, unless one came in the last minute. If it falls silent in between, the error says that the mark holds.
+**Fix.** The parent's stamp is awaited before the mark too. If it falls silent in between, the error says that the mark holds, and so does the refusal of a retry.
 
-**Test.** `TestScripts/backup`.
+**Failed attempt.** Skipping that wait for a minute after a stamp. A model showed the same bug for a parent that stopped in that minute.
 
-**Cost.** The first export in a minute takes up to 4 s more.
+**Tests.** `TestScripts/backup`, `TestAnExportIsRefusedBeforeItsMarkThoughTheParentWasHeardJustNow`.
+
+**Cost.** A drill's export takes up to 4 s more for each 256 tables.

@@ -154,8 +154,39 @@ func TestACopyIsNotReleasedByAnotherAddressOfTheSameStore(t *testing.T) {
 	r.tamp("backup", "create")
 }
 
-func TestAnAcceptedCopyCanLeaveAStoreThatIsGone(t *testing.T) {
+func TestACopyThatHasJustStartedIsNotReleasedByAMove(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	same := r.front(func(http.ResponseWriter, *http.Request) bool { return false })
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.wantFailure("may be the same store", "config", "set", "--store-endpoint", same)
+}
+
+func TestACopyLeavesNoExportAndNoNoteOfItsMoveInItsOriginalsStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	table := r.createTables(1)[0]
+	r.tamp("pause", table, "--merging", "--deleting")
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	r.wantFailure("no export holds the files", "export", table)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	for _, path := range r.pathsUnder("tamp/") {
+		if strings.Contains(path, "/left-") || strings.Contains(path, "/exports/") {
+			t.Errorf("the original's store has %s", path)
+		}
+	}
+}
+
+func TestAnAcceptedCopyCanLeaveAStoreThatIsGone(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { leaveAStoreThatIsGone(t, local.Config{Nodes: 1, Shards: 1}) })
+	t.Run("no member has every shard", func(t *testing.T) { leaveAStoreThatIsGone(t, local.Config{Nodes: 3, Replicas: 1, Shards: 3}) })
+}
+
+func leaveAStoreThatIsGone(t *testing.T, config local.Config) {
+	r := start(t, config)
 	var gone atomic.Bool
 	r.tamp("config", "set", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
 		refused := gone.Load()
@@ -164,11 +195,13 @@ func TestAnAcceptedCopyCanLeaveAStoreThatIsGone(t *testing.T) {
 		}
 		return refused
 	}))
-	r.stopForGood(1)
+	r.stopForGood(config.Nodes)
 	other := r.otherStore()
 	other.copyUnder("tamp/")
 	gone.Store(true)
-	must(t, r.Nodes[0].Start(r.ctx))
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
 	r.awaitCopied()
 	r.wantFailure("may be the same store", other.move...)
 	r.tamp("config", "set", "--accept-store")

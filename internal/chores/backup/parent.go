@@ -48,14 +48,7 @@ func (w *ParentWatch) Expect(ctx context.Context, env chores.Env, vault *Vault, 
 	if err != nil {
 		return nil //nolint:nilerr // The cluster was not restored.
 	}
-	since := env.Now()
-	w.mu.Lock()
-	heard := !w.silent && since.Sub(w.began) < time.Minute
-	w.mu.Unlock()
-	if heard {
-		return nil
-	}
-	return w.await(ctx, env, vault, source, since)
+	return w.await(ctx, env, vault, source, env.Now())
 }
 
 func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID, since time.Time) error {

@@ -1,12 +1,14 @@
 package roster_test
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -152,5 +154,78 @@ func TestABackupThatAnOverrideForgotExpires(t *testing.T) {
 		c.putBack(saved)
 		c.backUp()
 		c.wantAfterAWhile(kept, folder+"complete")
+	})
+}
+
+// startCold runs a catalog on other machines. As in a real leader, the cold start is logged only with the first command.
+func (c *cluster) startCold(state *catalog.Catalog, loggedAtOnce bool) *cluster {
+	cold := &wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}}
+	other := &cluster{T: c.T, store: c.store, genesis: c.genesis, catalog: state, first: cold}
+	if loggedAtOnce {
+		other.apply(cold)
+		other.catalog = other.snapshot()
+	}
+	return other.run(chores.Machine{})
+}
+
+func TestACopyInheritsNoUnfinishedAcceptance(t *testing.T) {
+	for _, loggedAtOnce := range []bool{true, false} {
+		t.Run(fmt.Sprint("logged at once: ", loggedAtOnce), func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				files := c.ingest(2)
+				c.settled().stop()
+				c.acceptStore()
+				c = c.startCold(c.snapshot(), loggedAtOnce)
+				time.Sleep(time.Second)
+				if stamp.AcceptedSinceColdStart(c.snapshot()) {
+					t.Error("the copy takes the acceptance for its own")
+				}
+				c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
+				c.merge()
+				c.wantAfterAWhile(kept, files...)
+				c.wantTrouble("were copied")
+				c.moveStore()
+				c.wantAfterAWhile(deleted, files...)
+			})
+		})
+	}
+}
+
+func TestAnImageWithAnUnfinishedAcceptanceDoesNotTakeItsRunningOriginalsStore(t *testing.T) {
+	for _, loggedAtOnce := range []bool{true, false} {
+		t.Run(fmt.Sprint("logged at once: ", loggedAtOnce), func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				files := c.ingest(2)
+				c.settled().stop()
+				c.acceptStore()
+				saved := c.snapshot()
+				original := start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot()).settled()
+				image := c.startCold(saved, loggedAtOnce).settled()
+				image.merge()
+				image.wantAfterAWhile(kept, files...)
+				original.wantTrouble("")
+			})
+		})
+	}
+}
+
+func TestAnUnfinishedAcceptanceOfTheSameStoreEndsByItselfAfterAReboot(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		c.settled().stop()
+		c.acceptStore()
+		c = c.startCold(c.snapshot(), true)
+		c.merge()
+		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestAClusterThatGoesOnRemovesARehearsalsNoteOfAMove(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.must(c.records().NoteLeft(c.Context(), 9))
+		time.Sleep(time.Minute)
+		c = c.override(c.snapshot())
+		time.Sleep(time.Minute)
+		c.wantTrouble("")
 	})
 }

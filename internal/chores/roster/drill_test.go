@@ -102,3 +102,16 @@ func TestTheExportOfADrillsDrillNeedsEveryForebear(t *testing.T) {
 		c.must(second.confirmExport(&watch))
 	})
 }
+
+func TestAnExportIsRefusedBeforeItsMarkThoughTheParentWasHeardJustNow(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		drill := c.restore(c.backUp()).settled()
+		var watch backup.ParentWatch
+		expect := func() error { return watch.Expect(c.Context(), chores.Machine{}, c.vault(), drill.genesis) }
+		c.must(expect())
+		c.stop()
+		if err := expect(); !errors.Is(err, backup.ErrSilentParent) {
+			t.Errorf("the export gave %v", err)
+		}
+	})
+}

@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/stamp"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -106,18 +103,6 @@ func TestAnExportedBackupThatAnOverrideForgotHoldsItsFilesWhileItIsMissing(t *te
 		c.wantMissing(id)
 		c.deleteBackup(id)
 		c.wantAfterAWhile(deleted, files...)
-	})
-}
-
-func TestACopyInheritsNoUnfinishedAcceptance(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		files := c.ingest(2)
-		c.settled().stop()
-		c.acceptStore()
-		c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
-		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
-		c.merge()
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
 	})
 }
 

@@ -160,7 +160,11 @@ func newCluster(t *testing.T, env chores.Env) *cluster {
 }
 
 func start(t *testing.T, env chores.Env, s *store, genesis *tampv1.Genesis, state *catalog.Catalog) *cluster {
-	c := &cluster{T: t, store: s, genesis: genesis, catalog: state}
+	return (&cluster{T: t, store: s, genesis: genesis, catalog: state}).run(env)
+}
+
+func (c *cluster) run(env chores.Env) *cluster {
+	t, s, genesis := c.T, c.store, c.genesis
 	ctx, cancel := context.WithCancel(t.Context())
 	runner := chores.Runner{Env: env, Shard: c, Log: slog.New(slog.DiscardHandler)}
 	var running sync.WaitGroup

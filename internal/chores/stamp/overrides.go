@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // The members that an override went on without may still be a cluster: stopped, cut off, or the original of which these
@@ -18,7 +21,7 @@ import (
 //
 // The settings would not do for that: a move changes them too, and so may a change from before the override that arrives late.
 
-// ErrOverridden means that a shard waits for that record. The store is the right one, and takes exports and revocations.
+// ErrOverridden means that a shard waits for that record. The store is the right one, and takes revocations.
 var ErrOverridden = errors.New(`an override went on without members that may still need the files in the store: if they can never run as a cluster again, say so with "tamp config set --accept-store"`)
 
 // How often a shard looks for the record.
@@ -31,6 +34,25 @@ func (r Records) accepted(shard, incarnation uint32) string {
 // NoteAccepted says that no other history of a shard than this incarnation's needs the store.
 func (r Records) NoteAccepted(ctx context.Context, shard, incarnation uint32) error {
 	return putEmpty(ctx, r.Store, r.accepted(shard, incarnation))
+}
+
+// HasAccepted reports whether the store has that record.
+func (r Records) HasAccepted(ctx context.Context, shard, incarnation uint32) (bool, error) {
+	page, err := r.Store.List(ctx, r.accepted(shard, incarnation), "")
+	return len(page) > 0, err
+}
+
+// TroubleOf returns a shard's trouble, which after an override is ErrOverridden even before the shard has logged that.
+// It leaves out any other that an acceptance is about to end.
+func TroubleOf(genesis *tampv1.Genesis, c *catalog.Catalog) string {
+	v := view{stamps: c.Stamps(), incarnation: c.Incarnation()}
+	if v.incarnation != rules.FirstIncarnation(genesis, c.Shard()) && !v.everTied() {
+		return ErrOverridden.Error()
+	}
+	if c.AcceptanceWaits() {
+		return ""
+	}
+	return v.stamps.GetTrouble()
 }
 
 // everTied reports whether a stamp was logged as written in this incarnation's present series.
@@ -47,8 +69,8 @@ func (s *Stamper) awaitAcceptance(ctx context.Context, v view) error {
 	if err != nil {
 		return err
 	}
-	page, err := store.List(ctx, s.records(store, v).accepted(s.id, v.incarnation), "")
-	if err == nil && len(page) == 0 {
+	accepted, err := s.records(store, v).HasAccepted(ctx, s.id, v.incarnation)
+	if err == nil && !accepted {
 		return ErrOverridden
 	}
 	return err

@@ -100,7 +100,7 @@ type view struct {
 	firstIncarnation, incarnation uint32
 	coldStartName                 uint32
 
-	everStamped, current, lostHistory, coldStart, overridden bool
+	everStamped, current, lostHistory, coldStart, overridden, acceptanceWaits bool
 }
 
 // into returns a function that takes a view.
@@ -110,7 +110,7 @@ func (s *Stamper) into(v *view) func(*catalog.Catalog) {
 			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(), coldStartName: c.ColdStartName(),
 			firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
 			everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
-			overridden: c.Incarnation() != rules.FirstIncarnation(s.genesis, s.id),
+			overridden: c.Incarnation() != rules.FirstIncarnation(s.genesis, s.id), acceptanceWaits: c.AcceptanceWaits(),
 		}
 	}
 }
@@ -144,9 +144,12 @@ func MeansACopy(trouble string) bool {
 	return trouble == errCopied.Error() || trouble == errForeign.Error()
 }
 
+// WasCopied reports whether a shard's trouble says that it is itself the copy.
+func WasCopied(trouble string) bool { return trouble == errCopied.Error() }
+
 // FoundCopy reports whether a shard has found a copy's stamp, and no operator has accepted the store since.
 func FoundCopy(c *catalog.Catalog) bool {
-	return c.Stamps().GetTrouble() == errForeign.Error() && c.StampsAreCurrent()
+	return c.Stamps().GetTrouble() == errForeign.Error() && !c.AcceptanceWaits() && !c.LostHistory()
 }
 
 // A stamp is wire.Stamp in a form that can be compared. The zero stamp is none.
@@ -230,7 +233,7 @@ func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stam
 func (v view) judge(found []stamp) error {
 	written, named := stampOf(v.placed()), stampOf(v.stamps.GetNamed())
 	switch {
-	case v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted():
+	case v.acceptanceWaits:
 		return nil
 	case v.stamps.GetTrouble() == errCopied.Error():
 		return errCopied
@@ -256,7 +259,7 @@ func (v view) judge(found []stamp) error {
 
 // judgeLeft objects to a store that the cluster left in the history that an override lost.
 func (s *Stamper) judgeLeft(ctx context.Context, v view) (trouble, err error) {
-	if !v.lostHistory || v.stamps.GetStoreAccepted() != v.settings.GetStoreAccepted() {
+	if !v.lostHistory || v.acceptanceWaits {
 		return nil, nil
 	}
 	store, err := s.open(v.settings.GetStore())
@@ -325,7 +328,7 @@ func (s *Stamper) report(ctx context.Context, v view, trouble error) error {
 
 // urgent reports whether an operator has decided that the store is this shard's, so that even a cold start delays no stamp.
 func (v view) urgent() bool {
-	return v.lostHistory || !v.current && (v.everStamped || v.stamps.GetTrouble() != "")
+	return v.lostHistory || v.acceptanceWaits && (v.everStamped || v.stamps.GetTrouble() != "")
 }
 
 func (s *Stamper) due(v view) bool {
@@ -362,6 +365,9 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	if stands, err := s.acceptanceStands(ctx, v); !stands || err != nil {
+		return idleRest, err
+	}
 	waitsOutColdStart := !v.urgent()
 	if !v.current {
 		err = s.start(ctx, v, found)
@@ -384,7 +390,20 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
 		return rest, err
 	}
-	return rest, s.reconcile(ctx, v, &wire.StampStep{})
+	return rest, errors.Join(s.reconcile(ctx, v, &wire.StampStep{}), s.dropOthersLeaving(ctx, v))
+}
+
+// acceptanceStands reports false if a cold start has ended the acceptance that the view has. A new leader logs that before its first command.
+func (s *Stamper) acceptanceStands(ctx context.Context, v view) (stands bool, err error) {
+	if !v.acceptanceWaits || v.lostHistory {
+		return true, nil
+	}
+	// No stamp has the counter 0, so this changes nothing.
+	if err := s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_NAME, Stamp: &wire.Stamp{}}); err != nil {
+		return false, err
+	}
+	err = s.shard.Read(ctx, func(c *catalog.Catalog) { stands = c.AcceptanceWaits() && c.ColdStartName() == v.coldStartName })
+	return stands, err
 }
 
 // reconcileAfterColdStart does not wait for the next stamp. After an upgrade from the first release, the store has no records.

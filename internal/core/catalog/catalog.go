@@ -98,11 +98,14 @@ type Catalog struct {
 	staleGoal      int // How many the last Prepare left, or 0 after a Freeze.
 	freezing       gradualFreeze
 	activity       uint64 // See Activity.
-	entries        uint64 // Applied by this process.
-	followed       followed
-	observer       Observer
-	hiddenWork     int  // See HiddenWork.
-	replaying      bool // Nobody reads the outcomes of the entry being applied.
+	// As starts has it from level 2. Below that, only a replica that applied the cold start knows it, and no entry's outcome depends on it.
+	acceptedAtColdStart uint64
+
+	entries    uint64 // Applied by this process.
+	followed   followed
+	observer   Observer
+	hiddenWork int  // See HiddenWork.
+	replaying  bool // Nobody reads the outcomes of the entry being applied.
 	scratch
 	ranking ranking
 }

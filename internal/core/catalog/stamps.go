@@ -31,6 +31,13 @@ func (c *Catalog) StampsAreCurrent() bool {
 	return c.EverStamped() && c.stamps.Incarnation == c.Incarnation() && c.stamps.StoreAccepted == c.Settings().GetStoreAccepted()
 }
 
+// AcceptanceWaits reports whether an operator has given the shard a store, in which its stamps have yet to start.
+// A cold start ends that: the operator may have meant the cluster of which this one is a copy.
+func (c *Catalog) AcceptanceWaits() bool {
+	accepted := c.Settings().GetStoreAccepted()
+	return c.stamps.GetStoreAccepted() != accepted && (accepted > max(c.starts.GetStoreAccepted(), c.acceptedAtColdStart) || c.LostHistory())
+}
+
 // LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.
 func (c *Catalog) LostHistory() bool {
 	return c.Settings().GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())

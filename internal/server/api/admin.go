@@ -51,8 +51,11 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
-	if req.GetExported() && !parentGone {
-		if err := s.expectParent(ctx); err != nil {
+	if req.GetExported() {
+		if err = s.refuseInRehearsal(ctx, req.Table); err == nil && !parentGone {
+			err = s.expectParent(ctx, req.Table)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

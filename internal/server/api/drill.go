@@ -3,22 +3,64 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// expectParent refuses an export, in a restored cluster, while the one that it came from is silent.
-func (s *Service) expectParent(ctx context.Context) error {
-	err := s.askOfParent(ctx, func(v *backup.Vault) error { return s.parent.Expect(ctx, chores.Machine{}, v, s.node.Genesis()) })
-	if errors.Is(err, backup.ErrSilentParent) {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error()+". Start it, or upgrade it, and repeat this. If it can never run again, add --cluster-gone")
+// refuseInRehearsal refuses an export from a cluster that may be a rehearsal on copies of another's disks. The two have one id,
+// so the other would take the export's record for its own, and go by its catalog.
+func (s *Service) refuseInRehearsal(ctx context.Context, table string) error {
+	genesis := s.node.Genesis()
+	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
+		return nil
 	}
-	return nil // With the store down the mark still holds, and its record fails.
+	shard := rules.ShardOf(table, genesis.GetShards())
+	trouble, err := s.troubleOf(ctx, shard, func(c *catalog.Catalog) string { return stamp.TroubleOf(genesis, c) })
+	if err != nil {
+		return statusOfFault(err)
+	}
+	if stamp.WasCopied(trouble) || trouble == stamp.ErrOverridden.Error() && !s.overrideIsAccepted(ctx, shard, table) {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble+`. Until the store is accepted no export holds the files, but "tamp export --backup" does`)
+	}
+	return nil
+}
+
+// overrideIsAccepted looks for the record that a table's shard may not have seen yet.
+func (s *Service) overrideIsAccepted(ctx context.Context, shard uint32, table string) (accepted bool) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	found, tableErr := s.GetTable(ctx, &tampv1.GetTableRequest{Table: table})
+	settings, err := s.currentSettings(ctx)
+	if tableErr != nil || err != nil {
+		return false
+	}
+	if records, err := s.recordsIn(settings); err == nil {
+		accepted, _ = records.HasAccepted(ctx, shard, found.GetTable().GetIncarnation())
+	}
+	return accepted
+}
+
+// expectParent refuses an export, in a restored cluster, while the one that it came from is silent.
+func (s *Service) expectParent(ctx context.Context, table string) error {
+	err := s.askOfParent(ctx, func(v *backup.Vault) error { return s.parent.Expect(ctx, chores.Machine{}, v, s.node.Genesis()) })
+	if !errors.Is(err, backup.ErrSilentParent) {
+		return nil // With the store down the mark still holds, and its record fails.
+	}
+	reason := err.Error() + ". Start it, or upgrade it, and repeat this. If it can never run again, add --cluster-gone"
+	// This may be the retry of a call during which it fell silent.
+	if found, _ := s.GetTable(ctx, &tampv1.GetTableRequest{Table: table}); found.GetTable().GetExported() {
+		reason += fmt.Sprintf(`. An earlier try's mark holds, and stops the table's writes until "tamp resume %s --deleting --exported"`, table)
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, reason)
 }
 
 // confirmExport waits, in a restored cluster, until the one that it came from would notice the loss of an export's record.

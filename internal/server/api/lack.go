@@ -79,16 +79,35 @@ func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
 	case lack != "":
 		return endpoint + " lacks " + lack, nil
 	}
-	mayBeCopied := slices.ContainsFunc(overview.GetShards(), func(shard *tampv1.ShardStatus) bool {
-		return stamp.MeansACopy(shard.GetStoreTrouble()) && !s.acceptanceWaits(ctx, shard.GetShard())
-	})
-	return s.prepareStore(ctx, m, store, mayBeCopied), statusOfFault(ctx.Err())
+	return s.prepareStore(ctx, m, store, s.mayBeCopied(ctx, overview)), statusOfFault(ctx.Err())
 }
 
-// acceptanceWaits reports whether a shard is known to have accepted a store that it has yet to stamp. Its trouble stays until then.
-func (s *Service) acceptanceWaits(ctx context.Context, shard uint32) (waits bool) {
-	err := s.node.Read(ctx, shard, func(c *catalog.Catalog) { waits = c.Stamps().GetStoreAccepted() != c.Settings().GetStoreAccepted() })
-	return err == nil && waits
+// mayBeCopied reports whether the cluster may be a copy, or have one, and no operator has accepted the store since.
+// A shard's trouble begins a moment after its cold start, and stays until it has stamped the store that was accepted.
+func (s *Service) mayBeCopied(ctx context.Context, overview *tampv1.ClusterStatus) bool {
+	copiedFolders := slices.ContainsFunc(overview.GetMembers(), func(m *tampv1.MemberStatus) bool { return m.GetStatus().GetCopiedFolder() })
+	var accepted, troubleElsewhere bool
+	for _, shard := range overview.GetShards() {
+		troubled := stamp.MeansACopy(shard.GetStoreTrouble())
+		if !troubled && !copiedFolders {
+			continue
+		}
+		var waits bool
+		err := s.node.Read(ctx, shard.GetShard(), func(c *catalog.Catalog) {
+			waits = c.AcceptanceWaits()
+			troubled = stamp.MeansACopy(c.Stamps().GetTrouble()) || copiedFolders && c.AfterColdStart() && !stamp.AcceptedSinceColdStart(c)
+		})
+		switch {
+		case err != nil:
+			troubleElsewhere = troubleElsewhere || troubled
+		case waits:
+			accepted = true
+		case troubled:
+			return true
+		}
+	}
+	// An acceptance is for every shard, so this member's speak for the others.
+	return troubleElsewhere && !accepted
 }
 
 func (s *Service) lackOfNewest(shards []*tampv1.ShardStatus, stored []backup.Info) string {

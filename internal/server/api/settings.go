@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -55,6 +56,10 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if req.GetSettings().GetStoreAccepted() != 0 {
 		if before, err = s.Configure(ctx, &tampv1.ConfigureRequest{}); err != nil {
 			return nil, err
+		}
+		// The store that a copy leaves is still its original's.
+		if trouble, _ := s.storeTrouble(ctx); stamp.WasCopied(trouble) {
+			before = nil
 		}
 	}
 	decided, err := s.command(ctx, change)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -89,22 +90,27 @@ func (s *Service) checkOwnStore(ctx context.Context, records stamp.Records) erro
 }
 
 // storeTrouble returns why a replica of shard 0 takes the store for the wrong one.
-func (s *Service) storeTrouble(ctx context.Context) (trouble string, err error) {
+func (s *Service) storeTrouble(ctx context.Context) (string, error) {
+	return s.troubleOf(ctx, catalog.BackupShard, func(c *catalog.Catalog) string { return c.Stamps().GetTrouble() })
+}
+
+// troubleOf asks this node's replica of a shard, or else goes by the status of another.
+func (s *Service) troubleOf(ctx context.Context, id uint32, ask func(*catalog.Catalog) string) (trouble string, err error) {
 	err = read[tampv1.NodeStatus]{
 		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{},
 		local: func(shard uint32) error {
-			return s.node.Inspect(ctx, shard, func(c *catalog.Catalog) { trouble = c.Stamps().GetTrouble() })
+			return s.node.Inspect(ctx, shard, func(c *catalog.Catalog) { trouble = ask(c) })
 		},
 		send: func(theirs *tampv1.NodeStatus) error {
 			for _, shard := range theirs.GetShards() {
-				if shard.GetShard() == catalog.BackupShard {
+				if shard.GetShard() == id {
 					trouble = shard.GetStoreTrouble()
 					return nil
 				}
 			}
-			return errors.New("the member that was asked has no replica of shard 0 any more")
+			return fmt.Errorf("the member that was asked has no replica of shard %d any more", id)
 		},
-	}.ofShard(ctx, s, catalog.BackupShard)
+	}.ofShard(ctx, s, id)
 	return trouble, err
 }
 
