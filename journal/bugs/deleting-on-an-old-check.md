@@ -8,7 +8,7 @@
 
 **Fix.** After the checks a round asks a quorum for pauses, and asks the guard again. It is given up if the incarnation, the accepted store or the delete delay has changed, since the guard passes any store that was just accepted. Three gaps of the same kind were closed with it: the later pages of a large deletion, a request that the store's client retries across an outage, and the expiry of a backup, which withdrew it before it checked.
 
-**What remains.** A store that is swapped, or a process that freezes, between a check and the request that follows it. S3 has no deletion that depends on another object. `TestAStoreThatIsSwappedUnderADeletesRequestLosesNothing` is the expected failure.
+**What remains.** A store that is swapped, or a process that freezes, between a check and the request that follows it. [That has no fix](store-swapped-under-a-delete.md).
 
 **Cost.** For each round, one more read of a quorum and one more question to the guard, which is at least a listing. One listing for each further 1,000 objects, for each retry, and for each backup that expires.
 

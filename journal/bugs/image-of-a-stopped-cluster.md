@@ -12,10 +12,19 @@
 - A folder without that record counts as a copy if its files were written in one go: each within 1 s, plus 1 s a megabyte, of the one before. A node that has run wrote its log long after its first files.
 - A shard that has found a copy's stamp looks for a table's files before it lists them. If some are gone it refuses, and says that the copy has their rows. `tamp verify` still works, and accepting the store ends the refusal.
 
-**Why the rest has no fix.** Take two histories. In one, a cluster is stopped and started again. In the other it is stopped, and a perfect image of it is started. Every byte of the disks, the store and the network is the same in both, so any program acts the same in both.
-In the first, promise 11 says that the inputs of its merges go in bounded time, with no operator. In the second it says that they stay, since the original lists them. No program does both.
-The choice is between this loss and asking an operator after every power cut and every reboot of a lone node, with no purge of deleted rows until one answers. An override has an operator at hand, so [it does ask](override-on-a-copy.md).
+**Why the rest has no fix.** Take two histories. In one, a cluster is stopped and started again. In the other it is stopped, and a perfect image of it is started while the original stays off. Every byte of the disks, the store and the network is the same in both, so any program acts the same in both.
+Let F be a file that was live at the stop, and is merged after the start. In the first history, promise 11 says that F goes in bounded time, with no operator. In the second it says that F stays for as long as the original is off, which has no bound. No program does both.
 A copy of an earlier release's folder that pauses between files is, likewise, a folder that could have been written in place.
+
+| Idea | Why it fails |
+| --- | --- |
+| Keep only what the original needs | That is every F: a whole copy of the data for each cold start, with the rows that were deleted since. |
+| Keep it for a week | The original may be off for eight days, and deleted rows outlast their purge period. |
+| A lease, or a conditional write, in the store | The image has all that the original would show to renew it. |
+| Have the original take over the image's merges | It would learn of them from the store, but the image's outputs also have rows, and lack others, by writes that the original never had. |
+| Compare more of the machine, such as its addresses | It catches more images, and no perfect one. Each further sign also changes in some ordinary restart. |
+
+So the choice is between this loss and asking an operator after every power cut and every reboot of a lone node, with no purge of deleted rows until one answers. An override has an operator at hand, so [it does ask](override-on-a-copy.md).
 
 **Cost.** A cold start asks for `--accept-store` if most disks have new serial numbers, or if most folders are an earlier release's and were in use for under a second. While a copy's stamp is in the store, each whole listing asks the store for its files, for up to 2 s.
 

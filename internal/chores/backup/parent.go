@@ -3,10 +3,10 @@ package backup
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
@@ -18,21 +18,22 @@ var ErrSilentParent = errors.New("the cluster that this one was restored from, o
 
 // A ParentWatch confirms a drill's exports. Once the drill is gone, only their records keep the cluster that it was restored
 // from off the files, and only a later stamp of that cluster shows if a rollback has taken one. The zero value is ready.
-type ParentWatch struct {
-	mu sync.Mutex
-	// When the last wait began, and whether no stamp came.
-	began  time.Time
-	silent bool
-}
+type ParentWatch struct{ waits singleflight.Group }
+
+const (
+	// Calls that come within this time share a wait. A later one starts its own, and does not queue behind theirs.
+	gathering = 250 * time.Millisecond
+	// A wait outlasts the call that began it, but not a store that hangs.
+	longestWait = 3 * stamp.UsualSilence
+)
 
 // Confirm follows the record of a table's export. Calls share their waits.
 func (w *ParentWatch) Confirm(ctx context.Context, env chores.Env, vault *Vault, genesis *tampv1.Genesis, table *tampv1.Table) error {
-	recordedAt := env.Now()
 	source, err := ParseID(genesis.GetRestoredFrom())
 	if err != nil || !table.GetExported() {
 		return nil //nolint:nilerr // The cluster was not restored.
 	}
-	if err := w.await(ctx, env, vault, source, recordedAt); err != nil {
+	if err := w.await(ctx, env, vault, source); err != nil {
 		return err
 	}
 	found, err := vault.records(genesis.GetClusterId()).HasExport(ctx, table)
@@ -48,31 +49,34 @@ func (w *ParentWatch) Expect(ctx context.Context, env chores.Env, vault *Vault, 
 	if err != nil {
 		return nil //nolint:nilerr // The cluster was not restored.
 	}
-	return w.await(ctx, env, vault, source, env.Now())
+	return w.await(ctx, env, vault, source)
 }
 
-func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID, since time.Time) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	began := env.Now()
-	if !w.began.After(since) {
-		err := vault.awaitForebears(ctx, env, source)
-		if err != nil && !errors.Is(err, ErrSilentParent) {
-			return err
-		}
-		w.began, w.silent = began, err != nil
+// await returns once there are stamps from after the call.
+func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID) error {
+	// An operator who deletes that backup says that only one of the two clusters can run again.
+	if in, err := vault.Find(ctx, source); err != nil || len(in.paths) == 0 {
+		return err
 	}
-	if w.silent {
-		return ErrSilentParent
+	result := w.waits.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestWait)
+		defer cancel()
+		env.Sleep(ctx, gathering)
+		w.waits.Forget("")
+		return nil, vault.awaitForebears(ctx, env, source)
+	})
+	select {
+	case done := <-result:
+		return done.Err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return nil
 }
 
 // awaitForebears waits for a stamp of each cluster whose files one that was restored from this backup may share.
 func (v *Vault) awaitForebears(ctx context.Context, env chores.Env, source ID) error {
 	backups, err := v.List(ctx)
-	// An operator who deletes that backup says that only one of the two clusters can run again.
-	if err != nil || !lists(backups, source) {
+	if err != nil {
 		return err
 	}
 	waits, ctx := errgroup.WithContext(ctx)

@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,5 +114,26 @@ func TestAnExportIsRefusedBeforeItsMarkThoughTheParentWasHeardJustNow(t *testing
 		if err := expect(); !errors.Is(err, backup.ErrSilentParent) {
 			t.Errorf("the export gave %v", err)
 		}
+	})
+}
+
+func TestADrillsExportsDoNotQueueForTheirParentsStamps(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		drill := c.restore(c.backUp()).settled()
+		drill.setExported(true)
+		var watch backup.ParentWatch
+		var exports sync.WaitGroup
+		for range 40 {
+			time.Sleep(330 * time.Millisecond)
+			exports.Go(func() {
+				began := time.Now()
+				err := errors.Join(watch.Expect(c.Context(), chores.Machine{}, c.vault(), drill.genesis), drill.confirmExport(&watch))
+				// This is virtual time. Each of the two needs one stamp.
+				if waited := time.Since(began); err != nil || waited > 10*time.Second {
+					t.Errorf("an export took %v, and gave %v", waited, err)
+				}
+			})
+		}
+		exports.Wait()
 	})
 }

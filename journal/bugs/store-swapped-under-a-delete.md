@@ -1,0 +1,25 @@
+# A store that is swapped under a request to delete loses the files
+
+**Found** by a model, reading the [fix for old checks](deleting-on-an-old-check.md), and shown in a test of the collector. It is open, and has no fix within S3's interface.
+
+**The proof.** Let F be a merge's input that is due. Promise 11 says that it goes, so some request R removes it. Let S be the store as it was while F was live. Compare two runs that are the same until R has been sent.
+In one, R reaches the present store. In the other, the store is first rolled back to S, whose backup names F. R must work in the first and fail in the second, so it needs a condition that tells the two stores apart.
+S3 takes conditions only on the object that is deleted: its ETag, size, time or version (`ObjectIdentifier` and `DeleteObjectInput` in the AWS SDK for Go). F is never rewritten, so all four are the same in S.
+An override is the same case with no change in the store at all: R is delayed, and the new history lists F as live.
+
+**Ways round that were weighed.**
+
+| Idea | Why it fails |
+| --- | --- |
+| Delete a stamp conditionally in the same batch | Each object of a batch succeeds or fails by itself. |
+| Overwrite F with a marker, and delete if its ETag is the marker's | The overwrite is then R. |
+| Copy F aside first | The copy is in the store that is swapped away. |
+| Hold F's bytes, check after R, and put them back | It reads all garbage, a crash still loses F, and readers miss it meanwhile. |
+| Sign R so that it expires soon | A swap needs no least time. |
+| Rewrite F in place with the same bytes, then delete that version or time | This would tell S apart. But it copies all garbage, needs versioning or a directory bucket, and does nothing for an override. |
+
+The last row is why the proof says that F is never rewritten: in an ordinary bucket only the ETag is a condition, and other bytes would already destroy F.
+
+**What bounds it.** Only the requests in flight are affected: up to four of 1,000 objects for each shard. The next check stops the rest. In a bucket with versioning, R only hides F.
+
+**Test.** `TestAStoreThatIsSwappedUnderADeletesRequestLosesNothing` is the expected failure.
