@@ -7,7 +7,8 @@
 - went from the store within 30 s of the export, beside a restored cluster;
 - went while its cluster was down, before a restore;
 - lost only the mark `exported`, and was past the count;
-- had failed once it was on offer, and then went.
+- had failed once it was on offer, and then went;
+- went after an override of another shard than 0 had forgotten it.
 
 A move also left the notes of exported backups in the old store.
 
@@ -18,6 +19,6 @@ A cluster still notes what an earlier release's command has marked, within 30 s.
 
 **Cost.** An export writes one empty object for each such cluster. An export and a deletion each list the clusters under the root.
 
-**Tests.** `TestARelativesBackupThatGoesJustAfterItsExportHoldsItsFiles`, `TestARestoreKeepsTheFilesOfAnExportedBackupThatWentWithItsCluster`, `TestAnExportedBackupThatLosesItsMarkDoesNotExpire`, `TestAnExportedBackupThatFailedOnOfferHoldsItsFilesWhileItIsMissing`, `TestAMoveCarriesTheNoteOfAnExportedBackupThatIsMissing`.
+**Tests.** `TestARelativesBackupThatGoesJustAfterItsExportHoldsItsFiles`, `TestARestoreKeepsTheFilesOfAnExportedBackupThatWentWithItsCluster`, `TestAnExportedBackupThatLosesItsMarkDoesNotExpire`, `TestAnExportedBackupThatFailedOnOfferHoldsItsFilesWhileItIsMissing`, `TestAShardThatForgotAnExportedBackupHoldsItsFilesWhileItIsMissing`, `TestAMoveCarriesTheNoteOfAnExportedBackupThatIsMissing`.
 
 **Rejected.** One note for all clusters: a drill that accepts its store would give it up for the original too.

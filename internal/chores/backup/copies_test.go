@@ -208,3 +208,29 @@ func leaveAStoreThatIsGone(t *testing.T, config local.Config) {
 	r.tamp(other.move...)
 	r.tamp("backup", "create")
 }
+
+func TestACopyThatHasMovedDoesNotReturnToItsOriginalsStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
+	r.wantFailure("may be the store that this cluster left", back...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(back...)
+}
+
+func TestACopyDoesNotFollowItsOriginalToAnotherStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	must(t, other.Put(r.ctx, "tamp/stamps/"+id[:16]+"/0/00000000000009000000-0000000000000001", strings.NewReader(""), 0))
+	r.wantFailure("has later stamps", other.move...)
+}

@@ -81,6 +81,18 @@ func Begin(genesis *tampv1.Genesis, request uint64, now time.Time) *wire.BackupS
 	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: genesis.GetClusterId(), Request: request, WallMs: now.UnixMilli()}
 }
 
+// Ask begins a request's backup, or asks after it. If a change of leader has failed that, it begins another, and
+// returns the number by which to ask after that one. A repeat of the first request leads there too.
+func Ask(ctx context.Context, genesis *tampv1.Genesis, request uint64, now time.Time, log LogStep) (*wire.BackupHold, uint64, error) {
+	hold, err := log(ctx, catalog.BackupShard, Begin(genesis, request, now))
+	// The register forgets the reason once a later backup is complete.
+	if err != nil && (strings.Contains(err.Error(), errNotFrozen.Error()) || strings.Contains(err.Error(), catalog.ForgottenFailure)) {
+		request = (request + 2) | 1
+		hold, err = log(ctx, catalog.BackupShard, Begin(genesis, request, now))
+	}
+	return hold, request, err
+}
+
 // Chores returns the chores of one replica of a shard. A cluster without a store has none.
 // They call open for every use of the store, and never close one.
 func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, stamper Stamper,
@@ -155,6 +167,9 @@ func (k *keeper) stillRuns(ctx context.Context, id ID) (runs bool, err error) {
 // While a backup runs, a shard looks this often for the part that it saved. A store that was rolled back may have lost it.
 const recheckPartEvery = 10 * time.Second
 
+// A leader that was sent a later snapshot cannot save its part.
+var errNotFrozen = errors.New("its new leader does not have the state that was frozen")
+
 // savePart uploads this shard's part of the running backup, unless an earlier leader has.
 func (k *keeper) savePart(ctx context.Context, v view) error {
 	hold := catalog.RunningBackup(v.Backups)
@@ -189,7 +204,7 @@ func (k *keeper) store(ctx context.Context, v view, id ID) error {
 		return err
 	}
 	if v.frozen == nil {
-		return errors.New("its new leader does not have the state that was frozen")
+		return errNotFrozen
 	}
 	start := k.env.Now()
 	size, err := vault.save(ctx, part{headerOf(id, k.id, k.genesis.GetShards()), v.frozen})

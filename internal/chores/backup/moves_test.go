@@ -164,3 +164,23 @@ func TestAMoveCarriesTheNoteOfAnExportedBackupThatIsMissing(t *testing.T) {
 		t.Errorf("the new store lacks %s", note)
 	}
 }
+
+func TestAMoveCarriesAnExportFromDuringItsLastLook(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id, other := r.tamp("backup", "create"), r.otherStore()
+	other.copyUnder("tamp/")
+	// Each look ends by asking the old store for its relatives' revocations.
+	var looks atomic.Int32
+	var moving atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(_ http.ResponseWriter, req *http.Request) bool {
+		if moving.Load() && req.URL.Query().Get("prefix") == "tamp/revocations/" && looks.Add(1) == 2 {
+			r.tamp("export", "--backup", id, "--cluster-gone", "--store-endpoint", r.Settings.Store.Endpoint)
+		}
+		return false
+	}))
+	moving.Store(true)
+	r.tamp(other.move...)
+	if !other.has("tamp/stamps/" + id[:16] + "/0/watched-" + id) {
+		t.Fatal("the new store has no note of the export")
+	}
+}

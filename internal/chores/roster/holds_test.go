@@ -1,11 +1,15 @@
 package roster_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestARestoreKeepsTheFilesOfAMissingBackup(t *testing.T) {
@@ -183,5 +187,50 @@ func TestAnExportedBackupThatFailedOnOfferHoldsItsFilesWhileItIsMissing(t *testi
 		c.wantAfterAWhile(kept, files...)
 		c.deleteBackup(id)
 		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
+// A sureStamper takes any store for the shard's own.
+type sureStamper struct{}
+
+func (sureStamper) Check(context.Context) error { return nil }
+func (sureStamper) Hurry()                      {}
+
+// An override of another shard leaves it without a hold that shard 0 still has.
+func TestAShardThatForgotAnExportedBackupHoldsItsFilesWhileItIsMissing(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		forgetful := &cluster{T: c.T, catalog: c.snapshot()}
+		id := c.backUp()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		time.Sleep(time.Minute)
+		c.takeAway(id)
+		open := func(*tampv1.Settings) (*backup.Vault, error) { return c.vault(), nil }
+		needed, err := backup.NewClaims(chores.Machine{}, c.genesis, 0, forgetful, sureStamper{}, open).Needed(c.Context(), true)
+		c.must(err)
+		if needed(files[0]) == nil {
+			t.Error("nothing holds the file")
+		}
+	})
+}
+
+func TestARequestedBackupOutlastsALeaderThatLacksTheFrozenState(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.ingest(2)
+		c.settled().stop()
+		const request = 7
+		first, _, err := backup.Ask(c.Context(), c.genesis, request, time.Now(), c.Step)
+		c.must(err)
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		// The last is a client's repeat, after the second backup is complete.
+		var hold *wire.BackupHold
+		for range 2 {
+			time.Sleep(time.Minute)
+			hold, _, err = backup.Ask(c.Context(), c.genesis, request, time.Now(), c.Step)
+			c.must(err)
+		}
+		if hold.GetState() != wire.BackupState_BACKUP_STATE_COMPLETE || hold.GetNumber() == first.GetNumber() {
+			t.Errorf("the request began %v, and ended with %v", first, hold)
+		}
 	})
 }

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -103,5 +105,23 @@ func TestABackupThatALifecycleRuleRemovesExpires(t *testing.T) {
 		c.backUp()
 		c.backUp()
 		known.Bug(c.T, c.unlessAfterAWhile(deleted, files[0]))
+	})
+}
+
+func TestAnExpiryThatIsInterruptedInAFullStoreIsFinished(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		files, id := c.ingest(2), c.backUp()
+		c.merge()
+		c.backUp()
+		c.stop()
+		c.fill()
+		_, err := c.Step(c.Context(), 0, &wire.BackupStep{Kind: wire.BackupStep_KIND_EXPIRE, Number: id.Number})
+		c.must(err)
+		c.remove("backups/" + id.String() + "/complete")
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		known.Bug(c.T, c.unlessAfterAWhile(deleted, files[0]))
+		c.deleteBackup(id)
+		c.wantAfterAWhile(deleted, files...)
 	})
 }

@@ -96,6 +96,38 @@ func (s *Stamper) wasMoved(ctx context.Context, v view) (bool, error) {
 	return s.records(store, v).HasMove(ctx, v.settings.GetStoreAccepted(), v.settings.GetStore().GetEndpoint())
 }
 
+// A move to another store lets a copy delete there, but its original may still need the store that it left, or any that it
+// moves to. So until an operator accepts the store, that one has a note:
+//
+//	ROOT/stamps/CLUSTER/copy
+
+func (r Records) copyNote() string { return fmt.Sprintf("%s/stamps/%016x/copy", r.Root, r.Cluster) }
+
+// NoteCopy says that the cluster came to this store as a copy.
+func (r Records) NoteCopy(ctx context.Context) error { return putEmpty(ctx, r.Store, r.copyNote()) }
+
+// CameAsCopy reports whether the store has that note.
+func (r Records) CameAsCopy(ctx context.Context) (bool, error) {
+	page, err := r.Store.List(ctx, r.copyNote(), "")
+	return len(page) > 0, err
+}
+
+// ForgetCopy removes the note.
+func (r Records) ForgetCopy(ctx context.Context) error {
+	return r.Store.Delete(ctx, []string{r.copyNote()})[r.copyNote()]
+}
+
+// IsAheadOf reports whether this store has a later stamp of shard 0 than another has. It is then no copy of that one's bucket,
+// but has been in use since.
+func (r Records) IsAheadOf(ctx context.Context, other Records) (bool, error) {
+	own, err := r.list(ctx, catalog.BackupShard)
+	if err != nil || len(own) == 0 {
+		return false, err
+	}
+	theirs, err := other.list(ctx, catalog.BackupShard)
+	return len(theirs) > 0 && own[len(own)-1].counter > theirs[len(theirs)-1].counter, err
+}
+
 // dropEndedExports removes the records of exports that were ended after the bucket was copied. The catalog must have
 // forgotten none. A reconciliation must follow, for a table that is exported again meanwhile.
 func (s *Stamper) dropEndedExports(ctx context.Context, v view) error {

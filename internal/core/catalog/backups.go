@@ -15,6 +15,8 @@ import (
 const (
 	// BackupShard holds the register of backups.
 	BackupShard = 0
+	// ForgottenFailure stands for the reason why a backup failed, once a later one is complete.
+	ForgottenFailure = "see the coordinators' logs"
 
 	// A backup holds every file that it names, so the first one leaves time for the first files to be merged.
 	firstBackupAfterMs = 5 * 60_000
@@ -111,7 +113,7 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	case c.Settings().GetStore().GetEndpoint() == "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
 	case b.FailedRequest == step.Request:
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, "see the coordinators' logs"))
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, ForgottenFailure))
 	case i >= 0:
 		return &wire.Outcome{Backup: withoutCounters(b.Holds[i])}
 	case RunningBackup(b) != nil:

@@ -28,8 +28,8 @@ func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequ
 	}
 	request := cmp.Or(req.GetRequest(), backup.NewRequest())
 	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
-		hold, err := s.LogBackupStep(ctx, catalog.BackupShard, backup.Begin(genesis, request, now))
-		if err != nil {
+		var hold *wire.BackupHold
+		if hold, request, err = backup.Ask(ctx, genesis, request, now, s.LogBackupStep); err != nil {
 			return nil, err
 		}
 		switch hold.GetState() {

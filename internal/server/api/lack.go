@@ -157,22 +157,25 @@ func (s *Service) presentBackups(ctx context.Context, m *move) (needed []backup.
 }
 
 // prepareStore gives the new store the note of the move, and related clusters' records. It says why the move must not happen, or returns "".
-// A move ends a shard's trouble, so one that may be a copy, or have one, must really leave the store that they share.
 func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Store, mayBeCopied bool) string {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	endpoint := m.to.Store.Endpoint
 	old, err := s.recordsIn(m.from)
+	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
 	if err == nil {
-		err = stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}.NoteMove(ctx, m.to.StoreAccepted, endpoint)
+		err = next.NoteMove(ctx, m.to.StoreAccepted, endpoint)
 	}
-	same := m.oldIsDown
-	if err == nil && mayBeCopied && !same {
-		same, err = old.HasMove(ctx, m.to.StoreAccepted, endpoint)
+	doubt := ""
+	if err == nil {
+		doubt, err = m.doubt(ctx, old, next, mayBeCopied)
 	}
-	if err == nil && mayBeCopied && same {
-		return fmt.Sprintf(`%s may be the same store as now, where a copy of this cluster, or its original, may need the files; `+
-			`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint)
+	if err == nil && doubt != "" {
+		return fmt.Sprintf(`%s %s, where a copy of this cluster, or its original, may need the files; `+
+			`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint, doubt)
+	}
+	if err == nil && mayBeCopied {
+		err = next.NoteCopy(ctx)
 	}
 	if err == nil && !m.oldIsDown {
 		err = old.CarryRelatives(ctx, store)
@@ -181,4 +184,29 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 		return fmt.Sprintf("cannot give %s the records that a move needs: %v", endpoint, err)
 	}
 	return ""
+}
+
+// doubt says why the new store may be that of another cluster with this one's id, or returns "".
+// A move ends a shard's trouble, so one that may be a copy, or have one, must really leave the store that they share, and stay away.
+func (m *move) doubt(ctx context.Context, old, next stamp.Records, mayBeCopied bool) (string, error) {
+	const same = "may be the same store as now"
+	switch {
+	case m.oldIsDown && mayBeCopied:
+		return same, nil
+	case m.oldIsDown:
+		return "", nil
+	}
+	if came, err := old.CameAsCopy(ctx); came || err != nil {
+		return "may be the store that this cluster left when its folders had been copied", err
+	}
+	if !mayBeCopied {
+		return "", nil
+	}
+	if has, err := old.HasMove(ctx, m.to.StoreAccepted, m.to.Store.Endpoint); has || err != nil {
+		return same, err
+	}
+	if ahead, err := next.IsAheadOf(ctx, old); ahead || err != nil {
+		return "has later stamps of this cluster than the present store", err
+	}
+	return "", nil
 }

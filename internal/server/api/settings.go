@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
@@ -53,25 +55,29 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		}
 	}
 	var before *tampv1.Settings
+	var trouble string
 	if req.GetSettings().GetStoreAccepted() != 0 {
 		if before, err = s.Configure(ctx, &tampv1.ConfigureRequest{}); err != nil {
 			return nil, err
 		}
-		// The store that a copy leaves is still its original's.
-		if trouble, _ := s.storeTrouble(ctx); stamp.WasCopied(trouble) {
-			before = nil
-		}
+		trouble, _ = s.storeTrouble(ctx)
 	}
 	decided, err := s.command(ctx, change)
 	if err != nil {
 		return nil, err
 	}
-	if before != nil {
+	// The store that a copy leaves is still its original's.
+	if before != nil && !stamp.WasCopied(trouble) {
 		s.noteLeft(ctx, before, decided.GetCluster().GetSettings())
 	}
 	newest, err := s.CopyClusterRecord(ctx, decided.GetCluster())
 	if err != nil {
 		return nil, err
+	}
+	if before != nil && !req.AcceptStore {
+		if err := s.carryLateExports(ctx, before, decided.GetCluster().GetSettings()); err != nil {
+			return nil, status.Errorf(codes.DataLoss, "the store has moved, but may lack an export that was made meanwhile; repeat any such export: %v", err)
+		}
 	}
 	if req.GetSettings().GetStore().GetEndpoint() != "" {
 		if err := s.carryRecords(ctx, newest.GetSettings()); err != nil {

@@ -127,6 +127,28 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings) 
 	}
 }
 
+// carryLateExports follows a move. Until it was decided, an export could be confirmed in the old store alone.
+func (s *Service) carryLateExports(ctx context.Context, before, after *tampv1.Settings) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
+	defer cancel()
+	store, err := s3store.Open(before.GetStore())
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	old := stamp.Records{Store: store, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	brief, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	if _, err := old.Stamped(brief); err != nil {
+		return nil //nolint:nilerr // It is down, which may be the reason for the move.
+	}
+	next, err := s.recordsIn(after)
+	if err == nil {
+		err = old.CarryRelatives(ctx, next.Store)
+	}
+	return err
+}
+
 // noteAccepted tells the shards that an override has left waiting that an operator has accepted the store.
 func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) error {
 	if settings.GetStore().GetEndpoint() == "" {
@@ -139,6 +161,12 @@ func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) e
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	records, err := s.recordsIn(settings)
+	if err == nil {
+		// With the store down the note stays, and the next move asks again.
+		brief, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+		defer cancel()
+		_ = records.ForgetCopy(brief)
+	}
 	for _, shard := range overview.GetShards() {
 		if id := shard.GetShard(); err == nil && shard.GetIncarnation() != rules.FirstIncarnation(s.node.Genesis(), id) {
 			err = records.NoteAccepted(ctx, id, shard.GetIncarnation())
