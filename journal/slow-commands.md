@@ -17,5 +17,5 @@ Most took under 0.3 s at any size. These did not:
 
 `put` took 4.1 s and 217 MB for 4 million shuffled rows of CSV, and `files` 2.7 s for a million, or 4.2 s with `--json`.
 
-**Left.** `tamp store` reads a whole folder for each page of a listing, so beyond about 100,000 objects in one folder a listing costs it more than a HEAD for each.
+`tamp store` read a whole folder for each page of a listing, until [it kept the names](bugs/tamp-store-read-a-folder-for-each-page.md).
 **An import of a million files into one table is slower than the first release's:** 37 / 37 / 31 s against 20 / 20 / 22, alternating on 12 cores. Its batches go one after another, each through two shards' logs, and a third of the coordinators' time is in the tree of imported paths.

@@ -23,7 +23,10 @@ type backend struct {
 	bucket  string
 	folders *folders
 	changes changes
-	sync    bool
+	// openBucket gives a listing its folders.
+	openBucket func(string) fs.FS
+	paused     pausedListings
+	sync       bool
 	// journal is nil if writes are not synced.
 	journal *journal
 	// staged counts the files that the front has made.
@@ -38,17 +41,18 @@ type backend struct {
 // openBackend finishes what a crash interrupted. It also changes the working directory to dir.
 func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	b := &backend{
-		bucket:    bucket,
-		folders:   newFolders(),
-		changes:   changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
-		sync:      synced,
-		syncing:   make(chan struct{}, maxDiskCalls),
-		listing:   make(chan struct{}, maxDiskCalls),
-		reading:   make(chan struct{}, maxDiskCalls),
-		writing:   make(chan struct{}, maxDiskCalls),
-		receiving: make(chan struct{}, maxDiskCalls),
-		deleting:  make(chan struct{}, maxDiskCalls),
-		seed:      maphash.MakeSeed(),
+		bucket:     bucket,
+		folders:    newFolders(),
+		openBucket: os.DirFS,
+		changes:    changes{alone: map[string]chan struct{}{}, others: map[string]int{}},
+		sync:       synced,
+		syncing:    make(chan struct{}, maxDiskCalls),
+		listing:    make(chan struct{}, maxDiskCalls),
+		reading:    make(chan struct{}, maxDiskCalls),
+		writing:    make(chan struct{}, maxDiskCalls),
+		receiving:  make(chan struct{}, maxDiskCalls),
+		deleting:   make(chan struct{}, maxDiskCalls),
+		seed:       maphash.MakeSeed(),
 	}
 	var err error
 	b.Posix, err = posix.New(dir, attributes{sync: b.syncStaged}, posix.PosixOpts{

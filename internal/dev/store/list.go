@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"slices"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -18,7 +16,7 @@ import (
 )
 
 func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
-	page, err := b.list(ctx, in, true)
+	page, err := b.list(ctx, in, true, folderNames{})
 	return s3response.ListObjectsResult{
 		Name: in.Bucket, Prefix: unlessEmpty(in.Prefix), Delimiter: unlessEmpty(in.Delimiter), MaxKeys: in.MaxKeys,
 		Marker: unlessEmpty(in.Marker), NextMarker: unlessEmpty(&page.NextMarker), IsTruncated: &page.Truncated,
@@ -27,10 +25,14 @@ func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3r
 }
 
 func (b *backend) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	after := max(aws.ToString(in.StartAfter), aws.ToString(in.ContinuationToken))
+	last, names := b.paused.resume(aws.ToString(in.Bucket), aws.ToString(in.ContinuationToken))
+	after := max(aws.ToString(in.StartAfter), last)
 	page, err := b.list(ctx, &s3.ListObjectsInput{
 		Bucket: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, Marker: &after, MaxKeys: in.MaxKeys,
-	}, aws.ToBool(in.FetchOwner))
+	}, aws.ToBool(in.FetchOwner), names)
+	if page.Truncated {
+		page.NextMarker = b.paused.pause(*in.Bucket, page.NextMarker, names)
+	}
 	return s3response.ListObjectsV2Result{
 		Name: in.Bucket, Prefix: unlessEmpty(in.Prefix), Delimiter: unlessEmpty(in.Delimiter), MaxKeys: in.MaxKeys,
 		StartAfter: unlessEmpty(in.StartAfter), ContinuationToken: unlessEmpty(in.ContinuationToken),
@@ -43,7 +45,7 @@ func (b *backend) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) 
 func (b *backend) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersionsInput) (s3response.ListVersionsResult, error) {
 	page, err := b.list(ctx, &s3.ListObjectsInput{
 		Bucket: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, Marker: in.KeyMarker, MaxKeys: in.MaxKeys,
-	}, false)
+	}, false, folderNames{})
 	result := s3response.ListVersionsResult{
 		Name: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, MaxKeys: in.MaxKeys,
 		KeyMarker: in.KeyMarker, VersionIdMarker: in.VersionIdMarker, NextKeyMarker: unlessEmpty(&page.NextMarker),
@@ -61,15 +63,16 @@ func (b *backend) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 func unlessEmpty(s *string) *string { return gateway.GetPtrFromString(aws.ToString(s)) }
 
 // list is versitygw's walk, made safe beside deletes and writes. Between any two of its steps a name
-// may vanish, or pass from a folder to an object or back. A page has every object that outlasted it.
-func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool) (gateway.WalkResults, error) {
+// may vanish, or pass from a folder to an object or back. A page has every object that outlasted its listing.
+// It takes a folder's entries from names if they are there, and adds those that a later page could use.
+func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool, names folderNames) (gateway.WalkResults, error) {
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
 		return gateway.WalkResults{}, err
 	}
 	b.listing <- struct{}{}
 	defer func() { <-b.listing }()
 	describe := b.FileToObj(*in.Bucket, owners)
-	page, err := gateway.Walk(ctx, lastingFolders{os.DirFS(*in.Bucket)},
+	page, err := gateway.Walk(ctx, pageOfFolders{b.openBucket(*in.Bucket), aws.ToString(in.Marker), names},
 		aws.ToString(in.Prefix), aws.ToString(in.Delimiter), aws.ToString(in.Marker), aws.ToInt32(in.MaxKeys),
 		func(key string, entry fs.DirEntry) (object s3response.Object, err error) {
 			// No folder is an object here: see objectPath.
@@ -94,16 +97,4 @@ func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool
 // gone reports whether a path led nowhere, perhaps because an object has taken a folder's name, or no file can have it.
 func gone(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG)
-}
-
-// lastingFolders serves a walk, which calls Stat only on a folder that it has just read, only to
-// learn that it is no object, and fails if it has gone. The bucket's own folder stands in for it.
-type lastingFolders struct{ fs.FS }
-
-func (f lastingFolders) Stat(string) (fs.FileInfo, error) { return fs.Stat(f.FS, ".") }
-
-// ReadDir drops repeats: a name that is removed and made again while its folder is read may be read twice.
-func (f lastingFolders) ReadDir(name string) ([]fs.DirEntry, error) {
-	entries, err := fs.ReadDir(f.FS, name)
-	return slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }), err
 }
