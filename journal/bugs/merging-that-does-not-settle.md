@@ -6,7 +6,4 @@ These are open. Models found them, the first by testing rows on real processes a
 | --- | --- | --- |
 | Large values that small ones overwrite stay, while they are under a fifth of a cell's rows | The catalog knows a run's rows and bytes, and not which rows it hides. Assuming the worst would rewrite a large cell after every small write. | `TestKnownBugLargeValuesThatSmallOnesOverwriteStay` |
 | Several broken workers, with no sound one, have sound runs quarantined until their next try | That looks just like a table whose every run is bad. Not counting such workers' failures would leave that table's jobs unsplit for ever. | `TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns` |
-| A tombstone behind a quarantined run outlasts the purge period | The run may hold the deleted row, and cannot be read. | `TestKnownBugATombstoneBehindAQuarantinedRunIsNotPurged` |
-| So does one above a full run, if no worker honours cut keys | The job would have no bound on its size. | `TestKnownBugATombstoneAboveAFullRunNeedsAWorkerThatCuts` |
-| So does one above more than 40 runs that each have too many files to join another | A tombstone goes only in a merge that holds every older run, and the widest merge bounds an apply. | `TestKnownBugATombstoneAboveMoreLargeRunsThanAMergeTakesIsNotPurged` |
 | Imported full runs of an append-only table stay unmerged until `tamp table merge` | Merging them would rewrite the whole table, and free nothing. | `TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged` |

@@ -20,8 +20,9 @@ type cell struct {
 	arrivedMs  int64
 	// No tombstone that needs a purge is older than this.
 	tombstoneMs int64
-	// purgeBlocked says that tombstoneMs leaves out the runs behind one that no merge can cross.
+	// purgeBlocked says that tombstoneMs leaves out some runs behind one that a job holds, or that no merge can cross.
 	purgeBlocked bool
+	purges       *purges
 
 	// The position of the first run of the block that is filling, or 0 if that is not known.
 	blockStart catalog.Position

@@ -262,6 +262,7 @@ func (d *Dispatcher) unreserve(t *table, cell catalog.Cell, positions []catalog.
 	}
 	if were {
 		s := catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+		t.forgetSinking(s)
 		d.runs = t.Around(s, 1, d.runs)
 		d.Freed(t.Table, s, d.runs)
 	}

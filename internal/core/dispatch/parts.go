@@ -43,11 +43,27 @@ func fitRound(parts []*wire.Part) []*wire.Part {
 // A partPlanner divides a merge into jobs. See catalog.Merge for why they are safe.
 type partPlanner struct {
 	policy *tampv1.Policy
-	// The position of the cell's oldest run if the merge may drop tombstones, and otherwise 0.
-	oldest        catalog.Position
-	purge, mayCut bool
+	// The position of the merge's oldest run.
+	first catalog.Position
+	// With drops that is the cell's oldest, so tombstones may go. In a purge without, they sink.
+	drops, purge, mayCut bool
 	// The round is only to make fewer files.
 	tidies bool
+}
+
+func firstPlanner(t *catalog.Table, c *choice, cuts bool) partPlanner {
+	first := c.inputs[0].Place
+	return partPlanner{policy: t.Spec().GetPolicy(), first: first.Position, drops: t.NewestWins() && t.IsOldest(first), purge: c.purge, mayCut: cuts}
+}
+
+func (p *partPlanner) sinks() bool { return p.purge && !p.drops }
+
+func plainRuns(seen []seenRun) []catalog.Run {
+	runs := make([]catalog.Run, len(seen))
+	for i := range runs {
+		runs[i] = seen[i].Run
+	}
+	return runs
 }
 
 // firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
@@ -59,14 +75,7 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	if small := min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()); !c.purge && c.bytes() < small && packedBytes <= rules.MaxJobPackedBytes {
 		return nil
 	}
-	runs := make([]catalog.Run, len(c.inputs))
-	for i := range runs {
-		runs[i] = c.inputs[i].Run
-	}
-	p := partPlanner{policy: policy, purge: c.purge, mayCut: cuts}
-	if t.NewestWins() && t.IsOldest(runs[0].Place) {
-		p.oldest = runs[0].Position
-	}
+	runs, p := plainRuns(c.inputs), firstPlanner(t, c, cuts)
 	islands := catalog.Islands(runs)
 	var parts []*wire.Part
 	if len(runs) > 1 || c.purge {
@@ -75,7 +84,7 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
 	}
-	if len(parts) == 1 && parts[0].GetPosition() == 0 &&
+	if len(parts) == 1 && parts[0].GetPosition() == 0 && !p.sinks() &&
 		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey {
 		return nil
 	}
@@ -96,9 +105,9 @@ func (d *Dispatcher) planNextRound() {
 		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
-		p := partPlanner{policy: m.Table.Spec().GetPolicy(), purge: state.GetPurge(), mayCut: state.GetMayCut() && uint64(state.GetRounds()) < cutRounds(m.Runs())}
-		if state.GetMayDropTombstones() {
-			p.oldest = m.Span().First
+		p := partPlanner{
+			policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(),
+			purge: state.GetPurge(), mayCut: state.GetMayCut() && uint64(state.GetRounds()) < cutRounds(m.Runs()),
 		}
 		if !state.GetEnding() {
 			round.Parts = p.round(catalog.Islands(m.Runs()))
@@ -165,10 +174,11 @@ func (p *partPlanner) leavesOut(islands []catalog.Island, i int) bool {
 	return len(islands[i].Files) > 1 || (!small(i) && !small(i-1) && !small(i+1))
 }
 
-// frees reports whether rewriting an island would drop tombstones. Only a purge rewrites a file just in case.
+// frees reports whether rewriting an island would drop tombstones, or sink them. Only a purge rewrites a file just in case.
 func (p *partPlanner) frees(island *catalog.Island) bool {
-	return p.oldest != 0 && slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool {
-		return f.Tombstones.NeedPurge(f.Position == p.oldest || !p.purge)
+	return (p.drops || p.purge) && slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool {
+		first := f.Position == p.first
+		return (p.drops || !first) && f.Tombstones.NeedPurge(first || !p.purge)
 	})
 }
 

@@ -101,7 +101,7 @@ func TestARoundHasABoundedNumberOfParts(t *testing.T) {
 		chain.Files = append(chain.Files, f)
 		lone = append(lone, catalog.Island{Files: []catalog.FileOutline{f}, MinKey: f.MinKey, MaxKey: f.MinKey, Bytes: f.Bytes})
 	}
-	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true, purge: true, oldest: 1}
+	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true, purge: true, first: 1, drops: true}
 	if cuts, packs := len(p.round([]catalog.Island{chain})), len(p.round(lone)); cuts != maxRoundParts || packs != maxRoundParts {
 		t.Errorf("a round has %d cuts, and another %d packs", cuts, packs)
 	}

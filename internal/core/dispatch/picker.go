@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,7 +16,7 @@ import (
 //     A block merges once it is complete, whatever its bytes, so the order of commits changes nothing.
 //  3. Forced, or quiet with a quarter as much above the oldest run in a newest-wins table: everything.
 //  4. Quiet: the newest runs. Then, by itself, any run that a merge in parts has left with too many small files.
-//  5. Purge: the oldest runs, when a tombstone in them is nearly as old as the purge period.
+//  5. Purge: the runs under a tombstone that is nearly as old as the purge period (purge.go).
 //
 // Rules 2 and 4 trim their choice: they leave out the oldest run while it is over twice the rest. So a byte is
 // rewritten only when its run grows by half, and a quiet cell's runs are logarithmically few.
@@ -61,6 +60,8 @@ type seenRun struct {
 	held bool
 	// No merge may have it, or cross it.
 	barred bool
+	// It is full, so a merge of it may need cuts.
+	forCutters bool
 	// It divides its cell for the rules of tiers and of quiet, which apply on each side.
 	divides bool
 }
@@ -89,7 +90,7 @@ func (p *picker) see(run *catalog.Run) seenRun {
 	r.barred = t.Quarantined(run.Position)
 	r.held = !r.barred && (t.Reserved(run.Position) || t.tentative.Has(run.Position))
 	// A run that counts in the backlog must be able to leave it, even if the policy has changed since.
-	if t.TooLarge(run.Bytes, run.PackedBytes()) && (r.Full || !pressed(t.Table)) {
+	if r.forCutters = t.TooLarge(run.Bytes, run.PackedBytes()) && (r.Full || !pressed(t.Table)); r.forCutters {
 		r.barred, p.wantedCuts = r.barred || !p.cuts, p.wantedCuts || !p.cuts
 		// Merging the large runs of an old or imported table would rewrite all of it, and free nothing.
 		r.divides = r.Inherited && !t.NewestWins() && !t.Forced(run.Place)
@@ -152,8 +153,8 @@ func (p *picker) pick() (choice, bool) {
 		}
 		c.quietUntried = !quiet
 	}
-	runs, purge := p.purge()
-	return choice{cell: c, since: c.since, inputs: runs, purge: purge}, purge || p.worthwhile(runs)
+	runs := p.purge()
+	return choice{cell: c, since: c.since, inputs: runs, purge: true}, runs != nil
 }
 
 // worthwhile reports whether merging some runs would change anything. It would not if they are too many files
@@ -302,42 +303,4 @@ func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []see
 		return nil
 	}
 	return runs
-}
-
-// purgeDue reports whether a cell may have a tombstone that must go now.
-func (d *Dispatcher) purgeDue(t *table, c *cell) bool {
-	return c.tombstoneMs != runstore.Never && (purgeDueMs(t.Spec().GetPolicy(), c.tombstoneMs) <= d.ageMs() || t.Forced(catalog.Place{Cell: c.Cell}))
-}
-
-// purge returns the oldest free runs if a tombstone in them must go. Younger ones go with it, or they would bring
-// the next purge forward. If it may lie beyond more runs than one merge can have, those are merged first.
-// The limits on a merge's metadata do not apply, since the catalog puts each pack's outputs in a run that has room.
-// It also brings the cell's time of its oldest tombstone up to date.
-func (p *picker) purge() (runs []seenRun, purge bool) {
-	c, t := p.cell, p.table
-	if !p.purgeDue(t, c) {
-		return nil, false
-	}
-	free, rest := p.oldestFree()
-	oldest := int64(runstore.Never)
-	for i := range free {
-		if r := &free[i]; r.Tombstones.NeedPurge(i == 0) {
-			oldest = min(oldest, r.TombstoneMs)
-			if purgeDueMs(p.policy(), r.TombstoneMs) <= p.ageMs() || t.Forced(r.Place) {
-				return free, true
-			}
-		}
-	}
-	switch {
-	case len(rest) == 0 || rest[0].barred:
-		c.tombstoneMs = oldest // No merge can reach any others.
-		c.purgeBlocked = len(rest) > 0
-	case len(free) > 0:
-		// The tombstones beyond came in later ingests than these runs.
-		c.tombstoneMs = min(oldest, max(c.tombstoneMs, free[len(free)-1].ArrivedMs))
-		if !rest[0].held && purgeDueMs(p.policy(), c.tombstoneMs) <= p.ageMs() {
-			return p.trim(free), false
-		}
-	}
-	return nil, false
 }

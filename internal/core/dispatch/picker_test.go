@@ -393,7 +393,9 @@ func TestATombstoneBehindAQuarantinedRunIsPurgedOnceThatIsFreed(t *testing.T) {
 	}
 	e.SetTime(2 * time.Minute)
 	e.finishAll()
-	e.mustHold(4)
+	if e.mustHold(3); e.leftTombstone() == nil {
+		t.Fatal("the tombstones have gone, though the quarantined run may have their keys")
+	}
 	// The cell stays short of quiet, so the leader keeps what it knows of it until the run is tried again.
 	e.pass(7 * time.Minute)
 	e.put(keysFrom(0, 5, 1), false)
@@ -412,11 +414,7 @@ func TestADeletedRowIsPurgedAlthoughItsKeyIsWrittenAgain(t *testing.T) {
 		e.SetTime(time.Duration(i+1) * 2 * time.Second)
 		e.finishAll()
 	}
-	holdsDeleted := func() bool {
-		return slices.ContainsFunc(e.list(), func(run *tampv1.Run) bool {
-			return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return slices.Contains(e.objects[f.GetPath()], row{7, 1}) })
-		})
-	}
+	holdsDeleted := func() bool { return e.lists(row{7, 1}) }
 	if runs := e.list(); len(runs) != 2 || !holdsDeleted() || runs[1].GetFiles()[0].GetTombstones() != 0 {
 		t.Fatalf("before the purge the runs are %v", runs)
 	}

@@ -140,47 +140,6 @@ func TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-func TestKnownBugATombstoneBehindAQuarantinedRunIsNotPurged(t *testing.T) {
-	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000}, "t"))
-	e.put([]int{1}, false)
-	e.put([]int{2}, false)
-	for _, worker := range []string{"w1", "w2"} {
-		job := e.grant(e.plan(worker))
-		e.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
-	}
-	e.put([]int{3}, true)
-	e.pass(time.Minute)
-	e.finishAll()
-	known.Bug(t, e.leftTombstone())
-}
-
-func TestKnownBugATombstoneAboveAFullRunNeedsAWorkerThatCuts(t *testing.T) {
-	e := newEngine(newRig(t, &tampv1.Policy{FullRunBytes: 500, PurgeMs: 1000}, "t"))
-	e.cuts = false
-	e.put(keysFrom(0, 10, 1), false)
-	e.put([]int{3}, true)
-	e.pass(time.Minute)
-	e.finishAll()
-	known.Bug(t, e.leftTombstone())
-}
-
-func TestKnownBugATombstoneAboveMoreLargeRunsThanAMergeTakesIsNotPurged(t *testing.T) {
-	const files, keyBytes = 100, 4000
-	e := newEngine(newRig(t, &tampv1.Policy{PurgeMs: 1000}, "t"))
-	for run := range widest(&tampv1.Policy{}) {
-		var list []*tampv1.File
-		for n := range files {
-			key := fmt.Appendf(nil, "%0*d", keyBytes, run*files+n)
-			list = append(list, &tampv1.File{Bytes: 1 << 30, Rows: 1, MinKey: key, MaxKey: key, Tombstones: new(uint64)})
-		}
-		e.commitFiles(e.apply(beginIngest("t")), list, nil)
-	}
-	e.put([]int{3}, true)
-	e.pass(time.Minute)
-	e.finishAll()
-	known.Bug(t, e.leftTombstone())
-}
-
 func TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged(t *testing.T) {
 	r := newRig(t, nil)
 	r.cuts = true
@@ -197,17 +156,6 @@ func TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged(t *testing.T) {
 		wrong = fmt.Errorf("the cell rests with %d runs of one size", r.runs())
 	}
 	known.Bug(t, wrong)
-}
-
-func (e *engine) leftTombstone() error {
-	for _, run := range e.list() {
-		for _, f := range run.GetFiles() {
-			if f.GetTombstones() > 0 {
-				return fmt.Errorf("%s still has a tombstone, long after the purge period", f.GetPath())
-			}
-		}
-	}
-	return nil
 }
 
 // commitFiles names some files, and commits them as one run.

@@ -1,9 +1,12 @@
 package dispatch
 
-import "github.com/quarrystone/tamp/internal/core/runstore"
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
 
-// A purge that is due, and waits for a job to end, is also tried again after this.
-const retryPurgeMs = 60_000
+// purgeRetryMs is the time after which a purge that is due, and waits for a job to end, is also tried again.
+func purgeRetryMs(p *tampv1.Policy) int64 { return min(60_000, max(1, purgePeriodMs(p)/100)) }
 
 // Trying the rule of space reads a cell's oldest runs, which is too costly for every ingest. So after a small one it waits this long.
 const spaceDelayMs = 300
@@ -65,7 +68,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 	if c.tombstoneMs != runstore.Never {
 		wakesMs = purgeDueMs(policy, c.tombstoneMs)
 		if now := d.ageMs(); wakesMs <= now {
-			wakesMs = now + min(retryPurgeMs, max(1, purgePeriodMs(policy)/100))
+			wakesMs = now + purgeRetryMs(policy)
 		}
 	}
 	if c.quietUntried {

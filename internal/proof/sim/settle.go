@@ -175,8 +175,8 @@ func (w *world) unrested() string {
 	}
 	for _, spec := range w.plan.tables {
 		policy := spec.GetPolicy()
-		// Without cuts, nothing merges a full run or drops the tombstones above it.
-		if policy.GetPurgeMs() == 0 || policy.GetFullRunBytes() != 0 && !w.plan.cutting {
+		// Without cuts, no purge takes an island of 40 times the full size.
+		if full := policy.GetFullRunBytes(); policy.GetPurgeMs() == 0 || full != 0 && !w.plan.cutting && w.peekBytes(spec) >= 40*full {
 			continue
 		}
 		w.reach("checked: purges")
@@ -192,6 +192,15 @@ func (w *world) unrested() string {
 		}
 	}
 	return ""
+}
+
+func (w *world) peekBytes(spec *tampv1.TableSpec) (bytes uint64) {
+	for _, run := range w.peekRuns(spec) {
+		for _, f := range run.GetFiles() {
+			bytes += f.GetBytes()
+		}
+	}
+	return bytes
 }
 
 // unfinished names something that the cluster still has to do, or returns "".

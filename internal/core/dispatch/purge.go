@@ -1,0 +1,163 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+)
+
+// The picker's rule of purges. A tombstone goes only in a merge that holds its cell's oldest run. Where no merge can reach
+// that, the tombstone sinks: a purge of the runs just under it drops the rows that it hides there, and leaves it in the oldest
+// of them that has room. It sinks again from there, until it is within reach of the oldest run or lies just above a barred one.
+
+// purges is what the leader knows of a cell whose purge is not plain. Few cells have one.
+type purges struct {
+	// When each sinking last began. Tombstones that find no room stay where they are, and must not be rewritten for ever.
+	sunkMs map[sinking]int64
+	// Until then, its purge is taken to need cuts.
+	needsCutsUntilMs int64
+}
+
+// A sinking names the runs of a purge that lacks the oldest, and the tombstones that brought it on.
+type sinking struct {
+	first, last catalog.Position
+	tombstoneMs int64
+}
+
+func sinkingOf(runs []seenRun) sinking {
+	return sinking{runs[0].Position, runs[len(runs)-1].Position, runs[len(runs)-1].TombstoneMs}
+}
+
+func (c *cell) rarePurges() *purges {
+	if c.purges == nil {
+		c.purges = &purges{sunkMs: map[sinking]int64{}}
+	}
+	return c.purges
+}
+
+// noteSinking precedes the grant of a purge that lacks the cell's oldest run.
+func (d *Dispatcher) noteSinking(t *table, c *cell, runs []seenRun) {
+	sunk := c.rarePurges().sunkMs
+	maps.DeleteFunc(sunk, func(_ sinking, ms int64) bool { return purgeDueMs(t.Spec().GetPolicy(), ms) <= d.ageMs() })
+	sunk[sinkingOf(runs)] = d.ageMs()
+}
+
+// forgetSinking follows a grant that was refused or lost.
+func (t *table) forgetSinking(s catalog.Span) {
+	if c := t.known[s.Cell]; c != nil && c.purges != nil {
+		maps.DeleteFunc(c.purges.sunkMs, func(k sinking, _ int64) bool { return k.first == s.First && k.last == s.Last })
+	}
+}
+
+// purgeDue reports whether a cell may have a tombstone that must go now.
+func (d *Dispatcher) purgeDue(t *table, c *cell) bool {
+	return c.tombstoneMs != runstore.Never && (purgeDueMs(t.Spec().GetPolicy(), c.tombstoneMs) <= d.ageMs() || t.Forced(catalog.Place{Cell: c.Cell}))
+}
+
+func (p *picker) mustPurge(r *seenRun, oldest bool) bool {
+	return r.Tombstones.NeedPurge(oldest) && (purgeDueMs(p.policy(), r.TombstoneMs) <= p.ageMs() || p.table.Forced(r.Place))
+}
+
+// purge returns the runs of the cell's next purge, or nil. A worker that honours no cuts may have full runs too, unless
+// the files that tombstones overlap are more than any of its ordinary jobs can be.
+func (p *picker) purge() []seenRun {
+	if !p.purgeDue(p.table, p.cell) {
+		return nil
+	}
+	if !p.cuts {
+		cutter := picker{Dispatcher: p.Dispatcher, table: p.table, cell: p.cell, cuts: true}
+		if runs := cutter.nextPurge(); !slices.ContainsFunc(runs, func(r seenRun) bool { return r.forCutters }) || p.fitsUncut(runs) {
+			return runs
+		}
+		p.wantedCuts = true
+	}
+	return p.nextPurge()
+}
+
+// fitsUncut reports whether a purge of some runs can do without cuts. That reads all their files, so a no holds for a while.
+func (p *picker) fitsUncut(runs []seenRun) bool {
+	if c := p.cell; c.purges != nil && p.ageMs() < c.purges.needsCutsUntilMs {
+		return false
+	}
+	parts := firstPlanner(p.table.Table, &choice{inputs: runs, purge: true}, false)
+	for _, island := range catalog.Islands(plainRuns(runs)) {
+		tooLarge := island.Bytes/uint64(widest(p.policy())) >= p.policy().GetFullRunBytes() || island.PackedBytes > rules.MaxJobPackedBytes
+		if tooLarge && parts.frees(&island) {
+			p.cell.rarePurges().needsCutsUntilMs = p.ageMs() + purgeRetryMs(p.policy())
+			return false
+		}
+	}
+	return true
+}
+
+// nextPurge returns the oldest free runs if a tombstone in them must go. Younger ones go with it, or they would bring
+// the next purge forward. Otherwise it returns runs through which one must sink, or nil.
+// The limits on a merge's metadata do not apply, since the catalog puts each pack's outputs in a run that has room.
+// It also brings the cell's time of its oldest tombstone up to date.
+func (p *picker) nextPurge() []seenRun {
+	c := p.cell
+	free, rest := p.oldestFree()
+	for i := range free {
+		if p.mustPurge(&free[i], i == 0) {
+			return free
+		}
+	}
+	oldest := oldestTombstoneMs(free)
+	switch {
+	case len(rest) == 0:
+		c.tombstoneMs, c.purgeBlocked = oldest, false
+	case !rest[0].held:
+		return p.sink(oldest)
+	case len(free) > 0:
+		// The tombstones beyond came in later ingests than these runs.
+		c.tombstoneMs = min(oldest, max(c.tombstoneMs, free[len(free)-1].ArrivedMs))
+	}
+	return nil
+}
+
+// sink returns the runs that end with a tombstone which must sink, as many as a merge may have, or nil. It is given the time of the
+// oldest tombstone within reach of the oldest run. It stops at a run that a job holds, since that job's end brings the cell up again.
+func (p *picker) sink(oldestMs int64) []seenRun {
+	c, width := p.cell, widest(p.policy())
+	var found []seenRun
+	stretch, blocked := p.view[:0], false
+	defer func() { p.view = stretch }()
+	for run := range p.table.RunsIn(c.Cell) {
+		r := p.see(run)
+		if r.held || r.barred {
+			if blocked = true; r.held || found != nil {
+				break
+			}
+			stretch = stretch[:0]
+			continue
+		}
+		if len(stretch) == width {
+			if found != nil {
+				break
+			}
+			stretch = slices.Delete(stretch, 0, 1)
+		}
+		if stretch = append(stretch, r); len(stretch) == 1 || !r.Tombstones.NeedPurge(false) {
+			continue
+		}
+		sunkMs, sunk := int64(0), false
+		if c.purges != nil {
+			sunkMs, sunk = c.purges.sunkMs[sinkingOf(stretch)]
+		}
+		switch {
+		case sunk && purgeDueMs(p.policy(), sunkMs) > p.ageMs():
+			oldestMs = min(oldestMs, sunkMs)
+		case found != nil || p.mustPurge(&r, false):
+			found = stretch
+		default:
+			oldestMs = min(oldestMs, r.TombstoneMs)
+		}
+	}
+	if found == nil {
+		c.tombstoneMs, c.purgeBlocked = oldestMs, blocked
+	}
+	return found
+}

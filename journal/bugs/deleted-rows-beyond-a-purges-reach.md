@@ -1,0 +1,31 @@
+# Deleted rows outlasted the purge period where no merge could reach the oldest run
+
+**Found by** a model, by reading the planner, and then shown in its tests.
+
+**How it showed.** A deleted row stayed in the table's files for good if its tombstone lay above a quarantined run, above more than 40 runs that were too large to join, or above a full run while no worker honoured cut keys.
+
+**Cause.** A purge was only ever a merge from the cell's oldest run, and only a cutter could have a full one.
+
+**Fix.** Both changes are in the leader's planning, so the log and the catalog's checks are as they were.
+
+- A tombstone that such a merge cannot reach *sinks*. A purge of up to 40 runs under it drops the rows that it hides there, keeps the tombstone, and puts it in the oldest of them that has room.
+  That repeats until it is within reach of the oldest run, or lies just above a quarantined one. The leader tries each sinking once in a period, so one that finds no room does not loop.
+- Any worker may have a purge of full runs, if each island with tombstones is within the size of its ordinary jobs: 40 times the full size.
+
+**Cost.** Files that a delete overlaps may be rewritten once for each 39 runs that its tombstone sinks through. A worker that honours no cuts may do in one job a purge that cutters would have shared.
+
+**Tests.** `TestRowsThatAreNewerThanAQuarantinedRunArePurged`, `TestATombstoneSinksThroughMoreLargeRunsThanAMergeTakes`, `TestAWorkerThatHonoursNoCutsPurgesAFullRun`, and the property test `TestDeletedRowsLeaveDeepAndDividedCells`.
+
+## Still open
+
+**A row in a quarantined run: no fix is possible.** It leaves the files only if its file is dropped or rewritten. Dropping loses the file's other rows, and rewriting needs a worker that can read it, which each retry looks for.
+The tombstone must stay too, or the row would come back with the mended file. `TestKnownBugADeletedRowInOrUnderAQuarantinedRunIsNotPurged` shows this and the next.
+
+**A row in an older run than that.** A job of the row and its tombstone has one output, and the quarantined run may hold any of its keys. Above that run, the output's old rows would hide newer ones. Below it, the tombstone would no longer hide that run's row.
+So no job of today's kinds is sound. One that writes below and also leaves its newer inputs listed would be, but needs new rules in the catalog, the collector and the checker. It was not tried.
+
+**An island of over 40 full sizes, with no cutter.** A job must hold all of an island, and only cut keys divide one. A job without a bound was rejected: one that fails is split into rewrites of single files, which succeed, so the purge would start again for ever.
+`TestKnownBugAPurgeThatIsLargerThanAnyJobNeedsAWorkerThatCuts`.
+
+**39 runs in a row with no room**, each at 10,000 files or 1.25 MiB of metadata. The tombstone drops their rows, and cannot sink further. Overfilling a run would make a table that no import takes.
+A wider merge was rejected, since each step of one reads all its metadata on the shard's loop. `TestKnownBugATombstoneAboveManyRunsWithNoRoomIsNotPurged`.
