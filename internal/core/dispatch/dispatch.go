@@ -93,6 +93,7 @@ type format struct {
 	forCutters []*table
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
+	lastCommit    lastCommit
 
 	ready     workload
 	tentative int // Grants that are planned and not yet settled.
@@ -114,7 +115,8 @@ type table struct {
 	wakesMs   int64
 	fanIn     uint32 // That of its cells' hints.
 	// How many jobs it has been given, which decides where it looks for the next.
-	grants int
+	grants     int
+	lastCommit lastCommit
 }
 
 // New returns a dispatcher that does nothing until Lead.

@@ -17,6 +17,9 @@ import (
 // so the worker gets it once other workers have had a moment to take it first. A broken worker thus costs a job at
 // most one attempt, beyond the one for each pause.
 //
+// Several broken workers would still spend a job's attempts between them while the sound ones are busy. So a worker that
+// fails everything while others commit does not get a job split or quarantined.
+//
 // A worker that has let a lease run out may be frozen, or poll and never read, and would hold each job for a whole lease.
 // So until it commits again, other workers have that moment at every job.
 
@@ -38,12 +41,15 @@ type failures struct {
 	workers  map[string]*failingWorker
 	lostAt   map[string]time.Duration // When each last let a lease run out.
 	prunedAt time.Duration
+	commits  uint64 // Of all workers.
 }
 
 type failingWorker struct {
 	inARow   int
 	failedAt time.Duration
-	tables   map[catalog.TableID]*pairBackoff
+	// The count of all workers' commits at the first of those failures.
+	commitsBefore uint64
+	tables        map[catalog.TableID]*pairBackoff
 }
 
 type pairBackoff struct {
@@ -55,6 +61,7 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	w := f.workers[worker]
 	if end.Committed {
 		delete(f.lostAt, worker)
+		f.commits++
 	}
 	if end.Committed && w != nil {
 		w.inARow = 0
@@ -74,6 +81,9 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	if pair == nil {
 		pair = &pairBackoff{}
 		w.tables[table] = pair
+	}
+	if w.inARow == 0 {
+		w.commitsBefore = f.commits
 	}
 	w.inARow, w.failedAt = w.inARow+1, now
 	pair.inARow++
@@ -95,6 +105,27 @@ func (f *failures) noteLoss(now time.Duration, worker string) {
 func mayBeWorkersFault(cause tampv1.ReleaseCause) bool {
 	return cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT ||
 		cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
+}
+
+// A lastCommit is that of a table's jobs, or of a format's. Its number is the count of all commits up to it.
+type lastCommit struct {
+	number uint64
+	at     time.Duration
+}
+
+// doubtsWorker reports whether the worker of a job's last attempt keeps failing in every table, while another that could
+// have the job has lately committed. The job then waits for that one's word.
+func (d *Dispatcher) doubtsWorker(j *catalog.Job) bool {
+	w := d.failures.workers[j.Worker()]
+	if w == nil || w.inARow < failuresInARow || j.HasCutKeys() {
+		return false
+	}
+	t := d.table(j.Table)
+	last := t.format.lastCommit
+	if len(t.format.queue.pools) > 0 {
+		last = t.lastCommit
+	}
+	return last.number > w.commitsBefore && d.now-last.at < failureMemory
 }
 
 // paused reports whether the worker, which may be nil, is in a pause of its backoff from a table.

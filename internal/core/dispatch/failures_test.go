@@ -160,3 +160,70 @@ func TestAWorkerThatLostALeaseGetsOnlyJobsThatOthersLeave(t *testing.T) {
 		t.Error("it is still held back after a commit")
 	}
 }
+
+// The sound worker has one slot, so the broken ones get nearly every attempt.
+func TestBrokenWorkersBesideABusySoundOneQuarantineNothing(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(500)...)
+	var running *wire.Outcome
+	for ; r.runs() > 5; r.pass(100 * time.Millisecond) {
+		if running != nil && r.now%(5*time.Second) == 0 {
+			r.merge(running)
+			running = nil
+		}
+		if running == nil {
+			running = r.grant(r.plan("sound"))
+		}
+		for worker := range 5 {
+			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 || r.now > time.Hour {
+			t.Fatalf("at %v, %d of %d sound runs are quarantined", r.now, quarantined, r.runs())
+		}
+	}
+}
+
+// Only one worker may have the bad table, and it has nothing else to do, so it looks broken.
+func TestBadRunsAreQuarantinedThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
+	r := newRig(t, nil, "bad", "sound")
+	r.ingest("bad", 0, ones(10)...)
+	claim := func(pool string) *wire.Outcome {
+		r.calls++
+		return r.grant(r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: pool, Tables: pool}}, 1))
+	}
+	for quarantined := 0; quarantined < 10; r.pass(time.Second) {
+		if r.now > 2*time.Minute {
+			t.Fatalf("only %d runs are quarantined", quarantined)
+		}
+		r.ingest("sound", r.now.Milliseconds(), ones(10)...)
+		r.merge(claim("sound"))
+		for job := claim("bad"); job != nil; job = claim("bad") {
+			r.fail(job, failed, "")
+		}
+		_, _, n := r.catalog.Table("bad").JobCounts()
+		quarantined = int(n)
+	}
+}
+
+func TestABadRunIsQuarantinedOnASoundWorkersWordBesideBrokenOnes(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(500)...)
+	bad := map[string]bool{"tamp/00000001/64/1-7": true}
+	for ; r.now < 5*time.Minute; r.pass(time.Second) {
+		for worker := range 5 {
+			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {
+				r.fail(job, failed, "")
+			}
+			if job := r.grant(r.plan("sound")); badInput(job, bad) != "" {
+				r.fail(job, failed, "")
+			} else if job != nil {
+				r.merge(job)
+			}
+		}
+	}
+	if jobs, _, quarantined := r.catalog.Table("t").JobCounts(); jobs != 1 || quarantined != 1 {
+		t.Errorf("%d jobs are left, and %d are quarantined", jobs, quarantined)
+	}
+}

@@ -49,7 +49,7 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 	if j.LeaseRanOut() && j.Trouble.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK {
 		d.failures.noteLoss(d.now, j.Worker())
 	}
-	if n := narrowing(j); n != nil {
+	if n := d.narrowing(j); n != nil {
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
 		return
 	}
@@ -63,7 +63,7 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 }
 
 // narrowing decides whether a job has failed too often to be tried again as it is.
-func narrowing(j *catalog.Job) *wire.Narrow {
+func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	trouble := j.Trouble
 	if trouble.GetQuarantined() {
 		return nil
@@ -77,6 +77,9 @@ func narrowing(j *catalog.Job) *wire.Narrow {
 		}
 	}
 	if strikes := trouble.GetStrikes(); strikes < maxStrikes && (!trouble.GetNarrowed() || strikes < maxNarrowedStrikes) {
+		return nil
+	}
+	if d.doubtsWorker(j) {
 		return nil
 	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.
@@ -104,7 +107,7 @@ func backoff(j *catalog.Job) time.Duration {
 	case trouble.GetOutages() > 0:
 		return min(doubling(trouble.GetOutages()), maxOutageBackoff)
 	}
-	return doubling(trouble.GetStrikes())
+	return doubling(min(trouble.GetStrikes(), maxStrikes))
 }
 
 func (d *Dispatcher) wakeRetries() {

@@ -178,6 +178,10 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 		t.enqueue() // That may have been the last cutter.
 	}
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
+	if end.Committed {
+		t.lastCommit = lastCommit{d.failures.commits, d.now}
+		t.format.lastCommit = t.lastCommit
+	}
 }
 
 // Queued reports whether a table waits for a slot. It may turn out to have no job when its turn comes.
