@@ -1,8 +1,17 @@
-# Overwritten bytes, stranded tombstones and broken workers
+# Large values that small ones overwrite stay (open)
 
-These are open. Models found them, the first by testing rows on real processes and the others by reading.
+**Found by** a model, in a test of rows on real processes.
 
-| What happens | Why it is not fixed | Test |
-| --- | --- | --- |
-| Large values that small ones overwrite stay, while they are under a fifth of a cell's rows | The catalog knows a run's rows and bytes, and not which rows it hides. Assuming the worst would rewrite a large cell after every small write. | `TestKnownBugLargeValuesThatSmallOnesOverwriteStay` |
-| Imported full runs of an append-only table stay unmerged until `tamp table merge` | Merging them would rewrite the whole table, and free nothing. | `TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged` |
+**How it shows.** 100 of 1,000 rows have 100 KB each, and are overwritten by 20 bytes. The quiet cell keeps 10 MB for 25 KB of live rows. It merges once the newer runs add a quarter in rows or in their own bytes.
+
+**Cause.** The catalog knows a run's rows, bytes and key range, and not which rows it hides.
+
+**No planner can fix it.** Take two cells with the same first run, in which one row has most of the bytes. Each gets a small row: the first for that row's key, and the second for a new key. The catalog has the same
+counts of both and cannot tell which key was the large row's, so it treats them alike. The first must be merged. If the second is too, and gets another such row each time that it is quiet, its whole size is rewritten for each row,
+and promise 14 also keeps rewriting in proportion to writes. Declaring each file's largest row would not help, since the two have the same.
+
+Only something that reads rows can tell them apart: a new kind of job that measures what is hidden and rewrites nothing, or a writer that looks up what it overwrites. Either is a change to every format's plug.
+
+**Failed attempt.** Merging all of every quiet newest-wins cell mends this case. A trickle of 10 KiB files beside a run of 900 MiB then had each byte rewritten 92,000 times, and `TestATrickleDoesNotRewriteALargeRun` failed.
+
+**Test.** `TestKnownBugLargeValuesThatSmallOnesOverwriteStay`. `tamp table merge` frees the bytes.
