@@ -161,8 +161,7 @@ func (d *Dispatcher) explainRest(t *table) string {
 		r := p.see(run)
 		if read > 0 && previous.Cell == r.Cell {
 			if r.divides || previous.divides {
-				return fmt.Sprintf("partition %q, window %d has a run that is left alone. It has as many files as a run may, "+
-					`or it was full when it was imported or upgraded, and then only "tamp table merge" rewrites it`, r.Partition, r.Window)
+				return fmt.Sprintf("partition %q, window %d has a run that is left alone, since it has as many files as a run may", r.Partition, r.Window)
 			}
 			several = true
 		}

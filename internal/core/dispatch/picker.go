@@ -92,12 +92,10 @@ func (p *picker) see(run *catalog.Run) seenRun {
 	// A run that counts in the backlog must be able to leave it, even if the policy has changed since.
 	if r.forCutters = t.TooLarge(run.Bytes, run.PackedBytes()) && (r.Full || !pressed(t.Table)); r.forCutters {
 		r.barred, p.wantedCuts = r.barred || !p.cuts, p.wantedCuts || !p.cuts
-		// Merging the large runs of an old or imported table would rewrite all of it, and free nothing.
-		r.divides = r.Inherited && !t.NewestWins() && !t.Forced(run.Place)
 	}
 	if r.Full {
 		files, packedBytes := p.afterMerging(&r)
-		r.divides = r.divides || files > maxRunFiles/2 || packedBytes > maxRunPackedBytes/2
+		r.divides = files > maxRunFiles/2 || packedBytes > maxRunPackedBytes/2
 	}
 	r.divides = r.divides || r.barred
 	if r.divides && p.cell != nil {

@@ -328,8 +328,8 @@ func TestAQuarantinedFileOfALargeRunIsReplacedAloneOrWithItsRun(t *testing.T) {
 	}
 }
 
-func TestImportedFullRunsAreRewrittenOnlyWhereThatFreesRows(t *testing.T) {
-	for rule, want := range map[tampv1.MergeRule]uint64{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY: 21, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS: 2} {
+func TestImportedFullRunsSettleLikeAnyOthers(t *testing.T) {
+	for rule, want := range map[tampv1.MergeRule]uint64{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY: 1, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS: 2} {
 		r := newRig(t, nil)
 		r.cuts = true
 		spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: rule}
@@ -346,6 +346,27 @@ func TestImportedFullRunsAreRewrittenOnlyWhereThatFreesRows(t *testing.T) {
 		if r.drain(); r.runs() != want {
 			t.Errorf("%v: %d runs are left, not %d", rule, r.runs(), want)
 		}
+		if times := r.rewritten / (20 << 30); times > 2 {
+			t.Errorf("%v: each byte was rewritten %d times", rule, times)
+		}
+	}
+}
+
+func TestImportedFullRunsThatOverlapNothingAreNotRewritten(t *testing.T) {
+	r := newRig(t, nil)
+	r.cuts = true
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	id := r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()
+	request := &tampv1.ImportRequest{Table: "t", Id: id}
+	for i := range 16 {
+		f := &tampv1.File{Path: fmt.Sprint("old/", i), Bytes: 1 << 30, Rows: 1, MinKey: keyOf(i), MaxKey: keyOf(i)}
+		request.Runs = append(request.Runs, &tampv1.Run{Files: []*tampv1.File{f}})
+	}
+	r.apply(&wire.Command{Op: &wire.Command_Import{Import: request}})
+	r.alterNow(&tampv1.AlterTableRequest{MergingPaused: new(false)})
+	r.SetTime(24 * time.Hour)
+	if jobs := r.drain(); jobs != 0 || r.runs() != 1 {
+		t.Errorf("%d jobs ran, and %d runs are left", jobs, r.runs())
 	}
 }
 

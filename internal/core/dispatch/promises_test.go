@@ -140,24 +140,6 @@ func TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-func TestKnownBugImportedFullRunsOfAnAppendOnlyTableStayUnmerged(t *testing.T) {
-	r := newRig(t, nil)
-	r.cuts = true
-	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
-	req := &tampv1.ImportRequest{Table: "t", Id: r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}).GetTable().GetId()}
-	for n := range 16 {
-		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint("old/", n), Bytes: 1 << 30, Rows: 1}}})
-	}
-	r.apply(&wire.Command{Op: &wire.Command_Import{Import: req}})
-	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", MergingPaused: new(false)}}})
-	r.pass(24 * time.Hour)
-	var wrong error
-	if r.start() == nil {
-		wrong = fmt.Errorf("the cell rests with %d runs of one size", r.runs())
-	}
-	known.Bug(t, wrong)
-}
-
 // commitFiles names some files, and commits them as one run.
 func (r *rig) commitFiles(lease *wire.Outcome, files []*tampv1.File, drops *tampv1.Drops) {
 	token := lease.GetLease().GetToken()

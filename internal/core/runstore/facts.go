@@ -25,6 +25,7 @@ type Facts struct {
 	// Only the backlog's count goes by it, so that a change of policy need not count again.
 	Full bool
 	// Inherited is set if the run was imported, or stored by the first release, and has not been merged since.
+	// Only the second release plans by it.
 	Inherited bool
 	// MadeInParts is set if a merge in parts has changed the run's files, so that they may be small ones that it could join.
 	MadeInParts bool

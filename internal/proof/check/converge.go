@@ -16,10 +16,9 @@ func (c *Checker) checkConverged(inv inventory) {
 		}
 		listed := t.lastWhole.byCell()
 		for _, cell := range t.cellOrder {
-			// Nothing merges a full run but a worker that honours cuts, or an imported one of an append-only table but
-			// an operator. The promise holds on each side of it.
+			// Nothing merges a full run but a worker that honours cuts. The promise holds on each side of it.
 			staysFull := func(r shownRun) bool {
-				return totalOf(r.files).bytes >= t.fullRunBytes() && (!inv.cutting || t.imported && !t.newestWins())
+				return totalOf(r.files).bytes >= t.fullRunBytes() && !inv.cutting
 			}
 			runs := listed[cell.key]
 			for oldest := true; len(runs) > 0; oldest = false {

@@ -18,7 +18,6 @@ func (c *Checker) addImport(at stamp, request *tampv1.ImportRequest, answer *Adm
 		l = &lease{kind: ingest, name: n, table: c.table(request.GetId()), acknowledged: stamp{received: never}}
 		l.result = c.result(l, &tampv1.CommitRequest{Runs: request.GetRuns()})
 		l.table.leases, c.imports = append(l.table.leases, l), append(c.imports, l)
-		l.table.imported = true
 		l.adoptOutputs()
 		for _, f := range l.result.files {
 			f.object.importer = l

@@ -48,7 +48,6 @@ type table struct {
 	// attempts holds every attempt, by its cell.
 	attempts map[*cellKey][]*lease
 	merges   map[uint64]*merge
-	imported bool
 
 	// The model, as far as the table has been replayed, and the latest listing that had no filter.
 	cells     map[*cellKey]*cell
