@@ -5,14 +5,16 @@
 **How it showed** in a quarter of that cluster, with shards of the same size: three nodes, 6 shards, and `tamp-lab bench scale --scale 0.25 --big-files 8000000 --rate 8000 --duration 100s`. One node was paused for 0.7 s every 30 s.
 Starts were late at the start of the load, and for seconds after each failover and each move of the balancer. Snapshots and Go's collector made none late.
 
-**Causes.** There were two, and neither was a stall of the loop.
+**Causes.** There were three, and none was a stall of the loop.
 
 1. A new leader's scan makes every cell ready that may have a job. There, each had full runs that the workers could not merge. Only a table that used up a step's looks by itself was searched in the background.
    So claims cleared thousands of small tables at 256 cells for each round trip, and real jobs queued behind them.
 2. A job that the last leader had left waiting was found only when the scan reached its cell.
+3. So was that of a cell which fell quiet meanwhile. A model found this one by reading.
 
 **Fix.** Once claims run out of looks, every table that they meet goes to the background search, and they look only at cells that have just changed.
 Every replica remembers its last 1,024 cells that filled a block or had runs freed, and a new leader scans those first.
+It also remembers when up to 65,536 cells will fall quiet, and a new leader scans each of them then. The runs below were made without that.
 
 | One run each, on 20 shared cores | Start p99 | Slowest start |
 | --- | --- | --- |
@@ -24,8 +26,9 @@ That run was stopped before its final check, at the disk space that it was allow
 
 **Failed attempts.** A search that began with a table's latest cells found one at every step, which handed the table back to the claims, to use up their looks again. And searching tables that had no ready cell never ended.
 
-**Still open.** A merge that time alone makes possible, in a cell that the scan has not reached, waits for it: `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds`. Followers would have to keep the leader's timers.
+**Still open.** A snapshot does not say which cells will fall quiet, and only a scan could tell. So a leader that has just loaded one finds them by its scan, as it does any beyond that number: `TestKnownBugALeaderThatHasJustLoadedASnapshotFindsAQuietCellByItsScan`.
+Storing the list would change the format, to spare seconds of a wait that is ten minutes by default.
 
-**Cost.** Followers note two cells for each job.
+**Cost.** Followers note two cells for each job. Every replica looks up one in a map for each ingested run, and keeps up to about 6 MB for a shard.
 
-**Tests.** `TestAJobWaitsBehindNoTablesThatHaveNone` and `TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds`.
+**Tests.** `TestAJobWaitsBehindNoTablesThatHaveNone`, `TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds` and `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds`.

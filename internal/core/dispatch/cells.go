@@ -207,7 +207,7 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 	if !planned(of) {
 		return
 	}
-	d.recent.note(of, s.Cell)
+	d.recent.Freed(of, s, around)
 	t := d.table(of)
 	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && restsAlone(of, &around[0])) {
 		if c := t.known[s.Cell]; c != nil {

@@ -1,7 +1,7 @@
 // Package dispatch decides which jobs start, and what becomes of those that fail.
 //
 // It runs only on a shard's leader, and nothing in it is replicated: the catalog checks each decision again. All
-// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go).
+// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go, quiet.go).
 //
 // As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
@@ -64,6 +64,7 @@ type plans struct {
 	timers     indexedHeap[*table]
 	cellTimers int
 	scans      []*scan
+	quietSoon  []quietCell
 	cache      cellCache
 	searches   []*table
 	overruns   uint64 // How often claims have used up a step's looks.
@@ -135,6 +136,7 @@ func (d *Dispatcher) Lead() {
 	}
 	d.catalog.Observe(d)
 	d.scanRecent()
+	d.quietSoon = d.recent.quiet.soon(d.ageMs())
 	for t := range d.catalog.TablesAfter(0) {
 		d.startScan(t, nil)
 	}

@@ -18,6 +18,7 @@ type recent struct {
 	cells []tableCell // A ring, once it is full.
 	count int
 	label string // The last cell's partition, which the next usually shares.
+	quiet fallingQuiet
 }
 
 type tableCell struct {
@@ -30,10 +31,17 @@ func (r *recent) Ingested(t *catalog.Table, at catalog.Place, _ uint64, facts ca
 	if fanIn := t.FanIn(); fanIn > 0 && (facts.Last+1)%fanIn == 0 {
 		r.note(t, at.Cell)
 	}
+	if facts.First > 0 {
+		r.quiet.noteIngest(t, at.Cell, facts.ArrivedMs)
+	}
 }
 
 // Freed implements catalog.Observer.
-func (r *recent) Freed(t *catalog.Table, s catalog.Span, _ []catalog.Run) { r.note(t, s.Cell) }
+func (r *recent) Freed(t *catalog.Table, s catalog.Span, around []catalog.Run) {
+	if r.note(t, s.Cell); len(around) == 1 && s.Holds(around[0].Position) {
+		r.quiet.forget(t, s.Cell)
+	}
+}
 
 func (r *recent) note(t *catalog.Table, c catalog.Cell) {
 	if c.Partition != r.label {
@@ -51,12 +59,20 @@ func (d *Dispatcher) scanRecent() {
 	started := map[tableCell]bool{}
 	for back := range len(d.recent.cells) {
 		c := d.recent.cells[(d.recent.count-1-back)%recentChanges]
-		if t := d.catalog.TableByID(c.table); t != nil && !started[c] {
+		if !started[c] {
 			started[c] = true
-			if s := newScan(t, onlyCell(c.Cell)); s != nil {
+			if s := d.scanOfCell(c); s != nil {
 				s.recent = true
 				d.scans = append(d.scans, s)
 			}
 		}
 	}
+}
+
+// scanOfCell returns nil if there is nothing to find.
+func (d *Dispatcher) scanOfCell(c tableCell) *scan {
+	if t := d.catalog.TableByID(c.table); t != nil {
+		return newScan(t, onlyCell(c.Cell))
+	}
+	return nil
 }

@@ -31,8 +31,8 @@ type scan struct {
 	lastNumber uint64
 	lastBytes  uint64
 	cell       *cell
-	// recent says that its one cell has lately changed.
-	recent bool
+	// recent says that its one cell has lately changed, and fellQuiet that it has just fallen quiet.
+	recent, fellQuiet bool
 }
 
 func onlyCell(c catalog.Cell) *tampv1.Cells {
@@ -104,6 +104,10 @@ func (d *Dispatcher) scanning(t *catalog.Table) bool {
 }
 
 func (d *Dispatcher) scanStep() {
+	if len(d.scans) == 0 {
+		d.quietSoon = nil
+	}
+	d.scanQuiet()
 	for left := scanStepWork; left > 0 && len(d.scans) > 0; {
 		s := d.scans[0]
 		work, done := d.scanTurn(s)
@@ -188,7 +192,9 @@ func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 		d.noteFresh(t, c)
 	}
 	if d.needsLook(t, c) {
-		d.makeReady(t, c)
+		if d.makeReady(t, c); s.fellQuiet {
+			d.noteFresh(t, c)
+		}
 		if forced := t.Forced(runs[0].Place); beginsCell && (forced || d.quiet(t, c)) && !slices.ContainsFunc(c.hints, hint.isBlock) {
 			t.setReadyBytes(c, restlessBytes(t.Table, runs, forced))
 		}

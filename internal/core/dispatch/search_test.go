@@ -124,17 +124,45 @@ func TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds(t *testing.T) {
 	}
 }
 
-// No change says where a job is that time alone makes possible.
+// No change says where a job is that time alone makes possible. The cell falls quiet after the change of leader, or during it.
 func TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds(t *testing.T) {
+	const cells = 20_000
+	for _, leadsAfter := range []time.Duration{time.Minute - time.Millisecond, time.Minute + time.Second} {
+		r := newStockedRig(t, 1, cells)
+		r.ingest("t", cells+1, 1) // It brings the age clock up to date.
+		r.Follow()
+		r.ingest("t", cells, 1, 1)
+		r.SetTime(r.now + leadsAfter)
+		r.Lead()
+		r.SetTime(r.now + time.Millisecond)
+		if turns := r.turnsUntilAJob(); turns > 2 {
+			t.Errorf("the job took %d turns, which grows with the table", turns)
+		}
+	}
+}
+
+func TestKnownBugALeaderThatHasJustLoadedASnapshotFindsAQuietCellByItsScan(t *testing.T) {
 	const cells = 20_000
 	r := newStockedRig(t, 1, cells)
 	r.ingest("t", cells, 1, 1)
-	r.SetTime(r.now + time.Minute - time.Millisecond)
-	r.lead()
-	r.SetTime(r.now + time.Millisecond)
+	(&modelRun{engine: &engine{rig: r}}).reload()
+	r.SetTime(r.now + time.Minute)
 	var late error
 	if turns := r.turnsUntilAJob(); turns > 20 {
 		late = fmt.Errorf("the job took %d turns, which grows with the table", turns)
 	}
 	known.Bug(t, late)
+}
+
+func TestAReplicaForgetsTheCellsThatHaveFallenQuietOrMerged(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
+	for window := range int64(maxQuietCells / 4) {
+		r.ingest("t", window, 100, 1)
+		r.SetTime(r.now + 10*time.Millisecond)
+	}
+	before := len(r.recent.quiet.cells)
+	r.ingest("t", -1, ones(10)...)
+	if r.drain(); before > maxQuietCells/8 || len(r.recent.quiet.cells) > before {
+		t.Errorf("it remembers %d cells, and %d after one more has merged", before, len(r.recent.quiet.cells))
+	}
 }
