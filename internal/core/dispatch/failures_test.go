@@ -203,7 +203,7 @@ func TestBadRunsAreQuarantinedThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
 			r.fail(job, failed, "")
 		}
 		_, _, n := r.catalog.Table("bad").JobCounts()
-		quarantined = int(n)
+		quarantined = n
 	}
 }
 
