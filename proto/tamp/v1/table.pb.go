@@ -136,7 +136,7 @@ type Policy struct {
 	// How many runs merge into one at each tier. Default 10.
 	FanIn uint32 `protobuf:"varint,1,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`
 	// A larger merge is done in parts of about this size. A run of this size or more is merged only by workers
-	// that honour cut keys. Default 1 GiB.
+	// that honour cut keys, except to purge deleted rows. Default 1 GiB.
 	FullRunBytes uint64 `protobuf:"varint,2,opt,name=full_run_bytes,json=fullRunBytes,proto3" json:"full_run_bytes,omitempty"`
 	// Workers start a new output file at this size. Default 128 MiB.
 	TargetFileBytes uint64 `protobuf:"varint,3,opt,name=target_file_bytes,json=targetFileBytes,proto3" json:"target_file_bytes,omitempty"`
