@@ -6,13 +6,11 @@
 
 **Cause.** A folder can only be read whole, and each page is a request of its own, which read and sorted it again.
 
-**Fix.** A page of `ListObjectsV2`, which Tamp's clients use, leaves the names that it did not reach to the next, under its continuation token.
-They were read after the listing began, so they have every object that outlasts it, and each is looked at before it is listed.
-A token also holds its key, so a repeated one, or one from before a restart, reads the folder afresh.
+**Fix.** The names of a folder of 1,000 or more are kept for a minute. Each write and delete notes the names that it changes, and a page looks those up first, with any that are in flight. So a page shows what it would have shown before.
 
-**Cost.** Memory for up to 4 million names, each listing's for at most a minute after its last page. An object that is written during a listing is more often left out of it.
+**Failed attempt.** Keeping the names under a listing's continuation token needs no notes. But Tamp's own client asks for each page by its last key, which may as well begin a new listing, so it gained nothing.
 
-**Still open.** The first version of the call, and `ListObjectVersions`, go on from a bare key. That may as well begin a new listing, which must see every earlier write, so they use no kept names:
-`TestKnownBugAListingByMarkerReadsAFolderForEachPage`. An index that every write keeps up would serve them too. It was not built, since it would miss files that are copied into the store's folder.
+**Cost.** Memory for up to 4 million names, or for one larger folder. A page copies the list if its folder has changed, at 16 bytes a name. Each write takes one more lock.
+A file that another program puts in such a folder shows only after that minute, or once a listing enters the folder from its start.
 
-**Tests.** `TestAListingReadsAFolderOnceHoweverManyPagesItHas`, `TestPagesMissNoFolderThatSortsAmongLongerNames` and `TestKeptNamesServeOnlyTheNextPageOfTheirOwnListing`.
+**Tests.** `TestAListingReadsAFolderOnceHoweverManyPagesItHas`, `TestEachPageShowsEveryEarlierWriteAndDelete` and `TestPagesMissNoFolderThatSortsAmongLongerNames`.

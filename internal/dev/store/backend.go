@@ -25,7 +25,7 @@ type backend struct {
 	changes changes
 	// openBucket gives a listing its folders.
 	openBucket func(string) fs.FS
-	paused     pausedListings
+	kept       keptFolders
 	sync       bool
 	// journal is nil if writes are not synced.
 	journal *journal
@@ -96,6 +96,7 @@ func (b *backend) publish(bucket, key *string, write func() error) error {
 	}
 	b.changes.begin(path)
 	defer b.changes.end(path)
+	defer b.kept.note(path)
 	b.folders.hold(path)
 	if b.journal != nil {
 		err = b.journal.forget(path, func() error { return b.syncForgotten(path) })
@@ -108,9 +109,15 @@ func (b *backend) publish(bucket, key *string, write func() error) error {
 	}
 	b.folders.release(path)
 	if err != nil {
-		b.folders.prune(path)
+		b.prune(path)
 	}
 	return err
+}
+
+// prune removes the empty folders above path.
+func (b *backend) prune(path string) {
+	b.folders.prune(path)
+	b.kept.note(path)
 }
 
 // syncForgotten syncs what is at a path that the journal will no longer vouch for. Its folder may have gone with it.

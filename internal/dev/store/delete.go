@@ -25,7 +25,7 @@ func (b *backend) DeleteObject(ctx context.Context, in *s3.DeleteObjectInput) (*
 	if err != nil {
 		return nil, err
 	}
-	b.folders.prune(path)
+	b.prune(path)
 	b.settle(recorded)
 	return &s3.DeleteObjectOutput{}, nil
 }
@@ -69,7 +69,7 @@ func (b *backend) DeleteObjects(ctx context.Context, in *s3.DeleteObjectsInput) 
 		result.Deleted = append(result.Deleted, types.DeletedObject{Key: objects[i].Key})
 	}
 	for _, path := range lastInFolder {
-		b.folders.prune(path)
+		b.prune(path)
 	}
 	b.settle(recorded)
 	return result, nil
@@ -85,6 +85,7 @@ func (b *backend) remove(bucket, key *string) (path string, recorded bool, err e
 	}
 	b.changes.begin(path)
 	defer b.changes.end(path)
+	defer b.kept.note(path)
 	err = unlink(path)
 	return path, err == nil && b.journal != nil && b.journal.deleted(path), err
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
-	page, err := b.list(ctx, in, true, folderNames{})
+	page, err := b.list(ctx, in, true)
 	return s3response.ListObjectsResult{
 		Name: in.Bucket, Prefix: unlessEmpty(in.Prefix), Delimiter: unlessEmpty(in.Delimiter), MaxKeys: in.MaxKeys,
 		Marker: unlessEmpty(in.Marker), NextMarker: unlessEmpty(&page.NextMarker), IsTruncated: &page.Truncated,
@@ -25,14 +25,10 @@ func (b *backend) ListObjects(ctx context.Context, in *s3.ListObjectsInput) (s3r
 }
 
 func (b *backend) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
-	last, names := b.paused.resume(aws.ToString(in.Bucket), aws.ToString(in.ContinuationToken))
-	after := max(aws.ToString(in.StartAfter), last)
+	after := max(aws.ToString(in.StartAfter), aws.ToString(in.ContinuationToken))
 	page, err := b.list(ctx, &s3.ListObjectsInput{
 		Bucket: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, Marker: &after, MaxKeys: in.MaxKeys,
-	}, aws.ToBool(in.FetchOwner), names)
-	if page.Truncated {
-		page.NextMarker = b.paused.pause(*in.Bucket, page.NextMarker, names)
-	}
+	}, aws.ToBool(in.FetchOwner))
 	return s3response.ListObjectsV2Result{
 		Name: in.Bucket, Prefix: unlessEmpty(in.Prefix), Delimiter: unlessEmpty(in.Delimiter), MaxKeys: in.MaxKeys,
 		StartAfter: unlessEmpty(in.StartAfter), ContinuationToken: unlessEmpty(in.ContinuationToken),
@@ -45,7 +41,7 @@ func (b *backend) ListObjectsV2(ctx context.Context, in *s3.ListObjectsV2Input) 
 func (b *backend) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersionsInput) (s3response.ListVersionsResult, error) {
 	page, err := b.list(ctx, &s3.ListObjectsInput{
 		Bucket: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, Marker: in.KeyMarker, MaxKeys: in.MaxKeys,
-	}, false, folderNames{})
+	}, false)
 	result := s3response.ListVersionsResult{
 		Name: in.Bucket, Prefix: in.Prefix, Delimiter: in.Delimiter, MaxKeys: in.MaxKeys,
 		KeyMarker: in.KeyMarker, VersionIdMarker: in.VersionIdMarker, NextKeyMarker: unlessEmpty(&page.NextMarker),
@@ -63,16 +59,15 @@ func (b *backend) ListObjectVersions(ctx context.Context, in *s3.ListObjectVersi
 func unlessEmpty(s *string) *string { return gateway.GetPtrFromString(aws.ToString(s)) }
 
 // list is versitygw's walk, made safe beside deletes and writes. Between any two of its steps a name
-// may vanish, or pass from a folder to an object or back. A page has every object that outlasted its listing.
-// It takes a folder's entries from names if they are there, and adds those that a later page could use.
-func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool, names folderNames) (gateway.WalkResults, error) {
+// may vanish, or pass from a folder to an object or back. A page has every object that outlasted it.
+func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool) (gateway.WalkResults, error) {
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
 		return gateway.WalkResults{}, err
 	}
 	b.listing <- struct{}{}
 	defer func() { <-b.listing }()
 	describe := b.FileToObj(*in.Bucket, owners)
-	page, err := gateway.Walk(ctx, pageOfFolders{b.openBucket(*in.Bucket), aws.ToString(in.Marker), names},
+	page, err := gateway.Walk(ctx, pageOfFolders{b.openBucket(*in.Bucket), b, *in.Bucket, aws.ToString(in.Marker)},
 		aws.ToString(in.Prefix), aws.ToString(in.Delimiter), aws.ToString(in.Marker), aws.ToInt32(in.MaxKeys),
 		func(key string, entry fs.DirEntry) (object s3response.Object, err error) {
 			// No folder is an object here: see objectPath.

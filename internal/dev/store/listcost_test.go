@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +12,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/versity/versitygw/s3response"
 )
 
 // A countedBucket counts the names that listings read from its folders, and the times that they look at one.
@@ -20,8 +20,8 @@ type countedBucket struct {
 	*testing.T
 	*backend
 	fs.FS
-	keys        []string
-	read, looks int
+	keys              []string
+	puts, read, looks int
 }
 
 type countedEntry struct {
@@ -60,6 +60,26 @@ func newCountedBucket(t *testing.T, objects int) *countedBucket {
 	return b
 }
 
+// put writes an object through the store, by each of its two ways in turn.
+func (b *countedBucket) put(key string) {
+	var err error
+	if b.puts++; b.puts%2 == 0 || b.putSmall(filepath.Join("bucket", key), describe(nil)) != nil {
+		_, err = b.PutObject(b.Context(), s3response.PutObjectInput{Bucket: new("bucket"), Key: &key, Body: strings.NewReader(""), ContentLength: new(int64)})
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.expect(key)
+}
+
+func (b *countedBucket) delete(key string) {
+	if _, err := b.DeleteObject(b.Context(), &s3.DeleteObjectInput{Bucket: new("bucket"), Key: &key}); err != nil {
+		b.Fatal(err)
+	}
+	b.keys = slices.DeleteFunc(b.keys, func(other string) bool { return other == key })
+}
+
+// add makes an object's file, as another program would.
 func (b *countedBucket) add(key string) {
 	path := filepath.Join("bucket", key)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -68,6 +88,10 @@ func (b *countedBucket) add(key string) {
 	if err := os.WriteFile(path, nil, 0o600); err != nil {
 		b.Fatal(err)
 	}
+	b.expect(key)
+}
+
+func (b *countedBucket) expect(key string) {
 	i, _ := slices.BinarySearch(b.keys, key)
 	b.keys = slices.Insert(b.keys, i, key)
 }
@@ -100,14 +124,24 @@ func (b *countedBucket) all(in s3.ListObjectsV2Input) (all []string) {
 	}
 }
 
+// Tamp's client asks for each page by its last key. A writer is busy in the folder meanwhile.
 func TestAListingReadsAFolderOnceHoweverManyPagesItHas(t *testing.T) {
 	const objects = 2 * minKeptNames
 	b := newCountedBucket(t, objects)
-	if listed := b.all(s3.ListObjectsV2Input{Prefix: new("a/"), MaxKeys: aws.Int32(20)}); !slices.Equal(listed, b.keys) {
-		t.Fatalf("listed %d of %d objects", len(listed), objects)
+	var listed []string
+	for in := (s3.ListObjectsV2Input{Prefix: new("a/"), MaxKeys: aws.Int32(20)}); ; {
+		keys, next := b.page(in)
+		if listed = append(listed, keys...); next == nil {
+			break
+		}
+		in.StartAfter = &keys[len(keys)-1]
+		b.put(*in.StartAfter + "+")
 	}
-	if b.read > 2*objects || b.looks > 20*objects || b.paused.names != 0 {
-		t.Errorf("listing %d objects read %d names, looked at %d, and still keeps %d", objects, b.read, b.looks, b.paused.names)
+	if !slices.Equal(listed, b.keys) {
+		t.Fatalf("listed %d of %d objects", len(listed), len(b.keys))
+	}
+	if b.read > 2*objects || b.looks > 20*objects {
+		t.Errorf("listing %d objects read %d names, and looked at %d", objects, b.read, b.looks)
 	}
 }
 
@@ -133,57 +167,55 @@ func TestPagesMissNoFolderThatSortsAmongLongerNames(t *testing.T) {
 	}
 }
 
-func TestKeptNamesServeOnlyTheNextPageOfTheirOwnListing(t *testing.T) {
-	b := newCountedBucket(t, minKeptNames)
-	two := aws.Int32(2)
-	_, token := b.page(s3.ListObjectsV2Input{MaxKeys: two})
-	b.add("a/0001+")
-	if keys, _ := b.page(s3.ListObjectsV2Input{MaxKeys: two, StartAfter: new("a/0001")}); keys[0] != "a/0001+" {
-		t.Errorf("a later listing has %q", keys)
+func TestEachPageShowsEveryEarlierWriteAndDelete(t *testing.T) {
+	b, random := newCountedBucket(t, minKeptNames+10), rand.New(rand.NewPCG(1, 0))
+	for range 600 {
+		name := fmt.Sprintf("a/%04d", random.IntN(6))
+		key := name + []string{"", "/x", "/y/z", "-", "-/x"}[random.IntN(5)]
+		clashes := func(other string) bool { return strings.HasPrefix(other, key+"/") || strings.HasPrefix(key, other+"/") }
+		if slices.Contains(b.keys, key) {
+			b.delete(key)
+		} else if !slices.ContainsFunc(b.keys, clashes) {
+			b.put(key)
+		}
+		after, delimiter := b.keys[random.IntN(8)], []string{"", "/"}[random.IntN(2)]
+		var want []string
+		for _, key := range b.keys[:50] {
+			if delimiter != "" {
+				key = "a/" + strings.SplitAfter(key[2:], "/")[0]
+			}
+			if key > after {
+				want = append(want, key)
+			}
+		}
+		want = slices.Compact(want)[:10]
+		if got, _ := b.page(s3.ListObjectsV2Input{Prefix: new("a/"), Delimiter: &delimiter, StartAfter: &after, MaxKeys: aws.Int32(10)}); !slices.Equal(got, want) {
+			t.Fatalf("after %q come %q, not %q", after, got, want)
+		}
 	}
-	if err := os.Remove("bucket/a/0002"); err != nil {
+}
+
+func TestAPageShowsAWriteThatIsYetToBeAnswered(t *testing.T) {
+	b := newCountedBucket(t, minKeptNames)
+	in := s3.ListObjectsV2Input{StartAfter: new("a/0001"), MaxKeys: aws.Int32(1)}
+	b.page(in)
+	if err := b.publish(new("bucket"), new("a/0001+"), func() error {
+		b.add("a/0001+")
+		if keys, _ := b.page(in); keys[0] != "a/0001+" {
+			t.Errorf("the page has %q", keys)
+		}
+		return nil
+	}); err != nil {
 		t.Fatal(err)
 	}
-	keys, next := b.page(s3.ListObjectsV2Input{MaxKeys: two, ContinuationToken: token})
-	if !slices.Equal(keys, []string{"a/0003", "a/0004"}) {
-		t.Errorf("the second page has %q", keys)
-	}
-	b.page(s3.ListObjectsV2Input{MaxKeys: two, ContinuationToken: next})
-	// The first is a repeat, or comes after a restart. The second is from an earlier release.
-	for _, token := range []string{*token, "a/0001"} {
-		if keys, _ := b.page(s3.ListObjectsV2Input{MaxKeys: two, ContinuationToken: &token}); !slices.Equal(keys, []string{"a/0001+", "a/0003"}) {
-			t.Errorf("the token %q gives %q", token, keys)
-		}
-	}
 }
 
-func TestAbandonedListingsKeepBoundedNames(t *testing.T) {
-	var paused pausedListings
-	names := folderNames{".": make([]fs.DirEntry, maxKeptNames/4)}
-	var tokens []string
-	for range 6 {
-		tokens = append(tokens, paused.pause("bucket", "key", names))
+func TestANewListingShowsAFileThatAnotherProgramHasAdded(t *testing.T) {
+	b := newCountedBucket(t, minKeptNames)
+	in := s3.ListObjectsV2Input{MaxKeys: aws.Int32(300)}
+	b.all(in)
+	b.add("a/0900+")
+	if listed := b.all(in); !slices.Equal(listed, b.keys) {
+		t.Errorf("listed %d of %d objects", len(listed), len(b.keys))
 	}
-	for i, token := range tokens {
-		if last, kept := paused.resume("bucket", token); last != "key" || (len(kept) > 0) != (i >= 2) {
-			t.Errorf("listing %d goes on after %q with %d folders", i, last, len(kept))
-		}
-	}
-}
-
-func TestKnownBugAListingByMarkerReadsAFolderForEachPage(t *testing.T) {
-	const objects = 2 * minKeptNames
-	b := newCountedBucket(t, objects)
-	for in, more := (&s3.ListObjectsInput{Bucket: new("bucket"), MaxKeys: aws.Int32(200)}), true; more; {
-		page, err := b.ListObjects(t.Context(), in)
-		if err != nil {
-			t.Fatal(err)
-		}
-		in.Marker, more = page.NextMarker, *page.IsTruncated
-	}
-	var wrong error
-	if b.read > 2*objects {
-		wrong = fmt.Errorf("listing %d objects read %d names", objects, b.read)
-	}
-	known.Bug(t, wrong)
 }

@@ -1,122 +1,211 @@
 package store
 
 import (
-	"crypto/rand"
 	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 )
 
-// A folder can only be read whole, and sorted. So that each page of a listing does not do that again, a page leaves the
-// names that it did not reach to the next, under its continuation token. They were read after the listing began, so they
-// include every object that outlasts it. A token whose names are gone still says where to go on.
+// A folder can only be read whole, and sorted. So that each page of a listing does not do that again, a large folder's
+// names are kept. Writes and deletes note which of them they have changed, and each page looks those up first.
+//
+// What another program does to the folder shows once its names are dropped, as they are when a listing enters it.
 
 const (
-	// A folder with fewer names left than this is read again.
 	minKeptNames = 1000
-	// Above this many names, about 500 MB, the listings that have waited longest lose theirs. The latest never does.
+	// Above this many names, about 500 MB, only the latest folder's are kept.
 	maxKeptNames = 4 << 20
 	keptFor      = time.Minute
-	// No key begins with this. A token that has names is this, an id, this again and the last key.
-	tokenMark = "/"
 )
 
 // A pageOfFolders serves the walk of one page.
 type pageOfFolders struct {
 	fs.FS
-	after string // The key at which the last page ended.
-	names folderNames
+	*backend
+	bucket string
+	after  string // The page has only later keys.
 }
-
-// folderNames holds the sorted entries of some folders.
-type folderNames map[string][]fs.DirEntry
 
 // Stat is called only on a folder that the walk has just read, only to learn that it is no object, and the walk
 // fails if it has gone. The bucket's own folder stands in for it.
 func (p pageOfFolders) Stat(string) (fs.FileInfo, error) { return fs.Stat(p.FS, ".") }
 
 // ReadDir leaves out the first names, if they have only keys of earlier pages.
-func (p pageOfFolders) ReadDir(folder string) (entries []fs.DirEntry, err error) {
-	entries, kept := p.names[folder]
-	if !kept {
-		if entries, err = fs.ReadDir(p.FS, folder); err != nil {
-			return nil, err
-		}
+func (p pageOfFolders) ReadDir(folder string) ([]fs.DirEntry, error) {
+	read := func() ([]fs.DirEntry, error) {
+		entries, err := fs.ReadDir(p.FS, folder)
 		// A name that is removed and made again while its folder is read may be read twice.
-		entries = slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() })
+		return slices.CompactFunc(entries, func(a, b fs.DirEntry) bool { return a.Name() == b.Name() }), err
 	}
-	if last, inside := keyWithin(folder, p.after); inside {
-		for len(entries) > 0 && entries[0].Name()+"/" < last && !strings.HasPrefix(last, entries[0].Name()+"/") {
-			entries = entries[1:]
+	path := filepath.Join(p.bucket, folder)
+	last, inside := strings.CutPrefix(p.after, folder+"/")
+	if folder == "." {
+		last, inside = p.after, p.after != ""
+	}
+	if !inside {
+		p.kept.drop(path)
+		return read()
+	}
+	entries, err := p.kept.entries(path, read, &p.changes)
+	name, _, _ := strings.Cut(last, "/")
+	return entries[firstFrom(entries, name):], err
+}
+
+// firstFrom returns the index of the first entry that may have a key at or after a name. The keys of a folder "a" come after "a-b".
+func firstFrom(entries []fs.DirEntry, name string) int {
+	for n := range len(name) {
+		if name[n] < '/' {
+			if i, found := findName(entries, name[:n]); found && entries[i].IsDir() {
+				return i
+			}
 		}
 	}
-	if len(entries) >= minKeptNames || kept {
-		p.names[folder] = entries
+	i, _ := findName(entries, name)
+	return i
+}
+
+func findName(entries []fs.DirEntry, name string) (int, bool) {
+	return slices.BinarySearchFunc(entries, name, func(e fs.DirEntry, name string) int { return strings.Compare(e.Name(), name) })
+}
+
+// keptFolders holds the names of the large folders that are being listed. Paths start with the bucket.
+type keptFolders struct {
+	mu     sync.Mutex
+	byPath map[string]*keptFolder
+}
+
+type keptFolder struct {
+	// These are guarded by the lock of all folders.
+	changed map[string]bool
+	size    int
+	expiry  *time.Timer
+
+	mu      sync.Mutex
+	entries []fs.DirEntry // Sorted, or nil until they are read. Replaced, never changed.
+}
+
+// note follows a change of a path, or of the folders above it.
+func (k *keptFolders) note(path string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for ; len(k.byPath) > 0 && path != "."; path = filepath.Dir(path) {
+		if f := k.byPath[filepath.Dir(path)]; f != nil {
+			f.changed[filepath.Base(path)] = true
+		}
+	}
+}
+
+func (k *keptFolders) drop(path string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.remove(path)
+}
+
+func (k *keptFolders) remove(path string) {
+	if f := k.byPath[path]; f != nil && f.expiry != nil {
+		f.expiry.Stop()
+	}
+	delete(k.byPath, path)
+}
+
+// watch returns a folder whose changes are noted from now on, until it is dropped.
+func (k *keptFolders) watch(path string) *keptFolder {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.byPath == nil {
+		k.byPath = map[string]*keptFolder{}
+	}
+	if k.byPath[path] == nil {
+		k.byPath[path] = &keptFolder{changed: map[string]bool{}}
+	}
+	return k.byPath[path]
+}
+
+// takeChanged returns the names that have changed since the last call, or nil if the folder has been dropped.
+func (k *keptFolders) takeChanged(path string, f *keptFolder) (changed map[string]bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.byPath[path] == f {
+		changed, f.changed = f.changed, map[string]bool{}
+	}
+	return changed
+}
+
+// keep follows the first read of a folder.
+func (k *keptFolders) keep(path string, f *keptFolder) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.byPath[path] != f {
+		return
+	}
+	f.size = len(f.entries)
+	total := 0
+	for _, other := range k.byPath {
+		total += other.size
+	}
+	for other := range k.byPath {
+		if total > maxKeptNames && other != path {
+			k.remove(other)
+		}
+	}
+	f.expiry = time.AfterFunc(keptFor, func() { k.drop(path) })
+}
+
+// entries returns a folder's entries as they are now.
+func (k *keptFolders) entries(path string, read func() ([]fs.DirEntry, error), inFlight *changes) (entries []fs.DirEntry, err error) {
+	f := k.watch(path)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// A change that is under way may show already. One that has ended by now was noted before it ended.
+	for _, path := range inFlight.paths() {
+		k.note(path)
+	}
+	changed := k.takeChanged(path, f)
+	if changed != nil && f.entries != nil {
+		entries, err = withChanges(path, f.entries, changed)
+	} else {
+		entries, err = read()
+	}
+	if err != nil || len(entries) < minKeptNames {
+		k.drop(path)
+		return entries, err
+	}
+	isNew := f.entries == nil
+	if f.entries = entries; isNew {
+		k.keep(path, f)
 	}
 	return entries, nil
 }
 
-func keyWithin(folder, key string) (rest string, inside bool) {
-	if folder == "." {
-		return key, true
+// withChanges returns a folder's entries, with some names looked up afresh.
+func withChanges(folder string, old []fs.DirEntry, changed map[string]bool) ([]fs.DirEntry, error) {
+	if len(changed) == 0 {
+		return old, nil
 	}
-	return strings.CutPrefix(key, folder+"/")
-}
-
-// pausedListings holds the names of the listings that are between pages.
-type pausedListings struct {
-	mu     sync.Mutex
-	oldest []*pausedListing
-	names  int
-}
-
-type pausedListing struct {
-	bucket, token string
-	names         folderNames
-	count         int
-	expiry        *time.Timer
-}
-
-// pause returns the token for the page after a key.
-func (l *pausedListings) pause(bucket, last string, names folderNames) string {
-	p := &pausedListing{bucket: bucket, token: tokenMark + rand.Text() + tokenMark + last, names: folderNames{}}
-	for folder, entries := range names {
-		if _, inside := keyWithin(folder, last); inside {
-			p.names[folder], p.count = entries, p.count+max(len(entries), minKeptNames)
+	entries := make([]fs.DirEntry, 0, len(old)+len(changed))
+	for _, name := range slices.Sorted(maps.Keys(changed)) {
+		i, found := findName(old, name)
+		if entries, old = append(entries, old[:i]...), old[i:]; found {
+			old = old[1:]
+		}
+		if info, err := os.Lstat(filepath.Join(folder, name)); err == nil {
+			entries = append(entries, changedEntry{fs.FileInfoToDirEntry(info), filepath.Join(folder, name)})
+		} else if !gone(err) {
+			return nil, err
 		}
 	}
-	if p.count == 0 {
-		return last
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for l.names += p.count; l.names > maxKeptNames && len(l.oldest) > 0; {
-		l.remove(0)
-	}
-	l.oldest, p.expiry = append(l.oldest, p), time.AfterFunc(keptFor, func() { l.resume(bucket, p.token) })
-	return p.token
+	return append(entries, old...), nil
 }
 
-// resume returns the key of a token, and takes its names if they are still here.
-func (l *pausedListings) resume(bucket, token string) (last string, names folderNames) {
-	rest, marked := strings.CutPrefix(token, tokenMark)
-	if !marked {
-		return token, folderNames{}
-	}
-	_, last, _ = strings.Cut(rest, tokenMark)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.IndexFunc(l.oldest, func(p *pausedListing) bool { return p.token == token && p.bucket == bucket }); i >= 0 {
-		return last, l.remove(i)
-	}
-	return last, folderNames{}
+// A changedEntry describes its file as it is when asked, as one that is read from a folder does.
+type changedEntry struct {
+	fs.DirEntry
+	path string
 }
 
-func (l *pausedListings) remove(i int) folderNames {
-	p := l.oldest[i]
-	p.expiry.Stop()
-	l.oldest, l.names = slices.Delete(l.oldest, i, i+1), l.names-p.count
-	return p.names
-}
+func (e changedEntry) Info() (fs.FileInfo, error) { return os.Lstat(e.path) }

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -39,11 +41,12 @@ func (b *backend) putSmall(path string, object smallObject) error {
 		return errUnusual
 	}
 	defer b.changes.endAlone(path)
+	defer b.kept.note(path)
 	b.folders.hold(path)
 	err := b.stageAndName(path, object)
 	b.folders.release(path)
 	if err != nil {
-		b.folders.prune(path)
+		b.prune(path)
 	}
 	return err
 }
@@ -157,4 +160,11 @@ func (c *changes) end(path string) {
 	if c.others[path] == 0 {
 		delete(c.others, path)
 	}
+}
+
+// paths returns those that are being changed.
+func (c *changes) paths() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.alone)), maps.Keys(c.others))
 }
