@@ -140,7 +140,7 @@ func TestAListingReadsAFolderOnceHoweverManyPagesItHas(t *testing.T) {
 	if !slices.Equal(listed, b.keys) {
 		t.Fatalf("listed %d of %d objects", len(listed), len(b.keys))
 	}
-	if b.read > 2*objects || b.looks > 20*objects {
+	if b.read > objects || b.looks > 20*objects {
 		t.Errorf("listing %d objects read %d names, and looked at %d", objects, b.read, b.looks)
 	}
 }

@@ -49,7 +49,7 @@ func (p pageOfFolders) ReadDir(folder string) ([]fs.DirEntry, error) {
 	}
 	if !inside {
 		p.kept.drop(path)
-		return read()
+		last = ""
 	}
 	entries, err := p.kept.entries(path, read, &p.changes)
 	name, _, _ := strings.Cut(last, "/")
@@ -161,9 +161,11 @@ func (k *keptFolders) entries(path string, read func() ([]fs.DirEntry, error), i
 	f := k.watch(path)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// A change that is under way may show already. One that has ended by now was noted before it ended.
-	for _, path := range inFlight.paths() {
-		k.note(path)
+	if f.entries != nil {
+		// A change that is under way may show already. One that has ended by now was noted before it ended.
+		for _, path := range inFlight.paths() {
+			k.note(path)
+		}
 	}
 	changed := k.takeChanged(path, f)
 	if changed != nil && f.entries != nil {
