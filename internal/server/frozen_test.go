@@ -16,6 +16,8 @@ import (
 // Five such senders take all the room that their host has for large bodies, so one of them waits for it.
 func TestAFrozenSenderOfAnHTTPBodyGivesUpItsRoom(t *testing.T) {
 	t.Parallel()
+	// net/http lingers for 500 ms over a connection whose body it left unread, which the check for leaks would find.
+	t.Cleanup(func() { time.Sleep(time.Second) })
 	for _, start := range []string{
 		"HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n100000\r\n",
 		"HTTP/1.1\r\nContent-Length: 16000000\r\n\r\n",
