@@ -126,7 +126,9 @@ func TestSeveralLostShardsLeaveRoomForAHealthyOne(t *testing.T) {
 						&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: token}}},
 						&tampv1.Call{Request: &tampv1.Call_Commit{Commit: &tampv1.CommitRequest{Token: token, Runs: runs}}})
 				}
-				for end := time.Now().Add(200 * time.Millisecond); time.Now().Before(end); {
+			}
+			receive := func() {
+				for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
 					frame, _ := cluster.Within(100 * time.Millisecond)
 					for _, call := range frame.Calls {
 						calls, bytes = calls+1, bytes+call.SizeVT()
@@ -138,13 +140,16 @@ func TestSeveralLostShardsLeaveRoomForAHealthyOne(t *testing.T) {
 			}
 			ask(0, uint64(8*min(lostBytes, 1)), bigRun(1000<<10))
 			ask(0, 9000)
+			receive()
 			for shard := uint32(1); shard < healthy; shard++ {
 				if lostBytes > 0 {
 					ask(shard, uint64(max(1, 200<<10/lostBytes)), bigRun(lostBytes))
 				}
 				ask(shard, 150)
 			}
+			receive()
 			ask(healthy, promised, bigRun(900))
+			receive()
 			if passed != 2*promised {
 				t.Errorf("beside calls of %d bytes, %d of the healthy shard's were sent", lostBytes, passed)
 			}

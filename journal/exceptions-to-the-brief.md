@@ -9,7 +9,7 @@ Time is never bought with safety: a node that cannot vouch for its disk still wa
 The leader sees the same in both. Granting the job again within a second would end a sound lease early in the second run, and the brief reassigns a job only after its lease expires. A shorter `--lease` shortens the wait.
 `TestAJobStartsWithinASecondThoughItsWorkerFrozeAtTheGrant` shows it.
 Having the worker confirm the grant only moves the question to the last message. A session that polls and never reads is the same case (`TestASessionThatNeverReadsIsGivenNoJob`): its transport takes the grant, as that of a busy worker does.
-Both [get jobs last](bugs/lost-leases-made-jobs-wait.md) once they have lost a lease.
+Both [get jobs last](bugs/lost-leases-made-jobs-wait.md) once they have lost a lease. [The full argument](bugs/starts-that-no-safe-fix-bounds.md) covers slow syncs too.
 
 **A job that has lost five leases is split, and a run that goes on losing them is quarantined.** Workers that die by chance and workers that the job kills leave the leader the same record. Granting it for ever would kill a worker with each lease.
 
@@ -17,7 +17,7 @@ Both [get jobs last](bugs/lost-leases-made-jobs-wait.md) once they have lost a l
 So a start takes at least one sync of a majority, and no bound holds when a sync has none. One slow disk of three is different, and is now checked: `TestJobsStartWithinASecondBesideOneSlowDisk`.
 
 **Nor always while each sync of a majority takes over half a second.** A sync covers only what was written before it began, and commits must be synced too. So a worker that becomes idle just after one has begun waits for it, and then for its grant's.
-On a disk that does one flush at a time nothing avoids that (`TestJobsStartWithinASecondWhileEverySyncIsSlow`). Holding entries back until claims arrive would help one shard, but a node's shards share its log.
+On a disk that does one flush at a time, no batching avoids that above two thirds of a second (`TestJobsStartWithinASecondWhileEverySyncIsSlow`). Holding entries back until claims arrive would help one shard, but a node's shards share its log.
 
 **With one of three members dead, a second that reboots waits.** Call the members A, B and C. A and B acknowledge a change that C has not got. A dies, and B comes back with a copy of its disk from before that change.
 B and C then hold exactly what they would if the change had never been made and B had merely rebooted. Serving in one case is serving in the other, which loses an acknowledged change although only B lost state.
