@@ -153,6 +153,8 @@ func (t keyType) parseStoredInteger(text string) (int64, error) {
 		return day.Unix() / secondsPerDay, err
 	case layout == "":
 		return strconv.ParseInt(text, 10, 64)
+	case layout == timeOfDay && text == endOfDayText && unit != 0:
+		return int64(24 * time.Hour / unit), nil
 	}
 	at, err := time.Parse(layout, text)
 	if err != nil || unit == 0 {

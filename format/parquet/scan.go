@@ -309,7 +309,11 @@ func (n *node) show(plain []byte) any {
 	case *footer.DateType:
 		return arrow.Date32(integer).FormattedString()
 	case *footer.TimeType:
-		return arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()]).Format(timeOfDay)
+		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
+		if at.Equal(endOfDay) {
+			return endOfDayText
+		}
+		return at.Format(timeOfDay)
 	case *footer.TimestampType:
 		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
 		if t.IsAdjustedToUTC {
@@ -332,7 +336,11 @@ func (n *node) show(plain []byte) any {
 const (
 	timeOfDay = "15:04:05.999999999"
 	localTime = "2006-01-02T" + timeOfDay
+	// DuckDB has this time of day too.
+	endOfDayText = "24:00:00"
 )
+
+var endOfDay = time.Unix(86400, 0).UTC()
 
 func uuidText(id []byte) string {
 	return fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])

@@ -167,6 +167,18 @@ func TestASeekFindsWhatAScanOfEverythingFinds(t *testing.T) {
 	})
 }
 
+func TestScanShowsTheEndOfADayAsSuch(t *testing.T) {
+	type clock struct {
+		K int64 `parquet:"k,time(microsecond)"`
+	}
+	tb := newTable("k")
+	tb.mustIngest(t, fileOf(t, clock{0}, clock{86_400_000_000}))
+	keys, err := parquet.KeyRange(tb.spec, "24:00:00", "24:00:00")
+	if rows := tb.scan(t, keys); err != nil || rows != `{"k":"24:00:00"}`+"\n" {
+		t.Errorf("the rows are %s: %v", rows, err)
+	}
+}
+
 func TestKeysAreReadAsScanShowsThem(t *testing.T) {
 	type decimals struct {
 		K int64 `parquet:"k,decimal(2:18)"`

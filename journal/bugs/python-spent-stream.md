@@ -5,10 +5,10 @@ A `flush` of several queries on one connection kept only the last one's rows, si
 
 **Cause.** Anything that Arrow can make a table of was taken, and an empty batch is allowed with a producer or in a `replace`.
 
-**Fix.** Rows that have no length of their own are refused if they turn out to be none.
+**Fix.** Rows that have no length of their own are refused if they turn out to be none. And `flush` reads each append before it takes the next from its iterable, as the last release did.
 
 **Cost.** A stream that is truly empty must be passed as a table.
 
-**Test.** `test_a_stream_that_is_spent_is_not_taken_for_no_rows`.
+**Tests.** `test_a_stream_that_is_spent_is_not_taken_for_no_rows`, `test_a_flush_reads_each_stream_before_it_asks_for_the_next`.
 
 **Not chosen.** Refusing every stream would stop loaders that work.

@@ -90,6 +90,8 @@ def _column(what: str, values: Any, count: int, kind: pa.DataType) -> pa.Chunked
     # A timestamp would cast to its own unit, which need not be seconds.
     if not (is_text if kind == pa.string() else pa.types.is_integer(found)):
         raise BadDataError(f"each {what} must be {kind}, and these are {found}; windows_of makes windows of times")
+    # Only then does a null among categories count.
+    column = column.cast(kind)
     if len(column) != count or column.null_count:
         raise BadDataError(f"there are {count} rows, and {len(column) - column.null_count} {what}s that are not null")
-    return column.cast(kind)
+    return column

@@ -201,11 +201,7 @@ class Client:
 
         It is no transaction: one append that fails holds up no other. A FlushError then has each one's outcome.
         """
-        parts = list(appends)
-        numbered = [(part.table, part.producer) for part in parts if part.producer]
-        if len(set(numbered)) < len(numbered):
-            raise ValueError("a flush commits in any order, so give each producer one append for each table")
-        outcomes = flush(self._nodes, self._write, parts)
+        outcomes = flush(self._nodes, self._write, appends)
         appended = [outcome for outcome in outcomes if isinstance(outcome, Appended)]
         if len(appended) < len(outcomes):
             raise FlushError(outcomes)

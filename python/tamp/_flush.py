@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import TypeVar
 
@@ -79,9 +79,13 @@ class _Part:
     leases: int = 0
 
 
-def flush(nodes: Nodes, write: Writer, appends: Sequence[Append]) -> list[Appended | Error]:
+def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Appended | Error]:
     """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
+    # Each is read before the next is made, which may end its stream.
     parts = list(map(_checked, appends))
+    numbered = [(part.append.table, part.append.producer) for part in parts if part.append.producer]
+    if len(set(numbered)) < len(numbered):
+        raise ValueError("a flush commits in any order, so give each producer one append for each table")
     patient_until = time.monotonic() + nodes.timeout
     while pending := [part for part in parts if part.outcome is None]:
         pause = 0.0

@@ -1,5 +1,6 @@
 """Takes the caller's rows in, so that what is stored is what they held."""
 
+import datetime as dt
 import sys
 from collections.abc import Sized
 from typing import Any
@@ -25,10 +26,10 @@ def _with_index(rows: Any) -> pa.Table:
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(rows, pandas.DataFrame):
         if all(name is None for name in rows.index.names):
-            return pa.Table.from_pandas(rows)
+            return _uncut(rows, pa.Table.from_pandas(rows))
         # An index that repeats a column, as set_index(drop=False) makes, needs no second copy.
         repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
-        return pa.Table.from_pandas(rows, preserve_index=not all(repeats))
+        return _uncut(rows, pa.Table.from_pandas(rows, preserve_index=not all(repeats)))
     table = rows if isinstance(rows, pa.Table) else pa.table(rows)
     if not table.num_rows and not isinstance(rows, Sized):
         # Taken for an empty batch, it would use up a sequence, or erase the cells that it replaces.
@@ -46,6 +47,21 @@ def _with_index(rows: Any) -> pa.Table:
                 f"the index {index['name']!r} is only in the table's pandas metadata, and would be lost; "
                 "append the DataFrame itself, or convert it with preserve_index=True"
             )
+    return table
+
+
+def _uncut(frame: Any, table: pa.Table) -> pa.Table:
+    """Arrow gives a column of objects the type of its first value, with microseconds at most, and cuts the rest to fit."""
+    for i, (dtype, field) in enumerate(zip(frame.dtypes, table.schema, strict=False)):
+        if dtype.kind != "O" or not pa.types.is_temporal(field.type) or getattr(field.type, "unit", "") == "ns":
+            continue
+        for value in frame.iloc[:, i].dropna():
+            has_time = pa.types.is_date(field.type) and isinstance(value, dt.datetime) and value.time() != dt.time()
+            if has_time or getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0):
+                raise BadDataError(
+                    f"column {field.name!r} has objects that Arrow would cut to {field.type}, such as {value!r}; "
+                    "convert it with pandas.to_datetime or to_timedelta"
+                )
     return table
 
 

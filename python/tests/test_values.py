@@ -1,10 +1,13 @@
 """Readers give the values that were stored, and a writer stores the values that it was given."""
 
+import contextlib
+import datetime as dt
 import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import duckdb
 import google_crc32c
 import pandas as pd
 import pyarrow as pa
@@ -15,6 +18,7 @@ import pytest
 from test_types import SAMPLES, TYPED, merged
 
 import tamp
+from tamp._rows import as_table
 
 Command = Callable[..., str]
 NAN = float("nan")
@@ -180,3 +184,32 @@ def test_a_file_declares_its_checksum(client: tamp.Client, command: Command, tab
     with client.snapshot(table) as snapshot, snapshot.filesystem.open_input_file(snapshot.files[0].path) as stored:
         want = google_crc32c.value(stored.read())
     assert json.loads(command("files", table, "--json"))["files"][0]["checksum"] == want
+
+
+def test_a_flush_reads_each_stream_before_it_asks_for_the_next(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    with duckdb.connect() as db:
+        client.flush(tamp.Append(table, db.sql(f"SELECT {k}::BIGINT AS k").arrow(), window=k) for k in range(3))
+    assert read(client, table) == [{"k": k} for k in range(3)]
+
+
+def test_a_null_among_the_categories_of_partitions_is_refused(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    with pytest.raises(tamp.BadDataError, match="not null"):
+        client.append(table, pa.table({"k": [1, 2]}), partition=pa.DictionaryArray.from_arrays([0, 1], ["a", None]))
+
+
+@pytest.mark.parametrize(
+    ("values", "is_cut"),
+    [
+        ([None, pd.Timestamp(1001)], True),
+        ([None, pd.Timedelta(1001)], True),
+        ([dt.date(2027, 1, 1), dt.datetime.fromisoformat("2027-01-01T12:00")], True),
+        ([pd.NaT, pd.Timestamp(1000)], False),
+        ([dt.date(2027, 1, 1), pd.NaT], False),
+    ],
+)
+def test_times_that_arrow_would_cut_are_refused(values: list[Any], is_cut: bool) -> None:
+    frame = pd.DataFrame({"k": [1, 2], "at": pd.Series(values, dtype=object)})
+    with pytest.raises(tamp.BadDataError, match="'at'.*cut") if is_cut else contextlib.nullcontext():
+        as_table(frame)
