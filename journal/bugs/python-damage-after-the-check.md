@@ -9,6 +9,7 @@ Local copies and seeks read the same way. The checksums are part of the fragment
 This replaces three narrower guards: the comparison of two footers, the trial of a long range, and the reliance on mimalloc.
 
 **Cost.** Up to 64 KiB more for each range, a checksum of what is read, and 4 bytes of memory for each 32 KiB. A process that has just read waits about 0.1 s at its exit, also after small files.
+On a busy machine with a local store, 500 small files took 2.1 s to open and 0.95 s to read, against 1.0 and 0.42. Eight files of 2 million rows with no seal took as long to open, and 0.23 s to read against 0.13.
 
 **Tests.** `test_damage_after_the_check_of_a_file_with_no_seal_is_an_error`, `test_damage_after_the_check_of_a_seal_is_an_error`, `test_a_fragment_that_is_pickled_alone_takes_no_other_footer`, `test_a_union_of_datasets_is_not_read_across_a_fork`.
 

@@ -4,7 +4,9 @@
 
 **Cause.** To [compare page headers](parquet-damaged-page-header.md), pyarrow reads a sealed file of over 1 MiB through a Python file, and it holds one lock across each seek and read. Each open also asks for the size.
 
-**Fix.** A dataset notes which columns its scan reads. When pyarrow asks for a range, the file fetches up to 15 that will follow, joined as pyarrow joins them: those of the same row group, and with no filter up to 32 MiB of later ones. The object stays open, so its size is not asked again.
+**Fix.** A dataset notes which columns its scan reads. When pyarrow asks for a range, the file fetches its neighbours too, up to 15 ahead, joined as pyarrow joins them: those of the same row group, and with no filter up to 32 MiB of later ones. The object stays open, so its size is not asked again.
+
+The same 20 columns then took 0.37 s.
 
 **Cost.** A scan that is given up may have fetched that much in vain, and so may two scans of other columns that share a dataset.
 

@@ -51,12 +51,17 @@ class Plan:
         if self._ranges[at : at + 1] != [read]:
             return
         self._begun.add(at)
+        # pyarrow's threads race for the file, so a row group's ranges come in any order.
+        near = [
+            other for other in range(max(at - _RANGES_AHEAD, 0), at) if self._groups[other][1] == self._groups[at][0]
+        ]
         size = 0
         for later in range(at + 1, min(at + _RANGES_AHEAD, len(self._ranges))):
-            start, end = self._ranges[later]
-            size += end - start
+            size += self._ranges[later][1] - self._ranges[later][0]
             if self._groups[later][0] != self._groups[at][1] and (self._is_filtered or size > _BYTES_AHEAD):
-                return
-            if later not in self._begun:
-                self._begun.add(later)
-                yield start, end
+                break
+            near.append(later)
+        for other in near:
+            if other not in self._begun:
+                self._begun.add(other)
+                yield self._ranges[other]

@@ -21,6 +21,7 @@ from test_ranges import Gateway, Store, sealed_file, serving
 
 import tamp
 from tamp import _opening, _seal
+from tamp._ahead import Plan, Wanted
 from tamp._crc64 import Crc64
 from tamp._dataset import files_dataset
 from tamp._options import Options
@@ -205,3 +206,12 @@ def test_nothing_is_fetched_ahead_that_the_scan_does_not_read(
         assert dataset.to_table(["a", "c"], filter) == ds.dataset(rows).to_table(["a", "c"], filter)
     chunks = [footer.row_group(group).column(leaf) for group in range(5 if filter is None else 1) for leaf in (0, 2)]
     assert asked == {(start, end - 1) for start, end in map(_seal.range_of, chunks)}
+
+
+def test_a_row_groups_ranges_are_foreseen_whichever_is_read_first() -> None:
+    sink, wanted = pa.BufferOutputStream(), Wanted()
+    pq.write_table(pa.table({name: range(20_000) for name in "abc"}), sink)
+    footer, wanted.columns = pq.read_metadata(pa.BufferReader(sink.getvalue())), frozenset("ac")
+    for first, second in itertools.permutations(_seal.range_of(footer.row_group(0).column(leaf)) for leaf in (0, 2)):
+        plan = Plan(footer, wanted)
+        assert [list(plan.after(first)), list(plan.after(second))] == [[second], []]
