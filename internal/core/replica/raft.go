@@ -79,6 +79,10 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	default:
 		return
 	}
+	if kind == pb.MsgPreVoteResp && m.GetReject() && r.election.state == raft.StatePreCandidate {
+		// The refusal may bring a higher term, but that is no sign of a leader. So the next try stays as near as it was.
+		defer func(timer uint64) { r.election.timer = timer }(r.election.timer)
+	}
 	switch {
 	case kind == pb.MsgSnap:
 		r.receiveOffer(p, m)
