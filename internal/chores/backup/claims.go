@@ -144,7 +144,7 @@ func (c *Claims) Needed(ctx context.Context, fresh bool) (func(path string) erro
 		}
 		for _, m := range seen.missing {
 			if !isOwn || name.Counter <= m.through {
-				return fmt.Errorf(`the exported backup %s may name them, and is missing; put it back, or run "tamp backup delete" on it`, m.id)
+				return fmt.Errorf(`backup %s may name them, and is missing; put it back, or run "tamp backup delete" on it`, m.id)
 			}
 		}
 		return seen.inBackup(path)
@@ -234,10 +234,10 @@ func (in Info) needsFiles() bool {
 	return in.Complete() || in.Claimed() && (in.hasParts() || in.marked && !in.deleted)
 }
 
-// missing returns the watched backups whose files neither a hold nor the listing accounts for.
+// missing returns the watched or noted backups whose files neither a hold nor the listing accounts for.
 func (c *Claims) missing(ctx context.Context, vault *Vault, v claimsView, stored []Info) (missing []missingBackup, err error) {
-	watched, err := vault.watched(ctx, c.genesis.GetClusterId(), stored)
-	for _, in := range watched {
+	missable, err := vault.missable(ctx, c.genesis.GetClusterId(), stored)
+	for _, in := range missable {
 		if err == nil && !v.holds(in.ID) && !in.needsFiles() {
 			m := missingBackup{id: in.ID, through: math.MaxUint64}
 			if in.ID.Cluster != c.genesis.GetClusterId() {

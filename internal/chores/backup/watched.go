@@ -21,6 +21,21 @@ func (v *Vault) watched(ctx context.Context, cluster uint64, stored []Info) (inf
 	return infos, err
 }
 
+// missable is watched, with the backups that this cluster, or one that may be related, has noted as missing.
+func (v *Vault) missable(ctx context.Context, cluster uint64, stored []Info) ([]Info, error) {
+	infos, err := v.watched(ctx, cluster, stored)
+	for _, in := range stored {
+		if err != nil || !in.Missing() || lists(infos, in.ID) {
+			continue
+		}
+		var stranger bool
+		if stranger, err = v.records(cluster).OriginsDiffer(ctx, in.ID.Cluster); !stranger {
+			infos = append(infos, in)
+		}
+	}
+	return infos, err
+}
+
 func lists(infos []Info, id ID) bool {
 	return slices.ContainsFunc(infos, func(in Info) bool { return in.ID == id })
 }
@@ -93,8 +108,8 @@ func (r *registrar) isStranger(ctx context.Context, vault *Vault, v view, cluste
 
 // giveUpWatched forgets those that a listing lacks.
 func (v *Vault) giveUpWatched(ctx context.Context, cluster uint64, stored []Info) error {
-	watched, err := v.watched(ctx, cluster, stored)
-	for _, in := range watched {
+	missable, err := v.missable(ctx, cluster, stored)
+	for _, in := range missable {
 		if err == nil && !in.exists() {
 			err = v.forget(ctx, cluster, in.ID)
 		}

@@ -234,3 +234,31 @@ func TestARequestedBackupOutlastsALeaderThatLacksTheFrozenState(t *testing.T) {
 		}
 	})
 }
+
+// Its note is all that is left of it, so it may have been exported by an earlier release, or restored from.
+func TestARestoreKeepsTheFilesOfALaterBackupThatIsListedAsMissing(t *testing.T) {
+	for _, end := range []string{"deleting", "accepting"} {
+		t.Run(end, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				c.keepBackups(2)
+				files, source, id := c.ingest(2), c.backUp(), c.backUp()
+				c.takeAway(id)
+				c.wantMissing(id)
+				c.stop()
+				c = c.restore(source).settled()
+				c.resumeDeleting()
+				c.merge()
+				c.deleteBackup(source)
+				c.wantAfterAWhile(kept, files...)
+				c.wantMissing(id)
+				if end == "deleting" {
+					c.deleteBackup(id)
+				} else {
+					c.acceptStore()
+				}
+				c.wantAfterAWhile(deleted, files...)
+				c.wantMissing()
+			})
+		})
+	}
+}
