@@ -7,7 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -142,8 +144,15 @@ func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
 }
 
 // HeldBackups returns the ids of the backups whose files the cluster holds, whether or not the store has them.
+// A node of an earlier release names none, since it lets go of a backup that the store lacks.
 func (c *Client) HeldBackups(ctx context.Context) ([]string, error) {
-	held, err := unary(ctx, c, tampv1.TampClient.ListHeldBackups, &tampv1.ListHeldBackupsRequest{})
+	var held *tampv1.HeldBackups
+	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
+		if held, err = n.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{}); status.Code(err) == codes.Unimplemented {
+			return nil
+		}
+		return err
+	})
 	return held.GetIds(), err
 }
 

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -84,7 +82,7 @@ func (b backups) list(ctx context.Context, out *console, cluster connectFlags) (
 		held, err = conn.HeldBackups(ctx)
 		return err
 	})
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil {
 		fmt.Fprintf(out.stderr, "A backup that has gone missing may be left out, since the cluster has not said which it holds: %s\n", trouble(err))
 	}
 	infos, _, err := b.ListWithHeld(ctx, b.cluster.GetClusterId(), held)
