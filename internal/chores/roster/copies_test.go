@@ -1,7 +1,6 @@
 package roster_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -228,10 +226,6 @@ func TestAClusterThatGoesOnRemovesARehearsalsNoteOfAMove(t *testing.T) {
 		time.Sleep(time.Minute)
 		c = c.override(c.snapshot())
 		time.Sleep(time.Minute)
-		var wrong error
-		if trouble := c.status().StoreTrouble; trouble != "" {
-			wrong = errors.New(trouble)
-		}
-		known.Bug(c.T, wrong)
+		c.wantTrouble("")
 	})
 }

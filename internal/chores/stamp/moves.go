@@ -30,12 +30,41 @@ func (r Records) NoteLeft(ctx context.Context, storeAccepted uint64) error {
 }
 
 // Left reports whether the cluster left this store after its settings had this store_accepted.
-func (r Records) Left(ctx context.Context, storeAccepted uint64) (left bool, err error) {
+func (r Records) Left(ctx context.Context, storeAccepted uint64) (bool, error) {
+	notes, err := r.leftAfter(ctx, storeAccepted)
+	return len(notes) > 0, err
+}
+
+func (r Records) leftAfter(ctx context.Context, storeAccepted uint64) (notes []string, err error) {
 	err = r.Store.Walk(ctx, r.left(), func(object s3store.Entry) {
-		at, err := strconv.ParseUint(strings.TrimPrefix(object.Path, r.left()), 10, 64)
-		left = left || err == nil && at > storeAccepted
+		if at, err := strconv.ParseUint(strings.TrimPrefix(object.Path, r.left()), 10, 64); err == nil && at > storeAccepted {
+			notes = append(notes, object.Path)
+		}
 	})
-	return left, err
+	return notes, err
+}
+
+// dropOthersLeaving follows a stamp. It removes the notes of moves that shard 0 never decided, which a rehearsal has left.
+func (s *Stamper) dropOthersLeaving(ctx context.Context, v view) error {
+	if s.id != catalog.BackupShard || !v.everTied() {
+		return nil
+	}
+	store, err := s.open(v.settings.GetStore())
+	if err != nil {
+		return err
+	}
+	notes, err := s.records(store, v).leftAfter(ctx, v.settings.GetStoreAccepted())
+	if err != nil || len(notes) == 0 {
+		return err
+	}
+	// A move is decided before its note is written.
+	var now view
+	if err := s.shard.Read(ctx, s.into(&now)); err != nil || now.settings.GetStoreAccepted() != v.settings.GetStoreAccepted() {
+		return err
+	}
+	// Any that are left are found again next time.
+	store.Delete(ctx, notes)
+	return nil
 }
 
 // A move and an operator's acceptance of a store both raise store_accepted, but only the second gives up what the store lacks.

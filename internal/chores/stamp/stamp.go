@@ -390,7 +390,7 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil || s.env.Now().Sub(s.reconciledAt).Abs() < stampEvery {
 		return rest, err
 	}
-	return rest, s.reconcile(ctx, v, &wire.StampStep{})
+	return rest, errors.Join(s.reconcile(ctx, v, &wire.StampStep{}), s.dropOthersLeaving(ctx, v))
 }
 
 // acceptanceStands reports false if a cold start has ended the acceptance that the view has. A new leader logs that before its first command.
