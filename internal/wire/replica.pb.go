@@ -611,7 +611,7 @@ type ReplicaMessage struct {
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
 	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
-	// Only in a group of five: the latest generation that the sender knows of each seat, by rising id. An earlier release sends none.
+	// The latest generation that the sender knows of each seat, by rising id. An earlier release sends none.
 	Generations   []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -429,7 +429,7 @@ func (x *ShardMessage) GetMessage() *ReplicaMessage {
 // Shows that parcels are arriving.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first receipt only: the moves that the receiver knows of.
+	// The moves that the receiver knows of. An earlier release sends and reads them in the first receipt only.
 	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
 	// In the first receipt only. An earlier release drops pieces.
 	TakesPieces bool `protobuf:"varint,2,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`

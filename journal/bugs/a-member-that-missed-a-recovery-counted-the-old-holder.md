@@ -5,13 +5,11 @@
 **Cause.** A barrier ends a recovery with replies from three of the four others. The fourth never heard of the new generation, since a message named only those of its two ends. It could then be elected by the old holder and by a member that refuses the old holder.
 The random tests had no holder that ran on unheard through a whole recovery and then met a partition.
 
-**Fix.** In a group of five, each message names all the generations that its sender knows. They are stored in the same write as its entries, so whoever holds the barrier refuses the old holder, and every later leader holds it.
+**Fix.** Each message names all the generations that its sender knows. They are stored in the same write as its entries, so whoever holds the barrier refuses the old holder, and every later leader holds it.
 A snapshot is frozen after its offer, so an offer now ends when its donor learns of a generation.
 
 **Test.** `TestAMemberThatMissedARecoveryDoesNotCountTheOldHolder`, `TestAnOfferEndsWhenItsDonorHearsOfARecovery`, and the random `TestNothingAppliedIsLostWhileRunningHoldersAreReplaced`, of which 5 seeds in 400 failed before and none in 4,000 after.
 
-**Cost.** About 100 bytes in each message of a group of five. A replaced machine that returns, and reaches a member that has never heard from its successor, makes the successor recover again. Earlier releases neither send nor read the generations, so the gap stays until all members are upgraded.
+**Cost.** About 20 bytes for each seat in each message. It let [a replaced machine unseat its successor](a-replaced-machine-kept-its-successor-recovering.md) until that was mended. Earlier releases neither send nor read the generations, so the gap stays until all members are upgraded.
 
 **Wrong guess.** The first scenario passed without the fix: the old holder could hear a member that knew, and so stopped.
-
-**Failed attempt.** For snapshots, a candidate that learnt of a generation forgot its votes. That delayed elections, and hid the weakness that `TestFaultsExposeARecoveryThatKeepsItsOwnTermAndVote` must find.

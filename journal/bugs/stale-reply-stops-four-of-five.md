@@ -10,6 +10,6 @@ It had stored this census's generation while the other still had its disk, so it
 
 **Rejected.** Asking for two witnesses in five. A witness can learn of a generation second-hand, after it has helped a lower one to recover.
 
-**Cost.** None seen. Members of an earlier release ignore the numbers.
+**Cost.** The older rule had also kept replies fresh by chance, so this one widened [another loss](a-lost-disks-acknowledgement-still-counted.md), which is now fixed. Members of an earlier release ignore the numbers.
 
 **Tests.** `TestFourOfFiveResumeAfterAPowerCutThoughOneThatRepliedIsDead`, `TestAnUnknownGenerationCountsOnlyIfItWasAskedAfterTheOthersReplied`.

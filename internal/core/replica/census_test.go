@@ -10,31 +10,26 @@ import (
 func TestACensusDoesNotCountAGenerationThatNobodyElseKnows(t *testing.T) {
 	for seed := range uint64(16) {
 		w := running(t, seed, 5)
-		cut := func(on bool, n *node, others ...*node) {
-			for _, other := range others {
-				w.cut[n.id][other.id], w.cut[other.id][n.id] = on, on
-			}
-		}
 		followers := w.followers()
 		old, wiped, rest := followers[0], followers[1], []*node{w.leader(), followers[2], followers[3]}
 		old.crash()
 		to := w.beginCensus(t, old)
-		cut(true, to, rest...)
-		cut(true, wiped, rest...)
+		w.sever(true, to, rest...)
+		w.sever(true, wiped, rest...)
 		wiped.reboot()
 		wiped.start()
 		w.run(time.Second)
 		w.require(t, len(to.replica.Status().WaitingFor) == len(rest), "the census has not had exactly one reply")
 
-		cut(true, to, wiped)
+		w.sever(true, to, wiped)
 		wiped.loseDisk(fakeDisk{version: wiped.disk.version})
-		cut(false, wiped, rest...)
+		w.sever(false, wiped, rest...)
 		wiped.start()
 		w.run(2 * time.Second)
 		w.require(t, !wiped.recovering(), "the wiped member has not recovered")
 
 		// The wiped member, the old holder and the last of the rest are a majority that knows nothing of the census.
-		cut(false, to, rest[:2]...)
+		w.sever(false, to, rest[:2]...)
 		w.run(2 * time.Second)
 		w.require(t, to.recovering(), "the census counted a reply that its sender has forgotten")
 

@@ -135,8 +135,7 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 func (r *Replica) tickLeader(now time.Duration) {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
 	if !r.heardMajority(timing.ResignTicks) {
-		r.startRaft()
-		r.announceResignation()
+		r.resign()
 		return
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -168,6 +167,11 @@ func (r *Replica) tickRaft() {
 // Beats reports whether this is a leader whose last Tick made heartbeats.
 func (r *Replica) Beats() bool {
 	return r.leads() && r.election.raftTicks%timing.HeartbeatTicks == 0
+}
+
+func (r *Replica) resign() {
+	r.startRaft()
+	r.announceResignation()
 }
 
 // announceResignation spares the followers their timeout, if they can still hear this member.

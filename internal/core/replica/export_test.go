@@ -14,7 +14,11 @@ func (r *Replica) SettleForMajority() {
 }
 
 // KeepOwnTermAndVote weakens a recovery that has just ended: it takes the log, but not the term and vote.
+// A candidate's own guard against a forgotten vote would hide that, so it is off too.
 func (r *Replica) KeepOwnTermAndVote(disk *wire.DiskState) {
+	for _, p := range r.peers {
+		p.votedIn = 0
+	}
 	if !r.disk.next.start {
 		return
 	}

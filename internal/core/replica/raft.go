@@ -75,7 +75,11 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 		if m.GetTerm() == r.log.term {
 			p.heardAt = r.ticks
 		}
-	case pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgReadIndex:
+	case pb.MsgVoteResp:
+		if !m.GetReject() {
+			p.votedIn = max(p.votedIn, m.GetTerm())
+		}
+	case pb.MsgVote, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgReadIndex:
 	default:
 		return
 	}

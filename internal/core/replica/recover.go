@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -80,10 +82,14 @@ func (r *Replica) learn(p *peer, generation *wire.Generation) {
 			r.census.Forget(p.id) // The disk that replied may be lost, and with it the refusal of this seat's earlier generations.
 		}
 		r.route()
+		if !recovery.SameGeneration(known, generation) {
+			r.discount(p)
+		}
 	}
 }
 
-// learnAll takes another member's word on the peers' seats.
+// learnAll takes another member's word on the peers' seats. Every message brings it, and it is taken first. So a member learns
+// of a recovery before it counts a reply from one that knows of it, and before it stores its barrier, which every later leader has.
 func (r *Replica) learnAll(generations []*wire.Generation) {
 	if len(generations) == len(r.generations) {
 		for _, p := range r.peers {
@@ -92,11 +98,16 @@ func (r *Replica) learnAll(generations []*wire.Generation) {
 	}
 }
 
-// usesBarriers is false in a group of three, where a barrier would need both of the others, as the census does.
-//
-// A barrier lets a recovery end though one member has not heard of it. So every message then names all the generations that its
-// sender knows. No later leader lacks the barrier, and so none counts the seat's earlier holder, which may still be running.
-func (r *Replica) usesBarriers() bool { return len(r.peers) > 2 }
+// discount keeps a seat's earlier generation out of any majority that is not yet whole. The members that would complete it may
+// have answered the seat's census before they voted or stored the entry. Raft cannot take back one reply, so it starts again.
+func (r *Replica) discount(p *peer) {
+	switch {
+	case r.leads() && r.raft.Status().Progress[p.id].Match > r.log.commit:
+		r.resign()
+	case r.election.state == raft.StateCandidate && p.votedIn == r.log.term:
+		r.startRaft()
+	}
+}
 
 // beginRecovery starts a new generation. Its first write removes the sync marker, before anyone hears of it.
 func (r *Replica) beginRecovery() {
@@ -156,7 +167,8 @@ func (r *Replica) tickRecovery() {
 
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
-	if r.leads() && r.usesBarriers() && p.barrier.Term != r.log.term && r.propose(nil) {
+	// In a group of three, a barrier would need both of the others, as the census does.
+	if r.leads() && len(r.peers) > 2 && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
 	}
 }

@@ -75,6 +75,8 @@ type peer struct {
 	barrier position
 	// The peer asked at tick heldAt that the entries after held be kept.
 	held, heldAt uint64
+	// votedIn is the last term in which the peer gave this replica its vote.
+	votedIn uint64
 	// Only on a leader: the ticks of the peer's last reply and of the last snapshot offered to it.
 	heardAt, offeredAt uint64
 	pace               pace
@@ -277,10 +279,7 @@ func (r *Replica) peer(id uint64) *peer {
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
-		m.Punctual = r.lateness.Punctual()
-		if r.usesBarriers() {
-			m.Generations = slices.Clone(r.generations)
-		}
+		m.Punctual, m.Generations = r.lateness.Punctual(), slices.Clone(r.generations)
 	}
 	return envelope{to: p.member, message: m}
 }

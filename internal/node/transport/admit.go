@@ -51,9 +51,8 @@ func (t *Transport) Process(member uint64) uint64 {
 
 // admit refuses a caller that is not the member's own process. It learns the move of one that is.
 func (t *Transport) admit(ctx context.Context, from *peer, g *wire.Greeting) error {
-	if known := t.cfg.Addresses.move(g.From); g.Move.GetNumber() < known.GetNumber() {
-		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced. "+
-			"If that was a mistake, stop the node there, and restart this one with its own address in --advertise", t.name(g.From), known.Address)
+	if err := t.checkNotReplaced(g); err != nil {
+		return err
 	}
 	a := &from.admission
 	if g.Process != 0 && a.admitted.Load() == g.Process {
@@ -83,6 +82,14 @@ func (t *Transport) admit(ctx context.Context, from *peer, g *wire.Greeting) err
 		t.cfg.Addresses.learn(g.Move)
 	}
 	a.admitted.Store(g.Process)
+	return nil
+}
+
+func (t *Transport) checkNotReplaced(g *wire.Greeting) error {
+	if known := t.cfg.Addresses.move(g.From); g.Move.GetNumber() < known.GetNumber() {
+		return status.Errorf(codes.PermissionDenied, "member %s has moved to %s, so this node has been replaced. "+
+			"If that was a mistake, stop the node there, and restart this one with its own address in --advertise", t.name(g.From), known.Address)
+	}
 	return nil
 }
 

@@ -195,6 +195,7 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 		var receipt *wire.Receipt
 		receipt, err = stream.Recv()
 		l.backlog.arrived.Store(receipt.GetParcels())
+		l.peer.addresses.learn(receipt.GetMoves()...)
 	}
 	cancel(err)
 	return context.Cause(ctx)

@@ -101,7 +101,7 @@ func (s *Service) Carry(stream wire.Peer_CarryServer) error {
 	s.supersede(streamKey{first.Greeting.From, first.Lane}, in)
 	t.redial(first.Greeting.From)
 	// Only returning ends a stream, so a blocked Recv needs a goroutine other than this one.
-	go func() { in.close(s.receive(first.Greeting.From, stream, in)) }()
+	go func() { in.close(s.receive(t, first.Greeting, stream, in)) }()
 	return <-in.end
 }
 
@@ -128,16 +128,19 @@ func (in *inbound) close(err error) {
 	}
 }
 
-func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound) error {
+func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_CarryServer, in *inbound) error {
 	var (
 		confirmed time.Time
 		pieces    assembly
 		parcels   uint64
 	)
-	receipt := &wire.Receipt{Moves: s.receiver.Transport().cfg.Addresses.Moves(), TakesPieces: true, HasHeartbeatLane: true}
+	receipt := &wire.Receipt{TakesPieces: true, HasHeartbeatLane: true}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
-			confirmed, receipt.Parcels = time.Now(), parcels
+			if err := t.checkNotReplaced(caller); err != nil {
+				return err
+			}
+			confirmed, receipt.Parcels, receipt.Moves = time.Now(), parcels, t.cfg.Addresses.Moves()
 			if err := stream.Send(receipt); err != nil {
 				return err
 			}
@@ -152,7 +155,7 @@ func (s *Service) receive(from uint64, stream wire.Peer_CarryServer, in *inbound
 		}
 		in.mu.Lock()
 		if !in.ended && parcel != nil {
-			s.receiver.Deliver(from, parcel)
+			s.receiver.Deliver(caller.From, parcel)
 			parcels++
 		}
 		in.mu.Unlock()

@@ -1,0 +1,132 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func (w *world) sever(on bool, n *node, others ...*node) {
+	for _, other := range others {
+		w.cut[n.id][other.id], w.cut[other.id][n.id] = on, on
+	}
+}
+
+// One follower stores an entry, loses its disk, and hears from another that lacks the entry. That one then stores it too.
+// The two acknowledgements must not make a majority, for the leader's own copy is about to go: of three it was never synced,
+// and of five its disk is lost.
+func TestAnAcknowledgementFromALostDiskStopsCounting(t *testing.T) {
+	for seed := range uint64(32) {
+		size, leaderHears := 3+2*int(seed%2), seed/2%2 == 1
+		w := running(t, seed, size)
+		w.writing, w.reading = 0, 0
+		w.run(time.Second)
+		leader, followers := w.leader(), w.followers()
+		wiped, rest, late := followers[0], followers[1:], followers[size-2]
+		if size == 3 {
+			leader.stalledUntil = w.now + time.Minute
+		}
+		w.sever(true, leader, rest...)
+		w.writing = 1
+		w.run(75 * ms)
+		w.writing = 0
+
+		w.cut[leader.id][wiped.id], w.cut[wiped.id][leader.id] = true, !leaderHears
+		wiped.loseDisk(fakeDisk{})
+		wiped.start()
+		w.require(t, w.runUntil(time.Second, func() bool { return slices.Equal(wiped.replica.Status().WaitingFor, []uint64{leader.id}) }), "the others have not replied")
+		w.sever(true, wiped, late)
+		w.sever(false, leader, late)
+		w.run(150 * ms)
+
+		w.isolate(leader, true, true)
+		w.run(10 * ms)
+		leader.crash()
+		if size == 5 {
+			leader.loseDisk(fakeDisk{})
+		}
+		leader.stalledUntil, w.writing, w.reading = 0, 1, 0.2
+		w.part(late)
+		leader.start()
+		w.run(3 * time.Second)
+		w.heal()
+		w.require(t, w.progresses(5*time.Second), "the group is not whole again")
+	}
+}
+
+func TestAVoteFromALostDiskStopsCounting(t *testing.T) {
+	w := running(t, 1, 5)
+	followers := w.followers()
+	candidate, wiped, other := followers[0], followers[1], followers[2]
+	w.isolate(candidate, true, true)
+	known := slices.Clone(candidate.replica.GenerationsOnTheWire())
+	later := slices.Clone(known)
+	later[wiped.id-1] = &wire.Generation{Generation: known[wiped.id-1].Generation + 1, Seat: wiped.id, Holder: wiped.id}
+	term := candidate.replica.Status().Term + 1
+	grant := func(from *node, kind pb.MessageType, generations []*wire.Generation) {
+		candidate.deliver(func() {
+			candidate.replica.Receive(w.now, from.id, &wire.ReplicaMessage{
+				From: known[from.id-1], To: known[candidate.id-1], Generations: generations,
+				Body: &wire.ReplicaMessage_Raft{Raft: &wire.RaftMessage{Type: int32(kind), Term: term}},
+			})
+		})
+		w.run(10 * ms)
+	}
+	w.run(time.Second)
+	grant(wiped, pb.MsgPreVoteResp, known)
+	grant(other, pb.MsgPreVoteResp, known)
+	w.require(t, candidate.replica.Status().Term == term, "the member has not asked for votes")
+	grant(wiped, pb.MsgVoteResp, known)
+	grant(other, pb.MsgVoteResp, later)
+	w.require(t, candidate.replica.Status().State != tampv1.ReplicaState_REPLICA_STATE_LEADER, "a forgotten vote has counted")
+}
+
+// newQuorumStorm aims at majorities that never exist at one time: entries and votes travel slowly, a member that has just
+// acknowledged or voted is likely to lose its disk, and leaders stall and then fail.
+func newQuorumStorm(seed uint64) *storm {
+	s := &storm{world: newWorld(seed, 3+2*int(seed%2)), calm: true}
+	s.writing, s.reading = 0.3, 0.05
+	lose := func(n *node) {
+		if s.mayLose(n) {
+			n.loseDisk(fakeDisk{})
+		}
+		n.crash()
+		n.stalledUntil = 0
+		n.start()
+	}
+	var round func()
+	round = func() {
+		s.heal()
+		if s.now >= stormTime-3*time.Second {
+			return
+		}
+		s.after(s.about(1500*ms), round)
+		first, leader := pick(s.world, s.nodes...), s.leader()
+		if leader == nil || leader == first {
+			return
+		}
+		if s.chance(0.5) {
+			leader.stalledUntil = s.now + time.Second
+		}
+		s.part(leader, first)
+		s.after(s.about(60*ms), func() {
+			s.part(leader)
+			lose(first)
+		})
+		for _, at := range []time.Duration{130 * ms, 200 * ms, 400 * ms} {
+			s.after(s.about(at), func() {
+				s.part(pick(s.world, s.nodes...), pick(s.world, first, leader, pick(s.world, s.nodes...)))
+			})
+		}
+		s.after(s.about(300*ms), func() { lose(leader) })
+	}
+	s.after(time.Second, round)
+	return s
+}
+
+func TestNothingAppliedIsLostToAMajorityThatNeverExisted(t *testing.T) { runStorms(t, newQuorumStorm) }
