@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 )
 
@@ -13,16 +14,21 @@ const freeDiskPerReplacedByte = 8
 type copyTurns struct {
 	mu        sync.Mutex
 	replacing uint64
-	ended     chan struct{} // Closed when a copy ends. Nil while nobody waits.
+	ended     chan struct{}  // Closed when a copy ends. Nil while nobody waits.
+	failures  map[uint64]int // By donor.
 }
 
+var errDonorFailed = errors.New("another copy from that member failed while this one waited")
+
 // take runs work once there is room for a copy beside an old snapshot of this size.
-func (t *copyTurns) take(ctx context.Context, oldBytes uint64, freeBytes func() uint64, work func() error) error {
-	for {
+// It gives up if another copy from the donor fails meanwhile, or each would hold a turn in vain for a donor that is frozen.
+func (t *copyTurns) take(ctx context.Context, donor, oldBytes uint64, freeBytes func() uint64, work func() error) error {
+	for before := t.failuresOf(donor); t.failuresOf(donor) == before; {
 		ended := t.begin(oldBytes, freeBytes()/freeDiskPerReplacedByte)
 		if ended == nil {
-			defer t.end(oldBytes)
-			return work()
+			err := work()
+			t.end(donor, oldBytes, err != nil && ctx.Err() == nil)
+			return err
 		}
 		select {
 		case <-ended:
@@ -30,6 +36,13 @@ func (t *copyTurns) take(ctx context.Context, oldBytes uint64, freeBytes func() 
 			return ctx.Err()
 		}
 	}
+	return errDonorFailed
+}
+
+func (t *copyTurns) failuresOf(donor uint64) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.failures[donor]
 }
 
 // begin returns what to wait for, or nil if the copy has its turn.
@@ -46,10 +59,16 @@ func (t *copyTurns) begin(oldBytes, limit uint64) <-chan struct{} {
 	return t.ended
 }
 
-func (t *copyTurns) end(oldBytes uint64) {
+func (t *copyTurns) end(donor, oldBytes uint64, failed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.replacing -= oldBytes
+	if failed {
+		if t.failures == nil {
+			t.failures = map[uint64]int{}
+		}
+		t.failures[donor]++
+	}
 	if t.ended != nil {
 		close(t.ended)
 		t.ended = nil

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,4 +73,25 @@ func TestCopiesGoTogetherWhereThereIsRoom(t *testing.T) {
 			t.Errorf("copy %d waits: %t", i, waits)
 		}
 	}
+}
+
+func TestCopiesDoNotQueueBehindEachOfAFrozenDonors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozen, sound, patience = 1, 2, 5 * time.Second
+		var turns copyTurns
+		var copies sync.WaitGroup
+		start, none := time.Now(), func() uint64 { return 0 }
+		for range 8 {
+			copies.Go(func() {
+				_ = turns.take(t.Context(), frozen, 1, none, func() error { time.Sleep(patience); return errors.New("silent") })
+			})
+		}
+		synctest.Wait()
+		if err := turns.take(t.Context(), sound, 1, none, func() error { return nil }); err != nil {
+			t.Errorf("the sound donor's copy failed: %v", err)
+		}
+		if copies.Wait(); time.Since(start) != patience {
+			t.Errorf("the turns were held for %v", time.Since(start))
+		}
+	})
 }

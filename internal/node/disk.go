@@ -122,7 +122,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 			}
 			return err
 		}
-		err := h.node.copyTurns.take(ctx, h.snapshotBytes.Load(), h.node.freeDisk, func() error {
+		err := h.node.copyTurns.take(ctx, from, h.snapshotBytes.Load(), h.node.freeDisk, func() error {
 			return h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, receive)
 		})
 		switch {
