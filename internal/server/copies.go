@@ -99,15 +99,17 @@ func (w *copyWatch) visit(ctx context.Context, id uint32, statuses func() []*tam
 	defer cancel()
 	var stamps *wire.Stamps
 	var accepted uint64
+	var waits bool
 	cold, replaying := false, slices.ContainsFunc(w.node.Status().GetShards(), func(s *tampv1.ShardStatus) bool { return s.Shard == id && s.Replaying })
 	err := w.node.Inspect(ctx, id, func(c *catalog.Catalog) {
 		cold, stamps, accepted = c.AfterColdStart() && !stamp.AcceptedSinceColdStart(c), c.Stamps(), c.Settings().GetStoreAccepted()
+		waits = c.AcceptanceWaits()
 	})
 	if err != nil || !cold {
 		return replaying || err != nil && !errors.Is(err, node.ErrNotHosted)
 	}
 	start := cmp.Or(w.starts[id], &coldStart{seen: time.Now(), accepted: accepted})
-	if w.starts[id] = start; start.original || accepted != start.accepted {
+	if w.starts[id] = start; start.original || accepted != start.accepted && waits {
 		return false
 	}
 	step := stamp.CopiedStep(stamps)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -22,9 +23,16 @@ const (
 // node that made it died, or an override took it from them. It runs where shard 0 leads, until ctx ends.
 func copySettings(ctx context.Context, shard hosted, log *slog.Logger) {
 	var fence, rounds uint64
+	logged := false
 	step := func(ctx context.Context) (time.Duration, error) {
 		var record *wire.ClusterRecord
 		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { record = c.Cluster() }); err != nil {
+			return 0, err
+		}
+		// A new leader logs its cold start only with its first command. Until then an acceptance may seem to hold.
+		if !logged && record.GetSettings().GetStoreAccepted() != 0 {
+			err := shard.service.LogStamp(ctx, catalog.ClusterShard, stamp.EmptyStep())
+			logged = err == nil
 			return 0, err
 		}
 		if now := record.GetSettings().GetStoreFence(); now != fence {

@@ -1497,9 +1497,11 @@ type ClusterRecord struct {
 	// What may be logged and stored. A shard takes the higher of its own and a copy's, whatever their versions.
 	Level uint32 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
 	// Unset in a record that only raises the level.
-	Settings      *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// From level 2: the sender has had a cold start since it got the settings' store_accepted.
+	AcceptanceLapsed bool `protobuf:"varint,4,opt,name=acceptance_lapsed,json=acceptanceLapsed,proto3" json:"acceptance_lapsed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -1551,6 +1553,13 @@ func (x *ClusterRecord) GetSettings() *v1.Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetAcceptanceLapsed() bool {
+	if x != nil {
+		return x.AcceptanceLapsed
+	}
+	return false
 }
 
 // The result of comparing the replicas' digests.
@@ -1821,11 +1830,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\":\n" +
 	"\fReservePaths\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"n\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"\x9b\x01\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
-	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\"F\n" +
+	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12+\n" +
+	"\x11acceptance_lapsed\x18\x04 \x01(\bR\x10acceptanceLapsed\"F\n" +
 	"\n" +
 	"Divergence\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +

@@ -13,4 +13,4 @@ A new leader logs its cold start only with its first command, so the stamper log
 
 **Tests.** `TestACopyInheritsNoUnfinishedAcceptance`, `TestAnImageWithAnUnfinishedAcceptanceDoesNotTakeItsRunningOriginalsStore`, `TestAnUnfinishedAcceptanceOfTheSameStoreEndsByItselfAfterAReboot`. The first was the expected failure. It had no cold start, and so was the same as a copy that is accepted in its first second; it now has one.
 
-**Not covered,** from reading. A shard that had no quorum when shard 0 decided the acceptance, so that the command never succeeded, gets it after the copy's cold start.
+A shard that had missed the acceptance [needed another fix](copy-passes-on-an-acceptance.md).

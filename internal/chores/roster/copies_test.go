@@ -191,6 +191,26 @@ func TestACopyInheritsNoUnfinishedAcceptance(t *testing.T) {
 	}
 }
 
+// Shard 0 decides an acceptance while this shard has no quorum, and then the folders are copied.
+func TestACopysShardInheritsNoAcceptanceThatItHadMissed(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		files := c.ingest(2)
+		c.settled().stop()
+		missed := c.snapshot()
+		c.acceptStore()
+		c.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{2}}}})
+		record := c.snapshot().Cluster()
+		c = c.startCold(missed, true)
+		c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
+		c.apply(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}})
+		c.merge()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("were copied")
+		c.moveStore()
+		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
 func TestAnImageWithAnUnfinishedAcceptanceDoesNotTakeItsRunningOriginalsStore(t *testing.T) {
 	for _, loggedAtOnce := range []bool{true, false} {
 		t.Run(fmt.Sprint("logged at once: ", loggedAtOnce), func(t *testing.T) {

@@ -131,6 +131,11 @@ func CopiedStep(stamps *wire.Stamps) *wire.StampStep {
 	return &wire.StampStep{Kind: wire.StampStep_KIND_TROUBLE, Stamp: stamps.GetWritten(), Trouble: errCopied.Error()}
 }
 
+// EmptyStep returns a step that changes nothing, since no stamp has the counter 0. A new leader logs its cold start before it.
+func EmptyStep() *wire.StampStep {
+	return &wire.StampStep{Kind: wire.StampStep_KIND_NAME, Stamp: &wire.Stamp{}}
+}
+
 // AcceptedSinceColdStart reports whether an operator has given the shard its store since its last cold start. A replica that
 // did not see that happen learns it from the series' first stamp, whose random part ends with the cold start's name.
 // No other stamp is named in a cold start's minute.
@@ -398,8 +403,7 @@ func (s *Stamper) acceptanceStands(ctx context.Context, v view) (stands bool, er
 	if !v.acceptanceWaits || v.lostHistory {
 		return true, nil
 	}
-	// No stamp has the counter 0, so this changes nothing.
-	if err := s.shard.Stamp(ctx, &wire.StampStep{Kind: wire.StampStep_KIND_NAME, Stamp: &wire.Stamp{}}); err != nil {
+	if err := s.shard.Stamp(ctx, EmptyStep()); err != nil {
 		return false, err
 	}
 	err = s.shard.Read(ctx, func(c *catalog.Catalog) { stands = c.AcceptanceWaits() && c.ColdStartName() == v.coldStartName })

@@ -173,7 +173,7 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_Place:
 		return c.place(op.Place)
 	case *wire.Command_CopyCluster:
-		return c.setCluster(c.cluster.Merge(op.CopyCluster, c.shard))
+		return c.copyCluster(op.CopyCluster)
 	case *wire.Command_Configure:
 		return c.configure(op.Configure.GetSettings())
 	}

@@ -16,7 +16,11 @@ const (
 )
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
-func (c *Catalog) Cluster() *wire.ClusterRecord { return c.cluster.Message() }
+func (c *Catalog) Cluster() *wire.ClusterRecord {
+	record, accepted := c.cluster.Message(), c.Settings().GetStoreAccepted()
+	record.AcceptanceLapsed = accepted != 0 && accepted <= c.starts.GetStoreAccepted()
+	return record
+}
 
 // Credentials returns the list, which may be nil. It must not be changed.
 func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials.List }
@@ -24,6 +28,18 @@ func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials.Li
 // NeedsCopy reports whether a record would change this shard's.
 func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
 	return c.cluster.Merge(record, c.shard) != c.cluster
+}
+
+// copyCluster takes another shard's record. An acceptance that a cold start has ended there does not begin here:
+// this shard had missed it, and may be part of a copy for which it was never meant.
+func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
+	next := c.cluster.Merge(record, c.shard)
+	accepted := next.Settings.GetStoreAccepted()
+	if record.GetAcceptanceLapsed() && next.Level >= wire.Level2 && accepted > c.Settings().GetStoreAccepted() && c.starts != nil {
+		c.starts = clone(c.starts) // A snapshot may share the old record.
+		c.starts.StoreAccepted = accepted
+	}
+	return c.setCluster(next)
 }
 
 func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {

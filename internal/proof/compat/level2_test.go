@@ -3,6 +3,8 @@ package compat
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -43,4 +45,11 @@ func (s *script) promises() {
 	pin := s.do(`pin {table: %q}`, name).GetLease()
 	expire := &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: pin.GetToken().GetCounter()}}}
 	s.applyAfter(leaseMs, expire)
+}
+
+// missedAcceptance leaves an acceptance of the store that had lapsed before the shard got it.
+func (s *script) missedAcceptance() {
+	settings := proto.CloneOf(s.Settings())
+	settings.StoreAccepted++
+	s.do(`copy_cluster {version: %d level: 2 settings {%v} acceptance_lapsed: true}`, s.Cluster().Version+1, settings)
 }

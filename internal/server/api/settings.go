@@ -128,5 +128,5 @@ func (s *Service) copyToShards(ctx context.Context, record *wire.ClusterRecord) 
 			newest = outcome.GetCluster()
 		}
 	}
-	return &wire.ClusterRecord{Version: newest.GetVersion(), Level: level, Settings: newest.GetSettings()}, nil
+	return &wire.ClusterRecord{Version: newest.GetVersion(), Level: level, Settings: newest.GetSettings(), AcceptanceLapsed: newest.GetAcceptanceLapsed()}, nil
 }
