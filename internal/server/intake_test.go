@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -46,9 +47,25 @@ func TestRequestsThatAreNeverFinishedCostTheirConnection(t *testing.T) {
 	config.NextProtos = []string{"h2"}
 	conn, err := tls.Dial("tcp", s.addresses[0], config)
 	check(t, err)
+	sendUnfinishedUntilClosed(t, conn, s.secrets["reader"])
+	_, err = s.root.GetTable(t.Context(), "t")
+	check(t, err)
+}
+
+func TestUnfinishedRequestsCostTheirConnectionOnANodeWithoutSecrets(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	conn, err := net.Dial("tcp", n.Address)
+	check(t, err)
+	sendUnfinishedUntilClosed(t, conn, "")
+	_, err = n.Status(t.Context(), &tampv1.StatusRequest{})
+	check(t, err)
+}
+
+func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
+	t.Helper()
 	defer conn.Close()
 	go func() { _, _ = io.Copy(io.Discard, conn) }()
-	_, err = io.WriteString(conn, http2.ClientPreface)
+	_, err := io.WriteString(conn, http2.ClientPreface)
 	check(t, err)
 	frames := http2.NewFramer(conn, nil)
 	check(t, frames.WriteSettings())
@@ -56,7 +73,7 @@ func TestRequestsThatAreNeverFinishedCostTheirConnection(t *testing.T) {
 	encoder := hpack.NewEncoder(&headers)
 	for _, h := range [][2]string{
 		{":method", "POST"}, {":scheme", "https"}, {":path", tampv1.Tamp_Renew_FullMethodName}, {":authority", "n1"},
-		{"content-type", "application/grpc"}, {"authorization", "Bearer " + s.secrets["reader"]},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + secret},
 	} {
 		check(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true}))
 	}
@@ -72,8 +89,6 @@ func TestRequestsThatAreNeverFinishedCostTheirConnection(t *testing.T) {
 			err, sent = frames.WriteData(id, false, piece), sent+len(piece)
 		}
 	}
-	_, err = s.root.GetTable(t.Context(), "t")
-	check(t, err)
 }
 
 func TestAnOpenHTTPCallOfARevokedCredentialEndsWith401(t *testing.T) {

@@ -49,6 +49,9 @@ func split(l *limitedListener, sec security, memberSide, clientSide, httpSide *s
 				_ = conn.Close()
 			case string(start) != http2Start:
 				httpSide.offer(&greeted{Conn: accepted, unread: start})
+			case sec.tls == nil:
+				// Clients share the members' server, and a member's connection shows itself only by its calls.
+				memberSide.offer(arrivals.Watch(&greeted{Conn: accepted, unread: start}))
 			case member:
 				memberSide.offer(&greeted{Conn: accepted, unread: start})
 			default:

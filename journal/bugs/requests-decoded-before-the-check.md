@@ -16,7 +16,7 @@ A count of open calls was rejected: one low enough to bound 16 MiB each would re
 
 **Cost.** On a secured node, a goroutine for each plain call. One more pass over a request of over 2 KiB, or 64 KiB in a session. Not timed.
 
-**Left.** A node without secrets does not count unfinished requests, since members share its clients' server.
+A node without secrets [came later](open-node-held-unfinished-requests.md).
 
 **Tests.** `TestNoRequestIsDecodedBeforeItsCallerIsAdmitted`, `TestRequestsThatAreNeverFinishedCostTheirConnection`, `TestACallerThatFloodsWaitsAlone`,
 `TestAClientThatOpensCallsWithoutEndIsTheOneRefused`, `TestOnlySoManyStrangersWait`, `TestASessionKeepsNothingOfARequestOfManyFiles`.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	// gRPC puts these before each message.
 	messageHeaderBytes = 5
 )
+
+var clientsMethods = "/" + tampv1.Tamp_ServiceDesc.ServiceName + "/"
 
 // Arrivals bounds the bytes that gRPC has read from clients and not yet handed over. Its flow control bounds only each
 // stream, and a connection has thousands, so requests that are never finished, or that wait, would fill any memory.
@@ -55,7 +60,7 @@ func (a *Arrivals) shed() {
 		return
 	}
 	held := worst.held.Load()
-	worst.forget()
+	worst.forget(true)
 	a.mu.Unlock()
 	a.Log.Warn("closing a connection whose requests hold too much memory", "client", worst.Conn.RemoteAddr(), "bytes", held)
 	go func() { _ = worst.Conn.Close() }() // TLS may wait for the client.
@@ -70,9 +75,9 @@ type conn struct {
 	skip   int
 	isData bool
 
-	mu     sync.Mutex
-	calls  int
-	closed bool
+	mu                sync.Mutex
+	calls             int
+	forgotten, closed bool
 	// What an abandoned call had sent cannot be told from the rest, so it counts until the connection has no calls.
 	held atomic.Int64
 }
@@ -117,24 +122,30 @@ func (c *conn) dataIn(p []byte) (data int) {
 
 // add needs the lock.
 func (c *conn) add(bytes int64) {
-	if bytes = max(bytes, -c.held.Load()); !c.closed {
+	if bytes = max(bytes, -c.held.Load()); !c.forgotten {
 		c.held.Add(bytes)
 		c.arrivals.total.Add(bytes)
 	}
 }
 
 // forget needs the lock of the Arrivals.
-func (c *conn) forget() {
+func (c *conn) forget(closed bool) {
 	delete(c.arrivals.conns, c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.add(-c.held.Load())
-	c.closed = true
+	c.forgotten, c.closed = true, c.closed || closed
+}
+
+func (c *conn) exempt() {
+	c.arrivals.mu.Lock()
+	defer c.arrivals.mu.Unlock()
+	c.forget(false)
 }
 
 func (c *conn) Close() error {
 	c.arrivals.mu.Lock()
-	c.forget()
+	c.forget(true)
 	c.arrivals.mu.Unlock()
 	return c.Conn.Close()
 }
@@ -160,9 +171,13 @@ func ArrivalOf(ctx context.Context) Arrival {
 	return Arrival{}
 }
 
-// CountCalls must be a server's first interceptor.
-func CountCalls(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+// CountCalls must be a server's first interceptor. A connection with a stream of another service than the clients' is
+// a member's. Nothing reports its messages as taken, so it is no longer counted, and is never closed here.
+func CountCalls(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	a := ArrivalOf(stream.Context())
+	if a.conn != nil && !strings.HasPrefix(info.FullMethod, clientsMethods) {
+		a.conn.exempt()
+	}
 	a.change(+1, 0)
 	defer a.change(-1, 0)
 	return handler(service, stream)

@@ -12,6 +12,11 @@ import (
 	"testing/synctest"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestACallerThatFloodsWaitsAlone(t *testing.T) {
@@ -88,5 +93,31 @@ func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
 	}
 	if modest.change(-1, 0); arrivals.total.Load() != 0 {
 		t.Errorf("%d bytes are counted with no request open", arrivals.total.Load())
+	}
+}
+
+type streamOn struct {
+	grpc.ServerStream
+	conn net.Conn
+}
+
+func (s streamOn) Context() context.Context {
+	return peer.NewContext(context.Background(), &peer.Peer{Addr: s.conn.RemoteAddr()})
+}
+
+func TestAMembersConnectionIsNeverClosedForWhatItHasSent(t *testing.T) {
+	for method, want := range map[string]error{tampv1.Tamp_Session_FullMethodName: net.ErrClosed, "/" + wire.Peer_ServiceDesc.ServiceName + "/Stream": nil} {
+		arrivals := &Arrivals{Limit: 1000, Log: slog.New(slog.DiscardHandler)}
+		sent := bytes.NewBufferString(http2.ClientPreface)
+		_ = http2.NewFramer(sent, nil).WriteData(1, false, make([]byte, 2000))
+		pipe, _ := net.Pipe()
+		watched := arrivals.Watch(recording{pipe, iotest.OneByteReader(sent)})
+		err := CountCalls(nil, streamOn{conn: watched}, &grpc.StreamServerInfo{FullMethod: method}, func(any, grpc.ServerStream) error {
+			_, err := io.ReadAll(watched)
+			return err
+		})
+		if !errors.Is(err, want) || arrivals.total.Load() != 0 {
+			t.Errorf("%s ended with %v, and %d bytes are counted", method, err, arrivals.total.Load())
+		}
 	}
 }
