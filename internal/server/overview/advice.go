@@ -135,6 +135,7 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, warning)
 		}
 	}
+	c.Warnings = append(c.Warnings, c.clockWarnings()...)
 	if i := slices.IndexFunc(c.Shards, func(s *tampv1.ShardStatus) bool { return s.StoreTrouble != "" }); i >= 0 {
 		warn(`Deleting and backups have stopped, because %s. See "The store is not the cluster's own" in the runbook.`, c.Shards[i].StoreTrouble)
 	}
