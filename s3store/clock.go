@@ -13,6 +13,7 @@ const (
 	maxSigningSkew = 4 * time.Minute
 	// A server gives its time in whole seconds, and its answer takes a while to come.
 	clockTolerance = 5 * time.Second
+	clockRefused   = "RequestTimeTooSkewed"
 )
 
 // offsetOf returns how far the clock of an answer's server is ahead of this machine's.

@@ -45,6 +45,13 @@ func (s *Store) sendHead(ctx context.Context, c call, r request) (header http.He
 		switch refusal := refusalIn(err); refusal.status {
 		case http.StatusNotFound:
 			return s.confirmAbsent(ctx, c.path)
+		case http.StatusForbidden:
+			if refusal.mended {
+				break
+			}
+			if cause := s.getFirstByte(ctx, c.path); refusalIn(cause).Code == clockRefused {
+				return cause
+			}
 		case http.StatusServiceUnavailable:
 			refusal.Code, refusal.Message = "SlowDown", "the server answered 503"
 		}
@@ -53,9 +60,14 @@ func (s *Store) sendHead(ctx context.Context, c call, r request) (header http.He
 	return header, size, err
 }
 
+// getFirstByte draws the error document that the answer to a HEAD lacks.
+func (s *Store) getFirstByte(ctx context.Context, path string) error {
+	return s.send(ctx, request{method: http.MethodGet, path: path, header: http.Header{"Range": {"bytes=0-0"}}}, nil)
+}
+
 // confirmAbsent follows the 404 of a HEAD, which a proxy or a missing bucket gives too. The answer to a GET says which it is.
 func (s *Store) confirmAbsent(ctx context.Context, path string) error {
-	err := s.send(ctx, request{method: http.MethodGet, path: path, header: http.Header{"Range": {"bytes=0-0"}}}, nil)
+	err := s.getFirstByte(ctx, path)
 	switch refusal := refusalIn(err); {
 	case refusal.Code == noSuchKey:
 		return errAbsent

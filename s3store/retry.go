@@ -137,6 +137,9 @@ func passing(err error, writes bool) bool {
 	case "ExistingObjectIsDirectory":
 		// Stock versitygw says this to a PUT whose folder a DELETE has just removed.
 		return true
+	case clockRefused:
+		// The answer's date may still be from before a jump of the server's clock, and then corrects nothing yet.
+		return true
 	case "AccessDenied":
 		// MinIO says this in the same race.
 		return writes || refusal.mended
