@@ -15,7 +15,9 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -141,6 +143,39 @@ func TestTheRightDiskServesAfterAStartOnAWrongOne(t *testing.T) {
 			c.check(c.nodes...)
 		})
 	}
+}
+
+func TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard(t *testing.T) {
+	c := emptyCluster(t, 1, 2, 1).found()
+	c.needMarkers()
+	n := c.nodes[0]
+	c.write(n, 10)
+	c.check(n)
+	old := c.copyFolder(n)
+	busy := "a"
+	for rules.ShardOf(busy, 2) != 0 {
+		busy += "a"
+	}
+	outcomes, session := c.submit(n, busy)
+	c.eventually("shard 0 has changed", func() bool { return len(outcomes) > 0 })
+	session.Close()
+	c.crash(n)
+	right := c.copyFolder(n)
+	old()
+	c.start(n)
+	c.checkNeedsOverride(n, 0)
+	c.eventually("the idle shard has started", func() bool { return n.Leads(1) })
+	c.crash(n)
+	right()
+	c.start(n)
+	var wrong error
+	c.eventually("shard 0 has judged the disk", func() bool {
+		if shards := n.Status().Shards; len(shards) > 0 && strings.Contains(shards[0].Recovery, "old copies") {
+			wrong = errors.New("shard 0 never ran on the old copy, and yet waits for an override: " + shards[0].Recovery)
+		}
+		return wrong != nil || n.Leads(0)
+	})
+	known.Bug(t, wrong)
 }
 
 // startAlone runs some nodes, which are too few for a census, until each has written.

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -43,4 +45,12 @@ func TestALeaderThatHasLatelyBeenBusyOutlastsALongTurn(t *testing.T) {
 	if election := electionAfterStopping(10, 100); election < 1500*time.Millisecond || election >= 2*time.Second {
 		t.Errorf("its followers campaign after %v", election)
 	}
+}
+
+func TestALeaderThatSticksSoonAfterALongTurnIsReplacedWithinASecond(t *testing.T) {
+	var wrong error
+	if election := electionAfterStopping(10, 100); election >= time.Second {
+		wrong = fmt.Errorf("its followers campaign after %v", election)
+	}
+	known.Bug(t, wrong)
 }

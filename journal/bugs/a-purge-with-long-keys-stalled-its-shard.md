@@ -10,7 +10,7 @@ The leader weighed the commit by its count of files alone, so an entry held seve
 **Fix.** The runs are edited as they lie: the bytes of the files that stay are copied once, into each run's new page. The records are the same as before, so no level is needed.
 A command's weight counts bytes too. In the same test, starts were 0.16 s late at p99, and the purge went nine times as fast.
 
-**Not done.** A part still reads, copies and hashes the runs of its merge, about 30 ms here. The widest merge and the largest run bound that.
+**Not done.** A part still reads, copies and hashes the runs of its merge, about 30 ms here. The widest merge and the largest run bound that. It breaks no promise.
 To touch only the part's own files, a run would have to be stored in pieces.
 
 **Tests.** `TestThePartsOfAPurgeWithLongKeysCopyLittleAndGoOneAtATime`, `TestAnEditPacksWhatUnpackedFilesWould`.

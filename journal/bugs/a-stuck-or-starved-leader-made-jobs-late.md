@@ -13,6 +13,7 @@ A leader that is late by 100 ms on average, which takes two long waits in a row,
 One more seed then failed at the starved member's door, where holding a claim for a beat of 10 ms cost a whole turn. A door whose ticks are late now holds nothing back. With that, 1,500 seeds passed.
 
 **Limits.** A leader that sticks within 10 s of a long turn still gets 1.4 s. From outside it looks the same as a busy one. Members of an earlier release are never chosen.
+The first is still open, as `TestALeaderThatSticksSoonAfterALongTurnIsReplacedWithinASecond` shows. Any wait that is short enough for it deposes the busy leader too.
 
 **Cost.** A prompt leader's first turn of over about 750 ms now loses it the lead.
 

@@ -12,6 +12,7 @@ If those that name the old holder's make a majority with the seat, no other cens
 **Rejected.** Waiting longer for the old holder only moves the window. Counting its log as one more reply to the census could give the seat another log than the one that a leader believes it to hold.
 
 **Limits.** The evidence is kept in memory, so no stored format changes. If the new holder restarts during its census, or the old one after it has stopped, the shard waits for the third member as before. So it does with an earlier release in either part.
+That is still open: `TestAMajorityCommitsThoughANewHolderRestartsInItsCensus` is the expected failure. A fix would have to store the evidence, and was not tried.
 
 **Cost.** Three fields in peers' messages.
 

@@ -7,7 +7,7 @@
 **Fix.** Every 30 s a node that moves cutoffs asks the other members for their time, and the store if there are fewer than three members. No cutoff passes the time that most of those clocks have reached.
 While they are silent it counts on from their last answer, by the monotonic clock. Once its own clock is far ahead, the retention is reported as stalled.
 
-**What is left.** A lone member with no store has no other clock, and nor has one whose store is on its own machine.
+**No fix is possible** for a lone member with no store, or with a store on its own machine. It has one wall clock, and no other to compare it with. [The manual](../../docs/data.md#wrong-clocks) says so.
 
 **Cost.** A status request to each member in 30 s. Retention starts only once the clocks have answered.
 

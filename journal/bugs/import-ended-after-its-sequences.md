@@ -8,4 +8,4 @@
 
 **Test.** `TestAnotherManifestEndsNoImportOfWhichOnlyTheSequencesCame`.
 
-**What is left.** The catalog does not know which manifest is under way, so the earlier manifest of a table that has runs still passes. That and two imports at once need a name for each import.
+The earlier manifest of a table that has runs still passed, until [each import got a name](two-imports-shared-one-guard.md).

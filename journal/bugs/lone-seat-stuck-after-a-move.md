@@ -15,6 +15,6 @@ A lone replica that finds no handover no longer begins a census either. It shows
 
 **Rejected.** Letting the new holder renounce the grant. That needs a promise on its disk, and a second request on the granter's.
 
-**What is left.** A holder that loses its disk in mid-move still needs an override, since it may have acknowledged changes. The old holder's status now says so.
+**No fix is possible** for a holder that loses its disk in mid-move: it may have acknowledged changes, so the shard needs an override. That breaks no promise, since its only disk is lost. The old holder's status and [the replicas' guide](../../internal/core/replica/README.md#moving-a-seat) say so.
 
 **Tests.** `TestALoneSeatMovesOnThoughItsNewHolderLostPowerBeforeTakingIt`, `TestALoneSeatDoesNotGoBackFromAHolderThatLostItsDisk` and `TestNothingIsLostOrStuckWhileALoneSeatIsRedirected`.

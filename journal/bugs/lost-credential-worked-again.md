@@ -8,4 +8,6 @@
 
 **Test.** `TestScripts/lost-credential`.
 
-**What is left.** A shard that is down from before the override until shard 0 fails again has heard nothing, and still vouches.
+**Still open.** A shard that is down from before the override until shard 0 fails again has heard nothing, and still vouches. `TestScripts/known-bug-lost-credential` is the expected failure.
+Its disks and its peers are the same as if there had been no override, when it must vouch. An override cannot wait for it, since one accident may have taken both. Only a note in the store could tell it, and every credential would then need the store whenever shard 0 is down. That was not built.
+The credential is one that an admin made, and whose revocation was never acknowledged.

@@ -10,6 +10,6 @@
 
 **Cost.** A newest-wins table whose merges have dropped rows takes no more runs from an export, nor does a merged table while its shard's leader is of an earlier release. The refusal for missing rows says how to add the new runs all the same.
 
-**Left.** An export that adds no run must pass for a table in use, or an import could not be repeated. Its rows may differ by then, and the import says that it did not compare them.
+**A limit, which breaks no promise.** An export that adds no run must pass for a table in use, or an import could not be repeated. It changes no row. Its rows may differ by then, and both the import and [the manual](../../docs/adopting.md) say that they were not compared.
 
 **Tests.** `TestScripts/import-after-merge`, `TestARunThatAnExportLacksDoesNotStandInForOneThatTheTableLacks` and `TestTheUndoThatARefusedExportAdvisesWorks`.

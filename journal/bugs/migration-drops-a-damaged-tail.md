@@ -11,6 +11,7 @@ A lone member then exits and leaves its files, and any other recovers from its p
 
 **Wrong guess.** That every chunk has the long head with a synced offset. A store's first log has the short one.
 
-**What is left.** The very last record after a crash of the first release: that release kept nothing that could tell it from a torn one, but for its marker.
+**No fix is possible** for damage to the very last record after a crash of the first release and a reboot. That release kept only its marker to tell it from a torn one, so the disk is the same in both cases.
+A member with peers recovers from them. [The log's guide](../../internal/node/logstore/README.md#migration) says how a lone one avoids it.
 
 **Test.** `TestDamageToAnOldLogIsNeverTakenForATornWrite`.

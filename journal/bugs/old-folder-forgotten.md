@@ -12,6 +12,7 @@ With three or five replicas such a disk counted towards the majority of good one
 After a reboot there is no marker. A member with lone replicas then takes a stranger's placement for a minute, and such members gossip every second.
 If a lone seat has moved that it never handed over, it knows its folder for an old copy, and its other shards wait for an override too.
 
-**What is left.** After a rollback together with a reboot, a lone replica serves until the new holder's gossip reaches it, which is within a second if that member is up. Nothing on the machine can show it sooner.
+**No fix is possible** for the rest, and it breaks no promise. After a rollback together with a reboot, a lone replica serves until the new holder's gossip reaches it, which is within a second if that member is up. Nothing on the machine can show it sooner.
+That is a rollback of a majority of the shard's disks, which [the guarantees](../../docs/guarantees.md#what-is-not-promised) leave out.
 
 **Tests.** `TestAnOldFolderIsStillKnownAfterAStartThatWasCutShort`, with 1, 3 and 5 replicas, and `TestAnOldFolderDoesNotLeadAShardThatHasMoved`.

@@ -9,4 +9,6 @@ A first fix named no record after a reboot. A second model showed that old copie
 
 **Test.** `TestTheRightDiskServesAfterAStartOnAWrongOne`, with old copies, empty folders and a reboot, and `TestAfterARebootTheMarkerTellsTheLaterOfTwoDisksThatHaveStarted`.
 
-**What is left.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard.
+**Still open.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard: `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard`.
+That shard has voted from the old copy, so for it the right disk is indeed behind. The marker names one last record for the whole log, and would need one for each shard to clear the others. That was not tried.
+It stops a shard only if most of its members started on old copies.

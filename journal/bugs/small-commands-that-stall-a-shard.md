@@ -13,7 +13,7 @@ The leader's own decisions are taken by the same measure. A replica ends its ste
 and counts that entry as 64 KiB towards its next snapshot, so a restart has few to replay.
 Parts are dropped in linear time, and a round has at most 8,192. From level 2, a part in place packs only its own run again.
 
-**What remains.** A run is one record, so a pack's commit still rewrites every run of its merge. That is bounded by the widest merge, and other tables have a turn between two of them.
+**What remains.** A run is one record, so a pack's commit still rewrites every run of its merge. That is bounded by the widest merge, and other tables have a turn between two of them. It is a cost, and no test has shown it to break a bound.
 
 **Cost.** The leader looks up each result's lease once more, and tries a replacement's guard for at most 800 runs.
 A replacement with a larger guard counts as if it met the limit, so few of them share an entry.

@@ -8,4 +8,7 @@
 
 **Test.** `TestReplayKeepsAPutWhoseNameADeleteFreed`.
 
-**Left.** A delete is journalled only if the object is newer than the last checkpoint. On a file system that reorders a later sync before an unlink, a power cut could bring back an older `a` in the way of `a/b`. Tamp never gives an object a folder's name, and this was not reproduced.
+**Still open.** A delete is journalled only if the object is newer than the last checkpoint. On a file system that puts a later sync before an unlink, a power cut could bring back an older `a` in the way of `a/b`, which is then lost.
+`TestAPutSurvivesAPowerCutThatUndoesTheDeleteThatFreedItsName` lays the files out so. No real power cut has shown it, and Tamp never gives an object a folder's name.
+
+**Not chosen.** Replay cannot remove what is in the way, which may be a confirmed object that won a race with the put. Journalling every delete would make deletes fill the journal on a full disk, where they must go on.

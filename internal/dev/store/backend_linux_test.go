@@ -14,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3response"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // replayed replays records in a new bucket, on whose disk the given files are.
@@ -59,6 +61,32 @@ func TestReplayKeepsAPutWhoseNameADeleteFreed(t *testing.T) {
 			t.Errorf("%s: %v", path, err)
 		}
 	}
+}
+
+// The object "a" is older than the journal, so its delete is neither recorded nor synced.
+func TestAPutSurvivesAPowerCutThatUndoesTheDeleteThatFreedItsName(t *testing.T) {
+	t.Chdir(t.TempDir())
+	b, err := openBackend(".", "bucket", true)
+	if err == nil {
+		err = ensureBucket(t.Context(), b.Posix, b.bucket, "owner")
+	}
+	if err == nil {
+		b.journal, err = openJournal(filepath.Join(b.bucket, posix.MetaTmpDir))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = os.WriteFile("bucket/a", nil, 0o600)
+	_, _, notRemoved := b.remove(&b.bucket, new("a"))
+	if err := errors.Join(err, notRemoved, b.putSmall("bucket/a/b", describe([]byte("rows")))); err != nil {
+		t.Fatal(err)
+	}
+	// The power fails, and only the journal has reached the disk.
+	if err := errors.Join(os.RemoveAll("bucket/a"), os.WriteFile("bucket/a", nil, 0o600), replayJournals()); err != nil {
+		t.Fatal(err)
+	}
+	_, lost := os.ReadFile("bucket/a/b")
+	known.Bug(t, lost)
 }
 
 func TestAnAbortWaitsForACompletion(t *testing.T) {
