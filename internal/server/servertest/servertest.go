@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/quarrystone/tamp/internal/dev/port"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -36,6 +37,17 @@ func StartNode(t testing.TB) *Node {
 	return n
 }
 
+// holdPort keeps a free port until the test ends, so that a node which was stopped can start on it again.
+func holdPort(t testing.TB) string {
+	t.Helper()
+	address, held, err := port.Hold(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = held.Close() })
+	return address
+}
+
 // Run runs a node that has no client. What the config leaves out is temporary, silent or a free port.
 func Run(t testing.TB, cfg server.Config) *Node {
 	t.Helper()
@@ -43,7 +55,10 @@ func Run(t testing.TB, cfg server.Config) *Node {
 	listening, ended := make(chan net.Addr, 1), make(chan error, 1)
 	cfg.Node.DataDir, cfg.Node.MarkerDir = cmp.Or(cfg.Node.DataDir, t.TempDir()), cmp.Or(cfg.Node.MarkerDir, t.TempDir())
 	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.New(slog.DiscardHandler))
-	cfg.Listen, cfg.Listening = cmp.Or(cfg.Listen, "127.0.0.1:0"), func(addr net.Addr) { listening <- addr }
+	if cfg.Listen == "" {
+		cfg.Listen = holdPort(t)
+	}
+	cfg.Listening = func(addr net.Addr) { listening <- addr }
 	go func() { ended <- server.Run(ctx, cfg) }()
 	n := &Node{Stop: sync.OnceFunc(func() {
 		cancel()
