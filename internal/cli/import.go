@@ -71,6 +71,7 @@ type importing struct {
 	altered   bool
 	// importName comes from the manifest, so that a repeat has the same.
 	importName string
+	edited     bool
 	// unfinished is the table, if an import that may be another has not ended. givesUp is set if the manifest is meant to end that as it is.
 	unfinished *tampv1.Table
 	givesUp    bool
@@ -183,9 +184,9 @@ func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_
 	}
 	tables := make([]*importing, len(read))
 	for i, t := range read {
-		tables[i] = &importing{Table: t}
+		tables[i] = &importing{Table: t, edited: c.Edited}
 		if conn.node.GetStoredLevel() >= wire.Level2 { // Until then a member may not know the field.
-			tables[i].importName = fmt.Sprintf("manifest %016x", t.Fingerprint())
+			tables[i].importName = nameOfImport(t)
 		}
 	}
 	return tables, inspected, err

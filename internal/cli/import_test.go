@@ -311,18 +311,23 @@ func TestARepeatOfAnEarlierManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *te
 		t.Fatal(err)
 	}
 	defer c.Close()
+	const sequence = `{"table":"t","sequence":{"producer":"p","last":"3"}}`
+	later, err := manifest.Read(strings.NewReader(manifestOf("t", -2, 1)+sequence), "tamp", false)
+	if err != nil {
+		t.Fatal(err)
+	}
 	table, err := c.GetTable(t.Context(), "t")
 	if err == nil {
-		_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "later", More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+		_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: nameOfImport(later[0]), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, other := range []string{earlier, manifestOf("t", -2, 1)} {
+	for _, other := range []string{earlier, earlier + sequence, manifestOf("t", -2, 1)} {
 		r.expect("an unfinished import of another manifest", other, "import", "-")
 		r.expect("unfinished", "", "files", "t")
 	}
-	r.expect("Imported 1 file", manifestOf("t", -2, 1)+`{"table":"t","sequence":{"producer":"p","last":"3"}}`, "import", "-")
+	r.expect("Imported 1 file", manifestOf("t", -2, 1)+sequence, "import", "-")
 }
 
 func TestAnInterruptedImportCanBeUndoneOrFinishedByALongerManifest(t *testing.T) {

@@ -40,11 +40,42 @@ func onlySpecs(tables []*importing) bool {
 	return !slices.ContainsFunc(tables, func(t *importing) bool { return len(t.Runs) > 0 || len(t.Sequences) > 0 || t.Whole })
 }
 
+// An import's name says enough of its manifest to tell whether a later one has all of that.
+const importNameFormat = "%s of %d runs, %016x"
+
+func nameOfImport(t *manifest.Table) string {
+	kind := "manifest"
+	if t.Folder {
+		kind = "folder"
+	}
+	return fmt.Sprintf(importNameFormat, kind, len(t.Runs), t.Fingerprint(len(t.Runs)))
+}
+
+// coversUnfinished reports whether the manifest has all that the unfinished import was to add, given that it names the last run that came.
+// One that was made afresh has all of its source. A folder's must be no smaller than before, or it may be a subfolder's.
+func (t *importing) coversUnfinished() bool {
+	if t.Whole && !t.edited {
+		return true
+	}
+	var (
+		kind        string
+		runs        uint
+		fingerprint uint64
+	)
+	if _, err := fmt.Sscanf(t.unfinished.GetImportName(), importNameFormat, &kind, &runs, &fingerprint); err != nil || runs > uint(len(t.Runs)) {
+		return false
+	}
+	return kind == "folder" && t.Folder && !t.edited || t.Fingerprint(int(runs)) == fingerprint
+}
+
 // checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
-// The right one, if it was mended or made again, names the run that came last.
+// Of an import with no name, only what has come is known. The right manifest names the run that came last.
 func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	if t.unfinished == nil || t.givesUp {
 		return nil
+	}
+	if name := t.unfinished.GetImportName(); name != "" && !t.coversUnfinished() {
+		return t.otherManifest(fmt.Sprintf("is called %q, and may have files that this one lacks", name))
 	}
 	var last *tampv1.Run
 	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
@@ -61,7 +92,7 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	}
 	isLast := func(f *tampv1.File) bool { return f.Path == last.Files[0].Path }
 	if !slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
-		return t.otherManifest(last.Files[0].Path)
+		return t.otherManifest(fmt.Sprintf("names %q", last.Files[0].Path))
 	}
 	// That run may be an earlier import's. But an import with no name may be this very manifest's, if runs are left.
 	if t.unfinished.GetImportName() == "" && len(t.fresh) > 0 {
@@ -79,16 +110,16 @@ func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) er
 	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, Sequences: true}, func(part *tampv1.Listing) error {
 		for _, s := range part.GetSequences() {
 			if named[s.GetProducer()] < s.GetLast() {
-				return t.otherManifest(s.GetProducer())
+				return t.otherManifest(fmt.Sprintf("names %q", s.GetProducer()))
 			}
 		}
 		return nil
 	})
 }
 
-func (t *importing) otherManifest(names string) error {
-	return fmt.Errorf("table %q has an unfinished import of another manifest, which names %q. Import that one again first, "+
-		"or give up on its rest by importing a manifest with only the table's spec", t.Name, names)
+func (t *importing) otherManifest(which string) error {
+	return fmt.Errorf("table %q has an unfinished import of another manifest, which %s. Import that one again first, or take it back with --undo, "+
+		"or give up on its rest by importing a manifest with only the table's spec", t.Name, which)
 }
 
 // checkRetention refuses a table that would drop windows which the manifest's would keep.
