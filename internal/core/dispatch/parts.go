@@ -109,10 +109,14 @@ func (d *Dispatcher) planNextRound() {
 			policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(),
 			purge: state.GetPurge(), mayCut: state.GetMayCut() && uint64(state.GetRounds()) < cutRounds(m.Runs()),
 		}
+		runs := m.Runs()
 		if !state.GetEnding() {
-			round.Parts = p.round(catalog.Islands(m.Runs()))
+			round.Parts = p.round(catalog.Islands(runs))
 		}
-		for _, run := range m.Runs() {
+		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && planned(m.Table) {
+			d.noteSinking(d.table(m.Table), runs)
+		}
+		for _, run := range runs {
 			files += int(run.Facts().Files)
 		}
 		bytes += round.SizeVT()

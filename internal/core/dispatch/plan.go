@@ -160,11 +160,11 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 		t.dropHint(c.cell)
 	}
 	t.served(c.cell)
-	if c.purge && !t.IsOldest(c.inputs[0].Place) {
-		d.noteSinking(t, c.cell, c.inputs)
-	}
 	round := firstRound(t.Table, c, by.cuts)
 	if round != nil && len(round.GetParts()) == 0 {
+		if c.purge && !t.IsOldest(c.inputs[0].Place) {
+			d.noteSinking(t, plainRuns(c.inputs))
+		}
 		step := &wire.MergeStep{Table: uint64(t.ID()), Partition: c.cell.Partition, Window: c.cell.Window, Positions: wire.Convert[uint64](positions), Round: round}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 		return nil

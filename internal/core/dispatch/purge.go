@@ -15,7 +15,7 @@ import (
 
 // purges is what the leader knows of a cell whose purge is not plain. Few cells have one.
 type purges struct {
-	// When each sinking last began. Tombstones that find no room stay where they are, and must not be rewritten for ever.
+	// When each sinking last ended. Tombstones that find no room stay where they are, and must not be rewritten for ever.
 	sunkMs map[sinking]int64
 	// Until then, its purge is taken to need cuts.
 	needsCutsUntilMs int64
@@ -27,8 +27,8 @@ type sinking struct {
 	tombstoneMs int64
 }
 
-func sinkingOf(runs []seenRun) sinking {
-	return sinking{runs[0].Position, runs[len(runs)-1].Position, runs[len(runs)-1].TombstoneMs}
+func sinkingOf(first catalog.Position, last *catalog.Run) sinking {
+	return sinking{first, last.Position, last.Facts().TombstoneMs}
 }
 
 func (c *cell) rarePurges() *purges {
@@ -38,14 +38,29 @@ func (c *cell) rarePurges() *purges {
 	return c.purges
 }
 
-// noteSinking precedes the grant of a purge that lacks the cell's oldest run.
-func (d *Dispatcher) noteSinking(t *table, c *cell, runs []seenRun) {
+// noteSinking precedes the last step of a purge that lacks the cell's oldest run. One that is given up has none, and is planned anew.
+func (d *Dispatcher) noteSinking(t *table, runs []catalog.Run) {
+	c := t.findCell(runs[0].Cell)
 	sunk := c.rarePurges().sunkMs
 	maps.DeleteFunc(sunk, func(_ sinking, ms int64) bool { return purgeDueMs(t.Spec().GetPolicy(), ms) <= d.ageMs() })
-	sunk[sinkingOf(runs)] = d.ageMs()
+	sunk[sinkingOf(runs[0].Position, &runs[len(runs)-1])] = d.ageMs()
+	d.setTimer(t, c)
 }
 
-// forgetSinking follows a grant that was refused or lost.
+// nextSinkingMs returns when the first of the cell's recent sinkings may be repeated, or Never. Until then the cell must not be forgotten.
+func (d *Dispatcher) nextSinkingMs(t *table, c *cell) int64 {
+	next := int64(runstore.Never)
+	if c.purges != nil {
+		for _, ms := range c.purges.sunkMs {
+			if due := purgeDueMs(t.Spec().GetPolicy(), ms); due > d.ageMs() {
+				next = min(next, due)
+			}
+		}
+	}
+	return next
+}
+
+// forgetSinking follows a step that was refused or lost.
 func (t *table) forgetSinking(s catalog.Span) {
 	if c := t.known[s.Cell]; c != nil && c.purges != nil {
 		maps.DeleteFunc(c.purges.sunkMs, func(k sinking, _ int64) bool { return k.first == s.First && k.last == s.Last })
@@ -145,7 +160,7 @@ func (p *picker) sink(oldestMs int64) []seenRun {
 		}
 		sunkMs, sunk := int64(0), false
 		if c.purges != nil {
-			sunkMs, sunk = c.purges.sunkMs[sinkingOf(stretch)]
+			sunkMs, sunk = c.purges.sunkMs[sinkingOf(stretch[0].Position, run)]
 		}
 		switch {
 		case sunk && purgeDueMs(p.policy(), sunkMs) > p.ageMs():

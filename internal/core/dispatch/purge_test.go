@@ -186,6 +186,43 @@ func TestATombstoneSinksOnTimeThoughItsGrantWasLost(t *testing.T) {
 	}
 }
 
+// A second slot looks at the quiet cell while the first has its purge.
+func TestATombstoneWithNoRoomSinksOnceInAPeriodBesideAnIdleSlot(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 10_000, QuietMs: 100}, "t"))
+	e.put([]int{1}, false)
+	e.put([]int{2}, false)
+	e.quarantineInput(1)
+	e.putLargeRuns(1, 170)
+	e.put([]int{3}, true)
+	for range 3 {
+		e.pass(10 * time.Second)
+		jobs := 0
+		for job := e.start(); job != nil && jobs < 10; job = e.start() {
+			if jobs++; e.start() != nil {
+				t.Fatal("there are two jobs")
+			}
+			e.finish(job)
+		}
+		if jobs != 1 {
+			t.Fatalf("a period had %d jobs", jobs)
+		}
+	}
+}
+
+func TestATombstoneSinksOnTimeThoughItsJobWasCancelled(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000}, "t"))
+	e.put([]int{1}, false)
+	e.put(keysFrom(10, 5000, 1), false)
+	e.quarantineInput(0)
+	e.put([]int{17}, true)
+	e.pass(900 * time.Millisecond)
+	cancel := &tampv1.CancelJobRequest{Table: "t", Job: e.start().GetLease().GetJob().GetId()}
+	e.apply(&wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
+	if e.finishAll(); e.lists(row{17, 2}) {
+		t.Fatal("the deleted row is listed")
+	}
+}
+
 // With no cutter, full runs pile up beyond what one merge takes. In some cells, files go bad for good. A deleted row must be
 // gone after the purge period unless it is in or under a quarantined run, and no step may change what a scan gives.
 func TestDeletedRowsLeaveDeepAndDividedCells(t *testing.T) {

@@ -71,6 +71,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 			wakesMs = now + purgeRetryMs(policy)
 		}
 	}
+	wakesMs = min(wakesMs, d.nextSinkingMs(t, c))
 	if c.quietUntried {
 		wakesMs = min(wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
 	}
