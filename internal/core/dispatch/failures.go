@@ -18,7 +18,8 @@ import (
 // most one attempt, beyond the one for each pause.
 //
 // Several broken workers would still spend a job's attempts between them while the sound ones are busy. So a worker that
-// fails everything while others commit does not get a job split or quarantined.
+// fails everything while others commit does not get a job split, and is not believed when it names a bad file. A quarantine
+// for failures alone needs more: the word of a worker that has just shown that it can merge.
 //
 // A worker that has let a lease run out may be frozen, or poll and never read, and would hold each job for a whole lease.
 // So until it commits again, other workers have that moment at every job.
@@ -32,22 +33,26 @@ const (
 	headStart = 150 * time.Millisecond
 	// A worker that has not failed for this long is forgotten.
 	failureMemory = time.Minute
-	// One that has lost a lease is remembered for longer, since it has few chances to lose another.
+	// One that has lost a lease is remembered for longer, since it has few chances to lose another. So is one that has committed.
 	lossMemory = 10 * time.Minute
 )
 
 // failures remembers the workers that have lately failed.
 type failures struct {
-	workers  map[string]*failingWorker
-	lostAt   map[string]time.Duration // When each last let a lease run out.
-	prunedAt time.Duration
-	commits  uint64 // Of all workers.
+	workers map[string]*failingWorker
+	lostAt  map[string]time.Duration // When each last let a lease run out.
+	// When each last committed.
+	committedAt map[string]time.Duration
+	prunedAt    time.Duration
+	commits     uint64 // Of all workers.
 }
 
 type failingWorker struct {
 	inARow   int
 	failedAt time.Duration
-	// The count of all workers' commits at the first of those failures.
+	// Its failures since it last committed, with those for which it blamed a file.
+	sinceCommit int
+	// The count of all workers' commits at the first of those.
 	commitsBefore uint64
 	tables        map[catalog.TableID]*pairBackoff
 }
@@ -61,13 +66,18 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	w := f.workers[worker]
 	if end.Committed {
 		delete(f.lostAt, worker)
+		if f.committedAt == nil {
+			f.committedAt = map[string]time.Duration{}
+		}
+		f.committedAt[worker] = now
 		f.commits++
 	}
 	if end.Committed && w != nil {
-		w.inARow = 0
+		w.inARow, w.sinceCommit = 0, 0
 		delete(w.tables, table)
 	}
-	if !mayBeWorkersFault(end.Cause) {
+	blames := end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT
+	if !blames && !mayBeWorkersFault(end.Cause) {
 		return
 	}
 	if w == nil {
@@ -77,15 +87,18 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 		w = &failingWorker{tables: map[catalog.TableID]*pairBackoff{}}
 		f.workers[worker] = w
 	}
+	if w.sinceCommit == 0 {
+		w.commitsBefore = f.commits
+	}
+	if w.sinceCommit, w.failedAt = w.sinceCommit+1, now; blames {
+		return
+	}
 	pair := w.tables[table]
 	if pair == nil {
 		pair = &pairBackoff{}
 		w.tables[table] = pair
 	}
-	if w.inARow == 0 {
-		w.commitsBefore = f.commits
-	}
-	w.inARow, w.failedAt = w.inARow+1, now
+	w.inARow++
 	pair.inARow++
 	if max(w.inARow, pair.inARow) >= failuresInARow {
 		pair.pause = min(max(2*pair.pause, firstPause), maxPause)
@@ -111,21 +124,39 @@ func mayBeWorkersFault(cause tampv1.ReleaseCause) bool {
 type lastCommit struct {
 	number uint64
 	at     time.Duration
+	worker string
 }
 
-// doubtsWorker reports whether the worker of a job's last attempt keeps failing in every table, while another that could
-// have the job has lately committed. The job then waits for that one's word.
-func (d *Dispatcher) doubtsWorker(j *catalog.Job) bool {
-	w := d.failures.workers[j.Worker()]
-	if w == nil || w.inARow < failuresInARow || j.HasCutKeys() {
-		return false
-	}
+// recentCommit returns the last commit of a worker that could have a job, if that was lately.
+func (d *Dispatcher) recentCommit(j *catalog.Job) (last lastCommit, ok bool) {
 	t := d.table(j.Table)
-	last := t.format.lastCommit
-	if len(t.format.queue.pools) > 0 {
+	if last = t.format.lastCommit; len(t.format.queue.pools) > 0 {
 		last = t.lastCommit
 	}
-	return last.number > w.commitsBefore && d.now-last.at < failureMemory
+	return last, last.number > 0 && d.now-last.at < failureMemory && !j.HasCutKeys()
+}
+
+// doubts reports whether a worker keeps failing in every table, while another that could have the job has lately committed.
+// The job then waits for that one's word.
+func (d *Dispatcher) doubts(worker string, j *catalog.Job) bool {
+	w := d.failures.workers[worker]
+	if w == nil || w.sinceCommit < failuresInARow {
+		return false
+	}
+	last, ok := d.recentCommit(j)
+	return ok && last.number > w.commitsBefore
+}
+
+// awaitsSoundWorker reports whether a job that has failed too often should be tried by a worker in better standing before it is
+// quarantined. One that has just committed is sound enough. A job that may kill its workers does not wait.
+func (d *Dispatcher) awaitsSoundWorker(j *catalog.Job) bool {
+	last, ok := d.recentCommit(j)
+	if !ok || last.worker == j.Worker() || j.LeaseRanOut() {
+		return false
+	}
+	_, committed := d.failures.committedAt[j.Worker()]
+	w := d.failures.workers[j.Worker()]
+	return !committed || (w != nil && w.sinceCommit > 1)
 }
 
 // paused reports whether the worker, which may be nil, is in a pause of its backoff from a table.
@@ -151,6 +182,8 @@ func (f *failures) prune(now time.Duration) {
 	if now-f.prunedAt >= failureMemory {
 		f.prunedAt = now
 		maps.DeleteFunc(f.workers, func(_ string, w *failingWorker) bool { return now-w.failedAt >= failureMemory })
-		maps.DeleteFunc(f.lostAt, func(_ string, at time.Duration) bool { return now-at >= lossMemory })
+		longAgo := func(_ string, at time.Duration) bool { return now-at >= lossMemory }
+		maps.DeleteFunc(f.lostAt, longAgo)
+		maps.DeleteFunc(f.committedAt, longAgo)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -225,5 +226,84 @@ func TestABadRunIsQuarantinedOnASoundWorkersWordBesideBrokenOnes(t *testing.T) {
 	}
 	if jobs, _, quarantined := r.catalog.Table("t").JobCounts(); jobs != 1 || quarantined != 1 {
 		t.Errorf("%d jobs are left, and %d are quarantined", jobs, quarantined)
+	}
+}
+
+// besideBrokenWorkers has a sound worker with one slot merge cells of two runs, while others fail as they are told to.
+// It calls check after each step.
+func besideBrokenWorkers(t *testing.T, broken int, fail func(*rig, *wire.Outcome), check func(r *rig, quarantined int)) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", 0, 1, 1)
+	r.drain()
+	r.ingest("t", 1, 1, 1)
+	running := r.start()
+	for ; r.now < 2*time.Minute; r.pass(100 * time.Millisecond) {
+		if r.now%time.Second == 0 {
+			r.ingest("t", 2+r.now.Milliseconds(), 1, 1)
+		}
+		if r.now%(5*time.Second) == 0 && r.now > 0 {
+			r.merge(running)
+			running = r.start()
+		}
+		for worker := range broken {
+			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {
+				fail(r, job)
+			}
+		}
+		_, _, quarantined := r.catalog.Table("t").JobCounts()
+		check(r, quarantined)
+	}
+}
+
+func TestTheFirstFailuresOfBrokenWorkersQuarantineNothing(t *testing.T) {
+	for _, broken := range []int{5, 100} {
+		besideBrokenWorkers(t, broken, func(r *rig, job *wire.Outcome) { r.fail(job, failed, "") }, func(r *rig, quarantined int) {
+			if quarantined > 0 {
+				t.Fatalf("at %v, %d broken workers have had %d runs quarantined", r.now, broken, quarantined)
+			}
+		})
+	}
+}
+
+func blameFirstFile(r *rig, job *wire.Outcome) {
+	r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+}
+
+func TestWorkersThatCallEveryFileBadAreSoonNotBelieved(t *testing.T) {
+	besideBrokenWorkers(t, 2, blameFirstFile, func(r *rig, quarantined int) {
+		if quarantined > failuresInARow {
+			t.Fatalf("at %v, %d runs are quarantined", r.now, quarantined)
+		}
+	})
+}
+
+func TestKnownBugTwoWorkersFirstFalseReportsQuarantineSoundRuns(t *testing.T) {
+	var wrong error
+	besideBrokenWorkers(t, 2, blameFirstFile, func(_ *rig, quarantined int) {
+		if quarantined > 0 {
+			wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
+		}
+	})
+	known.Bug(t, wrong)
+}
+
+func TestManyBadFilesAreAllQuarantinedBesideSoundJobs(t *testing.T) {
+	const badCells = 3 * failuresInARow
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	for window := range int64(badCells) {
+		r.ingest("t", -1-window, 1, 1)
+	}
+	for ; r.now < time.Minute; r.pass(time.Second) {
+		r.ingest("t", r.now.Milliseconds(), 1, 1)
+		for turn := range 3 * badCells {
+			if job := r.grant(r.plan(fmt.Sprint("w", turn%3))); job != nil && inputs(job)[0].GetWindow() < 0 {
+				blameFirstFile(r, job)
+			} else if job != nil {
+				r.merge(job)
+			}
+		}
+	}
+	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != badCells {
+		t.Errorf("%d runs are quarantined", quarantined)
 	}
 }

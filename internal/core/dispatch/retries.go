@@ -71,7 +71,7 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	blames := trouble.GetBlames()
 	for i, a := range blames {
 		for _, b := range blames[:i] {
-			if a.GetPath() == b.GetPath() && a.GetWorker() != b.GetWorker() {
+			if a.GetPath() == b.GetPath() && a.GetWorker() != b.GetWorker() && (!d.doubts(a.GetWorker(), j) || !d.doubts(b.GetWorker(), j)) {
 				return &wire.Narrow{Job: uint64(j.ID), Quarantine: a.GetPosition(), Path: a.GetPath()}
 			}
 		}
@@ -79,7 +79,7 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	if strikes := trouble.GetStrikes(); strikes < maxStrikes && (!trouble.GetNarrowed() || strikes < maxNarrowedStrikes) {
 		return nil
 	}
-	if d.doubtsWorker(j) {
+	if d.doubts(j.Worker(), j) || (j.Indivisible() && d.awaitsSoundWorker(j)) {
 		return nil
 	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.

@@ -179,7 +179,7 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 	}
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
 	if end.Committed {
-		t.lastCommit = lastCommit{d.failures.commits, d.now}
+		t.lastCommit = lastCommit{d.failures.commits, d.now, j.Worker()}
 		t.format.lastCommit = t.lastCommit
 	}
 }

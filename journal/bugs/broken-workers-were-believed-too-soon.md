@@ -1,0 +1,17 @@
+# Broken workers were still believed at first, and whenever they named a file
+
+**Found by** a model that tried to break [the doubting of broken workers](broken-workers-quarantined-sound-runs.md) on real processes.
+
+**How it showed.** Beside a sound worker that committed every second, five that failed every job had 14 sound runs quarantined in ten seconds. Two that named each job's first file as bad had runs quarantined for as long as they ran.
+
+**Cause.** Each worker's first 19 failures counted in full, and a report of a bad file never counted against its worker.
+
+**Fix.** Within a minute of a commit, failures bring a quarantine only on the word of the worker that made it, or of one that has committed and not failed since. Splitting is as it was, since it holds nothing up.
+Reports of bad files count towards the 20 failures, though not towards the backoff, and one of the two workers that name a file must not be in doubt.
+
+**Cost.** The leader notes each worker's last commit. A bad run that only idle, new workers meet is tried every 4 s until a proven one has it.
+
+**Tests.** `TestTheFirstFailuresOfBrokenWorkersQuarantineNothing` and `TestWorkersThatCallEveryFileBadAreSoonNotBelieved`. `TestManyBadFilesAreAllQuarantinedBesideSoundJobs` guards against doubting too much.
+
+**What stays.** Two workers' first reports of bad files are believed, as the rule for bad files promises: `TestKnownBugTwoWorkersFirstFalseReportsQuarantineSoundRuns`. So is a lease that runs out, since each further try may kill a worker.
+A sound worker that has not committed for a minute cannot be told from none.
