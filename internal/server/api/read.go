@@ -3,14 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -155,16 +153,8 @@ func (l *jobList) add(jobs iter.Seq[*tampv1.JobStatus], more bool) {
 
 // readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
 func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
-	if s.node.Reaches(shard) {
-		return s.node.Read(ctx, shard, f)
-	}
-	brief, cancel := context.WithTimeout(ctx, leaderPatience)
-	defer cancel()
-	err := s.node.Read(brief, shard, f)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return replica.ErrNoLeader
-	}
-	return err
+	reaches := func() bool { return s.node.Reaches(shard) }
+	return whileLed(ctx, reaches, func(ctx context.Context) error { return s.node.Read(ctx, shard, f) })
 }
 
 // withTable is readShard for a table that must exist.
