@@ -8,4 +8,6 @@
 
 **Fix.** The manifest says that the retention was running. If it adds no run, only the periods are compared. With new runs, or a pause that the backup itself had, it is still refused until the table's retention is ended.
 
+**Cost.** An older `tamp` refuses such a manifest, for its unknown field.
+
 **Test.** `TestABackupsManifestCanBeRepeatedOnceItsRetentionIsResumed`.

@@ -8,10 +8,11 @@
 
 **Fix.** Within a minute of a commit, failures bring a quarantine only on the word of the worker that made it, or of one that has committed and not failed since. Splitting is as it was, since it holds nothing up.
 Reports of bad files count towards the 20 failures, though not towards the backoff, and one of the two workers that name a file must not be in doubt.
+An attempt that is handed back, or meets an outage, decides nothing: a sound worker's used to confirm the doubted failures before it.
 
 **Cost.** The leader notes each worker's last commit. A bad run that only idle, new workers meet is tried every 4 s until a proven one has it.
 
-**Tests.** `TestTheFirstFailuresOfBrokenWorkersQuarantineNothing` and `TestWorkersThatCallEveryFileBadAreSoonNotBelieved`. `TestManyBadFilesAreAllQuarantinedBesideSoundJobs` guards against doubting too much.
+**Tests.** `TestTheFirstFailuresOfBrokenWorkersQuarantineNothing`, `TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures` and `TestWorkersThatCallEveryFileBadAreSoonNotBelieved`. `TestManyBadFilesAreAllQuarantinedBesideSoundJobs` guards against doubting too much.
 
 **What stays.** Two workers' first reports of bad files are believed, as the rule for bad files promises: `TestKnownBugTwoWorkersFirstFalseReportsQuarantineSoundRuns`. So is a lease that runs out, since each further try may kill a worker.
 A sound worker that has not committed for a minute cannot be told from none.

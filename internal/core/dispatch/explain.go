@@ -90,7 +90,7 @@ func (d *Dispatcher) explainSetAside(t *table, found *findings) {
 		p := picker{Dispatcher: d, table: t, cell: &cell{Cell: c}, cuts: true}
 		if p.space() != nil || p.settle(true) != nil || p.hasTombstones() {
 			found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
-				"Partition %q, window %d has runs of %s or more. They merge, and lose their deleted rows, only on a worker that honours cut keys, and none has asked for them.",
+				"Partition %q, window %d has runs of %s or more. They merge, or have a very large purge, only on a worker that honours cut keys, and none has asked for them.",
 				c.Partition, c.Window, humanize.IBytes(policy.GetFullRunBytes()))
 			return
 		}
@@ -103,7 +103,7 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 	var quiet, purge *cell
 	var quietRuns int
 	policy := t.Spec().GetPolicy()
-	left := maxExplained / widest(policy)
+	left, runsLeft := maxExplained/widest(policy), maxExplained
 	for c := range t.timers.all {
 		if left == 0 {
 			break
@@ -118,7 +118,7 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 				quiet, quietRuns = c, len(runs)
 			}
 		}
-		if c.tombstoneMs != runstore.Never && (purge == nil || c.tombstoneMs < purge.tombstoneMs) && p.hasTombstones() {
+		if c.tombstoneMs != runstore.Never && (purge == nil || c.tombstoneMs < purge.tombstoneMs) && (p.hasTombstones() || p.maySink(&runsLeft)) {
 			purge = c
 		}
 	}
@@ -145,6 +145,25 @@ func (p *picker) hasTombstones() bool {
 		if free[i].Tombstones.NeedPurge(i == 0) {
 			return true
 		}
+	}
+	return false
+}
+
+// maySink reports whether a tombstone lies above another run that is not barred. It counts down the runs that it may read.
+func (p *picker) maySink(runsLeft *int) bool {
+	aboveOne := false
+	for run := range p.table.RunsIn(p.cell.Cell) {
+		if *runsLeft--; *runsLeft < 0 {
+			break
+		}
+		r := p.see(run)
+		if r.held {
+			break
+		}
+		if aboveOne && !r.barred && r.Tombstones.NeedPurge(false) {
+			return true
+		}
+		aboveOne = !r.barred
 	}
 	return false
 }

@@ -307,3 +307,22 @@ func TestManyBadFilesAreAllQuarantinedBesideSoundJobs(t *testing.T) {
 		t.Errorf("%d runs are quarantined", quarantined)
 	}
 }
+
+func TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures(t *testing.T) {
+	for _, cause := range []tampv1.ReleaseCause{tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, storeDown} {
+		r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+		r.ingest("t", 0, 1, 1)
+		r.merge(r.grant(r.plan("sound")))
+		r.ingest("t", 1, 1, 1)
+		for ; r.now < 20*time.Second; r.pass(time.Second) {
+			if job := r.grant(r.plan("broken")); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+		r.pass(5 * time.Second)
+		r.fail(r.grant(r.plan("sound")), cause, "")
+		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+			t.Errorf("%v had a run quarantined", cause)
+		}
+	}
+}

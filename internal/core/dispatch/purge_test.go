@@ -209,6 +209,19 @@ func TestATombstoneWithNoRoomSinksOnceInAPeriodBesideAnIdleSlot(t *testing.T) {
 	}
 }
 
+func TestExplainForetellsASinking(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000}, "t"))
+	e.put([]int{1}, false)
+	e.put(keysFrom(10, 5000, 1), false)
+	e.quarantineInput(0)
+	e.put([]int{17}, true)
+	e.finishAll()
+	e.explains("Quarantined runs: 1", "their purge starts within 1s")
+	e.pass(time.Second)
+	e.finishAll()
+	e.explains("Quarantined runs: 1")
+}
+
 func TestATombstoneSinksOnTimeThoughItsJobWasCancelled(t *testing.T) {
 	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000}, "t"))
 	e.put([]int{1}, false)

@@ -68,6 +68,9 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	if trouble.GetQuarantined() {
 		return nil
 	}
+	if trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK || trouble.GetOutages() > 0 {
+		return nil // This attempt says nothing of the job, so it must not confirm those that were doubted.
+	}
 	blames := trouble.GetBlames()
 	for i, a := range blames {
 		for _, b := range blames[:i] {
