@@ -15,4 +15,6 @@ An attempt that is handed back, or meets an outage, decides nothing: a sound wor
 **Tests.** `TestTheFirstFailuresOfBrokenWorkersQuarantineNothing`, `TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures` and `TestWorkersThatCallEveryFileBadAreSoonNotBelieved`. `TestManyBadFilesAreAllQuarantinedBesideSoundJobs` guards against doubting too much.
 
 **What stays.** Two workers' first reports of bad files are believed, as the rule for bad files promises: `TestKnownBugTwoWorkersFirstFalseReportsQuarantineSoundRuns`. So is a lease that runs out, since each further try may kill a worker.
-A sound worker that has not committed for a minute cannot be told from none.
+
+A sound worker protects nothing before its first commit, or a minute after its last: `TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit`. On real processes that still cost 2 or 3 runs in 4 of 12 starts of the first case, all at the first split.
+Waiting for workers that hold a job and have not failed would narrow this, and was not tried. It would miss a sound worker that has had no job yet.

@@ -326,3 +326,23 @@ func TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures(t *testing.T
 		}
 	}
 }
+
+func TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", 0, 1, 1)
+	running := r.grant(r.plan("sound"))
+	r.ingest("t", 1, 1, 1)
+	for ; r.now < 10*time.Second; r.pass(time.Second) {
+		for worker := range 5 {
+			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+	}
+	r.merge(running)
+	var wrong error
+	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+		wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
+	}
+	known.Bug(t, wrong)
+}
