@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
@@ -18,6 +19,8 @@ const (
 	keepingUpTicks = 6
 	// A leader whose own disk is this far behind the commits hands over.
 	handOverTicks = 40
+	// Votes that took longer than this met a stall, and say nothing about the network.
+	maxRoundTripTicks = 40
 )
 
 // election is this member's place in the group, and the timer that changes it.
@@ -26,6 +29,8 @@ type election struct {
 	leader uint64
 	// timer counts down to a campaign. candidacies counts those since there was last a leader.
 	timer, candidacies uint64
+	// stoodAt is the tick at which the last candidacy began. A leader expects no reply before tick repliesDue.
+	stoodAt, repliesDue uint64
 	// Only on a leader: the ticks that Raft has had in this term, the term's first entry, and how its own disk keeps up.
 	raftTicks uint64
 	first     position
@@ -76,18 +81,35 @@ func (r *Replica) changeState(s *raft.SoftState) {
 	case s.RaftState == was:
 	case s.RaftState == raft.StateLeader:
 		e.raftTicks, e.first, e.pace = 0, r.log.last(), pace{since: r.ticks}
+		// The first replies take about as long as the votes did.
+		e.repliesDue = r.ticks + r.roundTrip() + keepingUpTicks
 		for _, p := range r.peers {
 			p.heardAt, p.pace, p.toldCommit, p.notice = r.ticks, e.pace, 0, nil
 		}
 	case s.RaftState == raft.StateCandidate:
-		// A split vote is retried quickly at first, then slowly enough for any network or disk.
-		wait := (maxRetryTicks + r.syncAllowance()) << min(e.candidacies, 4)
-		e.timer = r.between(wait, 2*wait)
 		e.candidacies++
+		e.timer, e.stoodAt = r.between(r.votePatience(), 2*r.votePatience()), r.ticks
 	case was == raft.StateLeader && e.first.Term == r.log.term:
 		r.announceResignation()
 	}
 }
+
+// votePatience is a candidate's shortest wait. A split vote is retried quickly at first, then slowly enough for any network or disk.
+func (r *Replica) votePatience() uint64 {
+	return (maxRetryTicks + r.syncAllowance()) << min(r.election.candidacies-1, 4)
+}
+
+// yieldToRival lets the better of two candidates of one term try again first. Where a round trip is as long as their
+// random waits, they would split the vote time after time.
+func (r *Replica) yieldToRival(p *peer, request *wire.RaftMessage) {
+	e, own, rivals := &r.election, r.log.last(), position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if e.state == raft.StateCandidate && request.GetTerm() == r.log.term && rivals.Covers(own) && (rivals != own || p.id < r.seat) {
+		e.timer = 2*(r.votePatience()+r.roundTrip()) + timing.MinElectionTicks
+	}
+}
+
+// roundTrip is how long a candidate has waited for what has just come.
+func (r *Replica) roundTrip() uint64 { return min(r.ticks-r.election.stoodAt, maxRoundTripTicks) }
 
 // tickFollower replaces Raft's own election timer, whose jitter cannot be seeded.
 func (r *Replica) tickFollower() {
@@ -134,7 +156,7 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 
 func (r *Replica) tickLeader(now time.Duration) {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
-	if !r.heardMajority(timing.ResignTicks) {
+	if !r.heardMajority(timing.ResignTicks) && r.ticks >= r.election.repliesDue {
 		r.resign()
 		return
 	}
@@ -160,8 +182,19 @@ func (r *Replica) tickLeader(now time.Duration) {
 
 func (r *Replica) tickRaft() {
 	r.election.raftTicks++
+	r.awaitFirstReplies()
 	r.raft.Tick()
 	r.drain()
+}
+
+// awaitFirstReplies gets a new leader past CheckQuorum until replies can have come. With round trips longer than a lease,
+// every leader would step down before its first. A reply with no context confirms no read, and acknowledges no entry.
+func (r *Replica) awaitFirstReplies() {
+	if e := &r.election; r.ticks < e.repliesDue && e.raftTicks%timing.LeaseTicks == 0 {
+		for _, p := range r.peers {
+			r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &p.id, To: &r.seat, Term: new(r.log.term)})
+		}
+	}
 }
 
 // Beats reports whether this is a leader whose last Tick made heartbeats.

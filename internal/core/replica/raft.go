@@ -79,7 +79,9 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 		if !m.GetReject() {
 			p.votedIn = max(p.votedIn, m.GetTerm())
 		}
-	case pb.MsgVote, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgReadIndex:
+	case pb.MsgVote:
+		r.yieldToRival(p, m)
+	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgReadIndex:
 	default:
 		return
 	}

@@ -67,6 +67,10 @@ func startFar(t testing.TB) *far {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveFar(t, listener)
+}
+
+func serveFar(t testing.TB, listener net.Listener) *far {
 	f := &far{
 		address: listener.Addr().String(), ids: make(chan uint64, 1<<16),
 		snapshot: bytes.Repeat([]byte("state"), maxChunkBytes),
