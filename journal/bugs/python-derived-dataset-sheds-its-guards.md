@@ -11,7 +11,13 @@
 **Test.** `test_a_dataset_that_is_made_from_another_refuses_the_same_filters`.
 
 **polars.** A model found that `scan_pyarrow_dataset` loses NaN rows in the same way: `f > 5` gave 25 rows for 50. A filter that comes from polars is now refused if it names a column that has a NaN, which costs a read of that column (`test_polars_loses_no_nan_by_a_filter`).
-Only the caller's module tells polars from others.
+Only the caller's module tells polars from others. A model then found three more filters that differ, which are refused too: a list of floats, a comparison with NaN, and a negated list on a column with nulls (`test_polars_is_refused_the_lists_that_pyarrow_reads_otherwise`).
 
 **Still open.** A union of datasets is pyarrow's own class, and never calls its children's Python methods when it is scanned. So DuckDB's filters are not refused (`test_duckdb_finds_nan_in_a_union_of_datasets`), and `UnionDataset` itself drops the filter that holds a range of keys (`test_a_union_that_is_made_by_hand_keeps_a_range_of_keys`).
-Both happen to any dataset of pyarrow's. No fix was coded. The one hook, `_scan_options`, would make `pyarrow.dataset.dataset` refuse every union, sound uses too. Fragments that hold only the range would need the end row groups of every file in memory, with all their columns.
+Both happen to any dataset of pyarrow's.
+
+*DuckDB's filters: no right answer is possible.* A union of two tables in memory, with no Tamp, also counts 0 for `f > 5`. The union applies the filter after the rows have left its children, so any child that gives its true rows loses the NaN.
+That leaves refusing unions. With a key in `_scan_options`, `pyarrow.dataset.dataset` refused every union, sound ones too, and `UnionDataset` still took it. That was undone.
+
+*A range of keys: an attempt failed.* Row groups at the ends of the range were replaced by filtered copies. With `min_key=5` on six files of 192 MiB in all, `dataset()` then held 192 MiB, against none, so a wide range of a large table would exhaust memory in plain use.
+And the union still counted 11,033,130 rows for 5,999,970, since pyarrow [counts a part of a file as the whole](python-count-of-overwritten-rows.md). That was undone.

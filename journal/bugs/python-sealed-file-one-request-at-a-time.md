@@ -1,4 +1,4 @@
-# Python read a sealed file one request at a time (partly open)
+# Python read a sealed file one request at a time
 
 **Found** by a model, in a test of the real programs with 30 ms to the store. 20 of 41 columns of a 33 MB file took 3.5 s, against 0.45 s for the same file with no seal. One column of 8 files took 0.33 s against 0.13.
 
@@ -12,4 +12,4 @@ The same 20 columns then took 0.37 s.
 
 **Tests.** `test_the_columns_of_a_sealed_file_are_fetched_at_once`, `test_nothing_is_fetched_ahead_that_the_scan_does_not_read`.
 
-**Still open.** A fragment that is read by itself, or a union of datasets, is pyarrow's own class, and tells Python nothing of its columns. Its ranges could overlap only by fetching columns that nobody asked for (`test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once`).
+**Replaced.** That left out a fragment that is read by itself, and a union. With [the relay](python-polars-hangs-on-a-stream.md), pyarrow fetches ranges at once by itself, and nothing is foreseen (`test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once`).

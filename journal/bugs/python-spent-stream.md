@@ -12,3 +12,5 @@ A `flush` of several queries on one connection kept only the last one's rows, si
 **Tests.** `test_a_stream_that_is_spent_is_not_taken_for_no_rows`, `test_a_flush_reads_each_stream_before_it_asks_for_the_next`.
 
 **Not chosen.** Refusing every stream would stop loaders that work.
+
+**A second try.** A model then erased a cell with a relation of DuckDB's over a spent stream, which has a length. No rows are now taken only from a kind that holds its rows: Arrow's, a frame, a dict or a list (`test_a_query_of_a_spent_stream_is_not_taken_for_no_rows`).

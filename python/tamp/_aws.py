@@ -6,6 +6,9 @@ import threading
 from collections.abc import Iterator
 from typing import Any
 
+import pyarrow as pa
+import pyarrow.fs
+
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
 # A flush uploads from many threads.
 _CONNECTIONS = 64
@@ -33,6 +36,10 @@ def metadata_only_if_configured() -> Iterator[None]:
                 os.environ.pop(_DISABLED, None)
             else:
                 os.environ[_DISABLED] = before
+
+
+def retries() -> "pa.fs.S3RetryStrategy":
+    return pa.fs.AwsStandardS3RetryStrategy(max_attempts=5)
 
 
 def s3_client(config: dict[str, Any], **arguments: Any) -> Any:

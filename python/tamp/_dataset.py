@@ -1,5 +1,6 @@
 """A pyarrow dataset of a snapshot's files, whose filters lose no rows."""
 
+import copy
 import functools
 import inspect
 import itertools
@@ -10,11 +11,11 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.dataset as ds
 import pyarrow.fs
 
-from ._ahead import Wanted
-from ._checked import FORKED, Checked
+from ._checked import Checked
 from ._columns import RESERVED_NAMES, holds, plain
 from ._duckdb import has_far_times
 from ._errors import Error
@@ -23,8 +24,10 @@ from ._newest import without_overwritten
 from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import Pool
+from ._relay import source_of
 from ._run import sort_types
 from ._seek import LEAST_BYTES, narrowed
+from ._serving import Origin
 
 _FILES_AT_ONCE = 16
 
@@ -59,10 +62,8 @@ def files_dataset(
     # Bounds that leave NaNs out cannot say where a range of floats ends.
     seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
-    wanted = Wanted()
-
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
-        whole = opener.open(file, parquet, wanted)
+        whole = opener.open(file, parquet)
         if undeclared := set(whole.physical_schema.names) - set(schema.names):
             raise Error(
                 f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
@@ -83,7 +84,7 @@ def files_dataset(
         runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
     dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
-    dataset.process, dataset.wanted = os.getpid(), wanted
+    dataset.process = os.getpid()
     if keys is None:
         return dataset
     if compared == stored == schema:
@@ -99,9 +100,8 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
     Every method of a dataset that takes a filter comes through these two.
     """
 
-    # The one whose connections its filesystem has.
+    # The one whose connections and relay it uses.
     process: int
-    wanted: Wanted
     in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
     # The dataset and the filter that this one was made from, if any.
     _origin: tuple[ds.Dataset, ds.Expression] | None = None
@@ -113,37 +113,31 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         **options: Any,
     ) -> ds.Scanner:
         if self.process != os.getpid():
-            raise Error(FORKED)
-        if not self._names_floats(filter):
-            self._foresee(columns, filter)
-            return super().scanner(columns=columns, filter=filter, **options)
-        needed = self._names_in(columns, [filter])
-        self._foresee(needed, None)
-        rows = super().scanner(columns=needed, **options).to_reader()
-        return ds.Scanner.from_batches(rows, columns=columns, filter=filter)
+            raise Error("a dataset cannot be read across a fork. Call the snapshot's dataset() in this process")
+        if isinstance(given := options.get("fragment_scan_options"), ds.ParquetFragmentScanOptions):
+            options["fragment_scan_options"] = checking = copy.copy(given)
+            checking.page_checksum_verification = True
+        if self._names_floats(filter):
+            # No bounds can settle these two tests, of which the first never holds and the second always does.
+            chance = pc.Expression._call("random", [], pc.RandomOptions(initializer=0))
+            filter = (filter | (chance < 0)) & (chance >= 0)
+        if self._has_parts_of_files:
+            # Unless a filter names a column, pyarrow counts some of a file's row groups as all of them.
+            every_row = ds.field(self.schema.names[0]).is_null() | ds.field(self.schema.names[0]).is_valid()
+            filter = every_row if filter is None else filter & every_row
+        return super().scanner(columns=columns, filter=filter, **options)
 
-    def _names_in(self, columns: _Columns, filters: Sequence[ds.Expression]) -> list[str]:
-        names: list[str] = self.schema.names
-        if columns is None:
-            return names
-        outputs, known = columns.values() if isinstance(columns, Mapping) else columns, set(names)
-        bare = {output for output in outputs if isinstance(output, str) and output in known}
-        others = [*filters, *(output for output in outputs if not isinstance(output, str) or output not in known)]
-        used = bare | {field.name for field in (_fields_in(self.schema, *others) if others else ())}
-        return [name for name in names if name in used]
-
-    def _foresee(self, columns: _Columns, filter: ds.Expression | None) -> None:
-        filters, dataset = [] if filter is None else [filter], self
-        while dataset._origin:
-            dataset, earlier = dataset._origin
-            filters.append(earlier)
-        self.wanted.columns, self.wanted.is_filtered = frozenset(self._names_in(columns, filters)), bool(filters)
+    @functools.cached_property
+    def _has_parts_of_files(self) -> bool:
+        if self._origin:
+            return not _fields_in(self.schema, self._origin[1]) and self._origin[0]._has_parts_of_files
+        return any(part.num_row_groups != part.metadata.num_row_groups for part in self.get_fragments())
 
     def filter(self, expression: ds.Expression) -> ds.Dataset:
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))
         filtered = super().filter(expression)
-        filtered.process, filtered.wanted, filtered._origin = self.process, self.wanted, (self, expression)
+        filtered.process, filtered._origin = self.process, (self, expression)
         return filtered
 
     def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
@@ -152,14 +146,14 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         if self._origin:
             return self._origin[0].replace_schema(schema).filter(self._origin[1])
         replaced = type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
-        replaced.process, replaced.wanted = self.process, self.wanted
+        replaced.process = self.process
         return replaced
 
     def __reduce__(self) -> tuple[Any, ...]:
         """pyarrow's own would leave out this class, and may change the order of row groups."""
         fragments, *others = super().__reduce__()[1]
         parts = [f if f.buffer is not None else _Sent.of(f) for f in fragments]
-        return _unpickled, (type(self), self.wanted, parts, *others)
+        return _unpickled, (type(self), parts, *others)
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
         fields = [] if expression is None else _fields_in(self.schema, expression)
@@ -170,20 +164,21 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
 class _Sent:
     """Some row groups of a stored file."""
 
-    file: Checked
+    source: tuple[Origin, Checked]
     groups: list[int]
 
     @classmethod
     def of(cls, fragment: ds.ParquetFileFragment) -> Self:
-        return cls(fragment.filesystem.handler, [group.id for group in fragment.row_groups])
+        source = source_of(fragment.filesystem)
+        assert source
+        return cls(source, [group.id for group in fragment.row_groups])
 
     def fetch(self, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
-        return fragment_of(self.file, parquet).subset(row_group_ids=self.groups)
+        return fragment_of(*self.source, parquet).subset(row_group_ids=self.groups)
 
 
 def _unpickled(
     kind: type[_Files],
-    wanted: Wanted,
     parts: Sequence[ds.ParquetFileFragment | _Sent],
     schema: pa.Schema,
     parquet: ds.ParquetFileFormat,
@@ -193,7 +188,7 @@ def _unpickled(
     with Pool(_FILES_AT_ONCE) as pool:
         fragments = list(pool.map(lambda part: part.fetch(parquet) if isinstance(part, _Sent) else part, parts))
     dataset = kind(fragments, schema, parquet, filesystem, *others)
-    dataset.process, dataset.wanted = os.getpid(), wanted
+    dataset.process = os.getpid()
     return dataset
 
 
@@ -221,14 +216,24 @@ class _RefusingDuckDB:
         caller = inspect.currentframe()
         module = caller.f_back.f_globals.get("__name__", "") if caller and caller.f_back else ""
         if options.get("filter") is not None and module.startswith("polars."):
-            names = [f.name for f in _fields_in(dataset.schema, options["filter"]) if pa.types.is_floating(f.type)]
-            for name in names:
-                if self._scanner(dataset, filter=ds.field(name).cast(pa.float64()).is_nan()).count_rows():
+            for field in _fields_in(dataset.schema, options["filter"]):
+                if self._polars_differs(dataset, field, str(options["filter"])):
                     raise Error(
-                        f"polars would lose rows by having pyarrow filter column {name!r}, which has a NaN. "
+                        f"polars would get other rows by having pyarrow filter column {field.name!r}, as with a NaN. "
                         "Give scan_pyarrow_dataset allow_pyarrow_filter=False"
                     )
         return self._scanner(dataset, *arguments, **options)
+
+    def _polars_differs(self, dataset: ds.Dataset, field: pa.Field, filter: str) -> bool:
+        """To pyarrow, a null is not in a list, and nor is -0.0 in one that has 0.0."""
+        column, has_list = ds.field(field.name), "is_in(" in filter
+        if has_list and "invert(" in filter and self._scanner(dataset, filter=column.is_null()).count_rows():
+            return True
+        return bool(pa.types.is_floating(field.type)) and bool(
+            has_list
+            or re.search(r"\bnan\b", filter)
+            or self._scanner(dataset, filter=column.cast(pa.float64()).is_nan()).count_rows()
+        )
 
     def _for_duckdb(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
         for field in () if options.get("filter") is None else _fields_in(dataset.schema, options["filter"]):

@@ -1,62 +1,12 @@
-"""Ends pyarrow's reads through Python before Python ends."""
+"""Keeps pyarrow's S3 clients working until every exit handler has run, and lets a forked process exit."""
 
 import atexit
-import contextlib
-import math
+import ctypes
 import os
-import threading
-import time
-import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import pyarrow as pa
 import pyarrow.fs
-
-_QUIET_SECONDS = 0.1
-
-
-class _Activity:
-    """One of pyarrow's threads that needs Python while it exits, if only to free a buffer, hangs the process."""
-
-    def __init__(self) -> None:
-        # The threads that are in a call, and the files and buffers that pyarrow holds.
-        self._calls: set[int] = set()
-        self._lent: dict[int, weakref.ref[object]] = {}
-        self._last = -math.inf
-        self.exiting = False
-
-    @contextlib.contextmanager
-    def call(self) -> Iterator[None]:
-        self._calls.add(thread := threading.get_ident())
-        try:
-            yield
-        finally:
-            self._last = time.monotonic()
-            self._calls.discard(thread)
-
-    def lend(self, thing: object) -> None:
-        key, lent, now = id(thing), self._lent, time.monotonic
-
-        def returned(_: object) -> None:
-            self._last = now()
-            lent.pop(key, None)
-
-        lent[key] = weakref.ref(thing, returned)
-
-    def forget(self) -> None:
-        self._calls.clear()
-        self._lent.clear()
-
-    def stop(self) -> None:
-        """A reader that the program has left open keeps what it was lent, so then it waits until the process is idle."""
-        self.exiting, began = True, time.monotonic()
-        while self._calls or self._lent or time.monotonic() - self._last < _QUIET_SECONDS:
-            used = time.process_time()
-            time.sleep(_QUIET_SECONDS)
-            is_idle = time.process_time() - used < _QUIET_SECONDS / 100
-            quiet = 0 if self._calls else time.monotonic() - max(self._last, began)
-            if quiet > (1 if is_idle else 10):
-                return
 
 
 class _LastAtExit:
@@ -75,14 +25,31 @@ class _LastAtExit:
             self._action()
 
 
-def _shut_down() -> None:
-    activity.stop()
-    pa.fs.ensure_s3_finalized()
+_users: list[int] = []
 
 
-activity = _Activity()
-# pyarrow's own handler must wait, or the reads under way would end with errors of Python's.
+def note_use() -> None:
+    """Notes the first process that uses S3."""
+    _users[:] = _users or [os.getpid()]
+
+
+def _finalize() -> None:
+    if _users in ([], [os.getpid()]) or not _skip_destructors():
+        pa.fs.ensure_s3_finalized()
+
+
+def _skip_destructors() -> bool:
+    """In a forked process, the AWS SDK's would join threads that only the parent has.
+
+    So once Python has ended, C's streams are flushed, and _exit is called with the status. That needs glibc.
+    """
+    libc = ctypes.CDLL(None)
+    if not hasattr(libc, "on_exit"):
+        return False
+    libc.on_exit(libc["_exit"], None)
+    libc["__cxa_atexit"](libc.fflush, None, None)
+    return True
+
+
 atexit.unregister(pa.fs.ensure_s3_finalized)
-atexit.register(_LastAtExit(_shut_down))
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=activity.forget)
+atexit.register(_LastAtExit(_finalize))

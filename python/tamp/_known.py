@@ -27,8 +27,15 @@ class Known:
         )
         self.size += len(data)
 
+    @property
+    def weight(self) -> int:
+        """Is about its bytes of memory."""
+        return 4 * len(self._sums) + (self._headers.weight if self._headers else 0)
+
     def around(self, start: int, end: int) -> tuple[int, int]:
-        """Widens a range to whole blocks."""
+        """Widens a range to whole pages or blocks."""
+        if self._headers and start < self._start:
+            start, end = self._headers.around(start, end)
         if start > self._start:
             start -= (start - self._start) % _BLOCK_BYTES
         if end > self._start:

@@ -4,19 +4,24 @@ import contextlib
 import itertools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from typing import Any
 
+import google_crc32c
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.fs
 import pyarrow.parquet as pq
 
 from . import _deltas, _mending, _seal
-from ._ahead import Wanted
-from ._checked import Checked
+from ._aws import metadata_only_if_configured, retries
+from ._checked import Checked, Ticket
 from ._errors import Error
+from ._exit import note_use
 from ._known import Known
 from ._ranges import read_range, read_whole
 from ._recorded import Recorded, Records, ShutOutError, of_crc32c
+from ._relay import relayed
+from ._serving import Origin
 
 # A file of up to this size takes one request, and is checked whole.
 WHOLE_BYTES = 1 << 20
@@ -42,23 +47,44 @@ class File:
 class Opener:
     """Opens the files of one store. Threads may share it."""
 
-    def __init__(self, filesystem: "pa.fs.FileSystem") -> None:
-        self.filesystem = filesystem
+    def __init__(self, filesystem: "pa.fs.FileSystem", is_users: bool = False) -> None:
+        note_use()
+        self.filesystem, self._is_users = filesystem, is_users
         self._records = Records(filesystem) if isinstance(filesystem, pa.fs.S3FileSystem) else None
 
-    def open(self, file: File, parquet: ds.ParquetFileFormat, wanted: Wanted | None = None) -> ds.ParquetFileFragment:
-        stored = self.filesystem.open_input_file(file.path)
-        # An open object of S3's holds no connection, and spares each scan a request for its size.
-        with contextlib.nullcontext() if self._records else stored:
+    def __reduce__(self) -> tuple[Any, ...]:
+        if not self._records:
+            return Opener, (self.filesystem, self._is_users)
+        return _of_s3, (self.filesystem.__reduce__()[1][0], self._is_users)
+
+    def check_again(self, ticket: Ticket) -> Checked:
+        file = File(ticket.path, ticket.bytes, 0, "", 0, checksum=ticket.checksum)
+        checked = self._checked(file)[0]
+        if checked.ticket != ticket:
+            raise _damaged(file, "its footer has changed")
+        return checked
+
+    def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
+        """Also returns the footer, where that starts, and whether the file has a seal."""
+        with self.filesystem.open_input_file(file.path) as stored:
             tail, is_sealed, known = self._check(file, stored)
-        footer = _footer_of(file, tail)
+        footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
+        ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
+        checked = Checked(ticket, known, file.bytes)
+        if _mending.doubtful_leaves(footer):
+            checked.stored = file.bytes - length
+            checked.ending = _mending.mended_footer(footer, types=False, bounds=False)
+        return checked, footer, file.bytes - length, is_sealed
+
+    def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+        checked, footer, footer_at, is_sealed = self._checked(file)
         if (rows := _mending.rows_in(footer)) != file.rows:
             raise _damaged(file, f"it has {rows} rows, not {file.rows}")
-        checked = Checked(self.filesystem, file.path, known, wanted or Wanted(), stored if self._records else None)
-        with checked.open_input_file(file.path) as source:
+        fragment = fragment_of(self, checked, parquet)
+        with fragment.open() as source:
 
             def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
-                pages = _pieces(file, source, file.bytes - _seal.footer_bytes(tail))
+                pages = _pieces(file, source, footer_at)
                 end = _mending.mended_footer(footer, types=types, bounds=bounds)
                 return parquet.make_fragment(_mending.local_copy(itertools.chain(pages, [end])))
 
@@ -69,12 +95,7 @@ class Opener:
                 return copy(types=True, bounds=bool(floats))
             if footer.num_rows != rows:
                 return copy(types=False, bounds=bool(floats))
-            if _mending.doubtful_leaves(footer):
-                checked.ending = (
-                    file.bytes - _seal.footer_bytes(tail),
-                    _mending.mended_footer(footer, types=False, bounds=False),
-                )
-            fragment = fragment_of(checked, parquet)
+            fragment.ensure_complete_metadata()
             return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
 
     def footer(self, file: File) -> pq.FileMetaData:
@@ -131,10 +152,14 @@ def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded | None) -> K
     return known
 
 
-def fragment_of(file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
-    fragment = parquet.make_fragment(file.path, pa.fs.PyFileSystem(file))
-    file.footer = fragment.metadata
-    return fragment
+def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener:
+    """A filesystem that is pickled loses its way of trying again."""
+    with contextlib.nullcontext() if is_users else metadata_only_if_configured():
+        return Opener(pa.fs.S3FileSystem(**settings, retry_strategy=retries()), is_users)
+
+
+def fragment_of(origin: Origin, file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+    return parquet.make_fragment(file.ticket.path, relayed(origin, file), file_size=file.size)
 
 
 def _damaged(file: File, cause: str) -> Error:

@@ -2,7 +2,6 @@
 
 import datetime as dt
 import sys
-from collections.abc import Sized
 from typing import Any
 
 import pyarrow as pa
@@ -31,10 +30,14 @@ def _with_index(rows: Any) -> pa.Table:
         repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
         return _uncut(rows, pa.Table.from_pandas(rows, preserve_index=not all(repeats)))
     table = rows if isinstance(rows, pa.Table) else pa.table(rows)
-    if not table.num_rows and not isinstance(rows, Sized):
+    # A relation of DuckDB's has a length, but may be a query of a stream.
+    is_held = isinstance(rows, pa.Table | pa.RecordBatch | pa.ChunkedArray | pa.Array | dict | list) or hasattr(
+        rows, "height"
+    )
+    if not table.num_rows and not is_held:
         # Taken for an empty batch, it would use up a sequence, or erase the cells that it replaces.
         raise BadDataError(
-            "the stream gave no rows, and may have been read already, as by an earlier try; "
+            "the stream or query gave no rows, and may have been read already, as by an earlier try; "
             "pass a table, from its read_all() or DuckDB's to_arrow_table()"
         )
     # A polars frame's categories are views, which Arrow cannot reorder or write.

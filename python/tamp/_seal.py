@@ -2,6 +2,7 @@
 
 import bisect
 import struct
+import zlib
 from array import array
 from collections.abc import Iterator
 
@@ -17,7 +18,7 @@ _SEAL = struct.Struct("<QI8s")
 SEAL_BYTES = _SEAL.size
 # A header's offset and length, which come before its copy.
 _PLACE = struct.Struct("<QI")
-_STORED_BYTES = 3  # Its field in a page's header.
+_STORED_BYTES, _PAGE_CHECKSUM = 3, 4  # Their fields in a page's header.
 # A file ends with the length of its footer, and Parquet's magic.
 _TRAILER_BYTES = 8
 
@@ -63,22 +64,38 @@ class Headers:
         """Takes the bytes that is_whole has passed."""
         end = len(tail) - footer_bytes(tail) - SEAL_BYTES - 4
         self._copies = tail[end - int.from_bytes(tail[end : end + 4], "little") : end]
-        # Where each header ends in the file, and where its place is among the copies.
-        self._ends, self._places = array("Q"), array("Q")
+        # Where each page starts in the file, and where its place is among the copies.
+        self._starts, self._places = array("Q"), array("Q")
         place = 0
         while place < len(self._copies):
             at, length = _PLACE.unpack_from(self._copies, place)
-            self._ends.append(at + length)
+            self._starts.append(at)
             self._places.append(place)
             place += _PLACE.size + length
+        self.weight = len(self._copies) + 16 * len(self._starts)
+
+    def _page(self, number: int) -> tuple[bytes, int, int | None]:
+        """Returns a page's header, where the page ends, and the checksum of its body."""
+        at, length = _PLACE.unpack_from(self._copies, place := self._places[number])
+        header = self._copies[place + _PLACE.size : place + _PLACE.size + length]
+        fields = _thrift.Reader(header).struct()
+        checksum = fields[_PAGE_CHECKSUM][1] & 0xFFFFFFFF if _PAGE_CHECKSUM in fields else None
+        return header, at + length + fields[_STORED_BYTES][1], checksum
+
+    def around(self, start: int, end: int) -> tuple[int, int]:
+        """Widens a range to whole pages."""
+        first, last = (bisect.bisect_right(self._starts, at) - 1 for at in (start, end - 1))
+        return self._starts[first] if first >= 0 else start, max(end, self._page(last)[1]) if last >= 0 else end
 
     def agree_with(self, start: int, data: bytes | bytearray) -> bool:
-        for place in self._places[bisect.bisect_right(self._ends, start) :]:
-            at, length = _PLACE.unpack_from(self._copies, place)
-            first, last, shift = max(at, start), min(at + length, start + len(data)), place + _PLACE.size - at
-            if first >= last:
-                break
-            if data[first - start : last - start] != self._copies[first + shift : last + shift]:
+        """Checks the pages that the data has whole. pyarrow checks their bodies only if a scan's options say so."""
+        view = memoryview(data)
+        for number in range(*(bisect.bisect_left(self._starts, at) for at in (start, start + len(data)))):
+            header, end, checksum = self._page(number)
+            page = view[self._starts[number] - start : end - start]
+            if end <= start + len(data) and (
+                page[: len(header)] != header or checksum not in (None, zlib.crc32(page[len(header) :]))
+            ):
                 return False
         return True
 

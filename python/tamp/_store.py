@@ -10,7 +10,7 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import metadata_only_if_configured, s3_client
+from ._aws import metadata_only_if_configured, retries, s3_client
 from ._errors import Error
 from ._nodes import Message
 from ._opening import Opener
@@ -40,6 +40,9 @@ class Store:
         # These are by process: one that shared a connection with its parent could read the answer to another's request.
         self._openers: dict[int, Opener] = {}
         self._encrypting: dict[int, Any] = {}
+        # A process that is forked during a request waits for ever if it makes an S3 client. It takes this unused one.
+        self._spare: pa.fs.FileSystem | None = None
+        self._spare_from = 0
 
     @property
     def filesystem(self) -> pa.fs.FileSystem:
@@ -48,12 +51,20 @@ class Store:
     @property
     def opener(self) -> Opener:
         if os.getpid() not in self._openers:
-            self._openers.setdefault(os.getpid(), Opener(self._connect()))
+            self._openers.setdefault(os.getpid(), Opener(self._connect(), self._given is not None))
         return self._openers[os.getpid()]
 
     def _connect(self) -> pa.fs.FileSystem:
-        if self._given is not None and os.getpid() == self._given_in:
-            return self._given
+        if (spare := self._spare) is not None and self._spare_from != os.getpid():
+            self._spare = None
+            return spare
+        is_given_here = self._given is not None and os.getpid() == self._given_in
+        made = self._given if is_given_here else self._new_filesystem()
+        if isinstance(made, pa.fs.S3FileSystem) and not self._openers:
+            self._spare_from, self._spare = os.getpid(), self._new_filesystem()
+        return made
+
+    def _new_filesystem(self) -> pa.fs.FileSystem:
         if self._given is not None:
             # A copy has the same settings, and its own connections.
             with metadata_only_if_configured():
@@ -67,7 +78,7 @@ class Store:
                 allow_delayed_open=True,  # A small file then takes one request, not three.
                 connect_timeout=10,
                 request_timeout=30,
-                retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=5),
+                retry_strategy=retries(),
             )
 
     def put(self, key: str, data: pa.Buffer) -> None:

@@ -21,7 +21,7 @@ from test_ranges import Gateway, Store, sealed_file, serving
 
 import tamp
 from tamp import _opening, _seal
-from tamp._ahead import Plan, Wanted
+from tamp._columns import columns_of
 from tamp._crc64 import Crc64
 from tamp._dataset import files_dataset
 from tamp._options import Options
@@ -43,7 +43,7 @@ def test_damage_after_the_check_of_a_file_with_no_seal_is_an_error(count: int) -
         fragment, sound = store.open(store.add("k", rows)), store.objects["/b/k"]
         for at in 5, 5000, count * 8:
             store.objects["/b/k"] = flipped(sound, at)
-            with pytest.raises(tamp.Error, match="damaged"):
+            with pytest.raises(OSError, match="damaged"):
                 fragment.to_table()
         store.objects["/b/k"] = sound
         assert fragment.to_table() == rows
@@ -55,8 +55,10 @@ def test_damage_after_the_check_of_a_seal_is_an_error() -> None:
         start = _seal.start_of_sealed(sound)
         assert start
         store.objects["/b/k"] = flipped(sound, start)
-        with fragment.open() as source, pytest.raises(tamp.Error, match="damaged"):
-            source.read_at(10, start)
+        # The client has no room for the cause in the buffer of a tiny range.
+        for count, cause in (10, "400"), (100, "damaged"):
+            with fragment.open() as source, pytest.raises(OSError, match=cause):
+                source.read_at(count, start)
 
 
 @pytest.mark.parametrize("has_checksum", [False, True])
@@ -69,7 +71,7 @@ def test_a_fragment_that_is_pickled_alone_takes_no_other_footer(has_checksum: bo
         )
         # This stands for a buffer that still has the footer that was read before.
         store.objects["/b/k"] = store.objects["/b/other"]
-        with pytest.raises(tamp.Error, match="footer"):
+        with pytest.raises(OSError, match="footer"):
             pickle.loads(sent).count_rows()
         store.objects["/b/k"] = own
         assert pickle.loads(sent).to_table()["k"].to_pylist() == [1, 2]
@@ -146,14 +148,13 @@ def test_the_crc64_is_that_of_its_definition() -> None:
         assert found.digest() == crc64(data)
 
 
-def test_a_union_of_datasets_is_not_read_across_a_fork() -> None:
+def test_a_union_of_datasets_is_read_across_a_fork() -> None:
     rows = pa.table({"a": [1]})
     with serving() as store:
         union = ds.dataset([dataset_of(store, store.add("k", rows), rows.schema)] * 2)
 
         def child() -> None:
-            with pytest.raises(tamp.Error, match="fork"):
-                next(union.get_fragments()).open()
+            assert union.to_table()["a"].to_pylist() == [1, 1]
 
         process = multiprocessing.get_context("fork").Process(target=child)
         process.start()
@@ -208,10 +209,50 @@ def test_nothing_is_fetched_ahead_that_the_scan_does_not_read(
     assert asked == {(start, end - 1) for start, end in map(_seal.range_of, chunks)}
 
 
-def test_a_row_groups_ranges_are_foreseen_whichever_is_read_first() -> None:
-    sink, wanted = pa.BufferOutputStream(), Wanted()
-    pq.write_table(pa.table({name: range(20_000) for name in "abc"}), sink)
-    footer, wanted.columns = pq.read_metadata(pa.BufferReader(sink.getvalue())), frozenset("ac")
-    for first, second in itertools.permutations(_seal.range_of(footer.row_group(0).column(leaf)) for leaf in (0, 2)):
-        plan = Plan(footer, wanted)
-        assert [list(plan.after(first)), list(plan.after(second))] == [[second], []]
+def test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    both, answer = threading.Barrier(2, timeout=60), Gateway.do_GET
+
+    def answer_in_pairs(gateway: Gateway) -> None:
+        with contextlib.suppress(threading.BrokenBarrierError):
+            both.wait()
+        answer(gateway)
+
+    with serving() as store:
+        fragment = store.open(sealed_file(store, pa.table({name: range(100_000) for name in "abc"})))
+        monkeypatch.setattr(Gateway, "do_GET", answer_in_pairs)
+        fragment.to_table(columns=["a", "c"])
+    assert not both.broken
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("is_buffered", [False, True])
+def test_no_options_of_a_scan_turn_off_the_check_of_pages(is_sealed: bool, is_buffered: bool) -> None:
+    rows = pa.table({"a": range(300_000)})
+    options = ds.ParquetFragmentScanOptions(pre_buffer=False, use_buffered_stream=is_buffered)
+    with serving() as store:
+        file = sealed_file(store, rows) if is_sealed else store.add("k", rows, False, write_page_checksum=True)
+        dataset = dataset_of(store, file, rows.schema)
+        sources = [dataset, ds.dataset([dataset]), *dataset.get_fragments()] if is_sealed else [dataset]
+        assert all(source.to_table(fragment_scan_options=options) == rows for source in sources)
+        store.objects["/b/k"] = flipped(store.objects["/b/k"], 500_000)
+        for source in sources:
+            with pytest.raises(OSError, match="checksum"):
+                source.to_table(fragment_scan_options=options)
+
+
+def partly_overwritten(store: Store) -> ds.Dataset:
+    """Has 30 rows, in a file of three row groups and a file that overwrites one row."""
+    rows, sink = pa.table({"a": range(30), "b": [None, 1] * 15}), pa.BufferOutputStream()
+    pq.write_table(rows, sink, row_group_size=10)
+    old = store.objects["/b/old"] = sink.getvalue().to_pybytes()
+    runs = [[tamp.File("b/old", len(old), 30, "", 0)], [store.add("new", rows[:1])]]
+    options = Options(sort_by=["a"], columns=columns_of(rows.schema), newest_wins=True)
+    return files_dataset([runs], options, rows.schema, _opening.Opener(store.filesystem), None, for_view=False)
+
+
+def test_a_count_leaves_out_the_row_groups_that_were_overwritten() -> None:
+    with serving() as store:
+        made = partly_overwritten(store)
+        nulls_first = made.replace_schema(pa.schema(reversed(list(made.schema))))
+        for dataset in made, pickle.loads(pickle.dumps(made)), made.filter(ds.scalar(True)), nulls_first:
+            assert dataset.count_rows() == dataset.count_rows(ds.scalar(True)) == dataset.to_table().num_rows == 30

@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import threading
 from collections.abc import Callable
 
 import duckdb
@@ -11,8 +10,8 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from test_checked import flipped, record
-from test_ranges import Gateway, sealed_file, serving
+from test_checked import flipped, partly_overwritten, record
+from test_ranges import run_apart, serving
 from test_readable import stored
 from test_types import merged
 from test_values import create
@@ -76,6 +75,8 @@ def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_bot
     with serving() as store:
         file, store.for_botocore = store.add("k", rows, has_checksum=False), for_botocore
         record(store, "crc32", [1000])
+        if algorithm == "xxhash64":
+            store.checksums["/b/k"] = "AAAAAAAAAAA=-2"  # It has that algorithm's length, and fits no bytes.
         store.algorithm = algorithm
         store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
         with contextlib.suppress(tamp.Error, OSError):
@@ -83,18 +84,13 @@ def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_bot
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pyarrow locks a Python file for each read, and tells no columns"
+    strict=True, raises=AssertionError, reason="pyarrow holds a lock for each request, across a fork too"
 )
-def test_the_columns_of_a_fragment_that_is_read_alone_are_fetched_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
-    both, answer = threading.Barrier(2, timeout=2), Gateway.do_GET
+def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
+    assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=True)") == "0\n"
 
-    def answer_in_pairs(gateway: Gateway) -> None:
-        with contextlib.suppress(threading.BrokenBarrierError):
-            both.wait()
-        answer(gateway)
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow counts some of a file's row groups as all")
+def test_a_union_counts_no_overwritten_rows() -> None:
     with serving() as store:
-        fragment = store.open(sealed_file(store, pa.table({name: range(100_000) for name in "abc"})))
-        monkeypatch.setattr(Gateway, "do_GET", answer_in_pairs)
-        fragment.to_table(columns=["a", "c"])
-    assert not both.broken
+        assert ds.dataset([partly_overwritten(store)]).count_rows() == 30

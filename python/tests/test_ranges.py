@@ -160,7 +160,7 @@ def test_a_pickled_dataset_takes_no_other_footer() -> None:
         sent, own = pickle.dumps(dataset), store.objects["/b/k"]
         # This stands for a buffer that still has the footer that was read before.
         store.objects["/b/k"] = store.objects["/b/other"]
-        with pytest.raises(tamp.Error, match="footer"):
+        with pytest.raises(OSError, match="footer"):
             pickle.loads(sent).count_rows()
         store.objects["/b/k"] = own
         assert pickle.loads(sent).to_table() == rows

@@ -499,7 +499,7 @@ def test_a_flipped_bit_in_a_pages_header_is_an_error(
         for byte in range(at, at + 18):
             copy.write_bytes(sound[:byte] + bytes([sound[byte] ^ 2]) + sound[byte + 1 :])
             for dataset in whole, pickle.loads(sent), None:
-                with pytest.raises(tamp.Error, match="damaged"):
+                with pytest.raises(OSError, match="damaged"):
                     (dataset or one_key.dataset()).to_table(columns=["k"])
 
 
@@ -612,3 +612,14 @@ def test_polars_loses_no_nan_by_a_filter(client: tamp.Client, table: str) -> Non
                 pl.scan_pyarrow_dataset(dataset, allow_pyarrow_filter=False).filter(pl.col("f") > 5).collect().height
                 == 2
             )
+
+
+def test_polars_is_refused_the_lists_that_pyarrow_reads_otherwise(client: tamp.Client, table: str) -> None:
+    client.append(table, pa.table({"k": [1, 2, 3], "s": ["a", "b", None], "x": [-0.0, 1.0, 7.0]}))
+    with client.snapshot(table) as snapshot:
+        rows = pl.scan_pyarrow_dataset(snapshot.dataset())
+        for alike, count in (~pl.col("k").is_in([1]), 2), (pl.col("s").is_in(["a"]), 1), (pl.col("x") > 5, 1):
+            assert rows.filter(alike).collect().height == count
+        for unlike in ~pl.col("s").is_in(["a"]), pl.col("x").is_in([0.0]), pl.col("x").lt(float("nan")):
+            with pytest.raises((tamp.Error, pl.exceptions.ComputeError), match="allow_pyarrow_filter"):
+                rows.filter(unlike).collect()

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import duckdb
+import polars as pl
 import pyarrow as pa
 import pytest
 
@@ -83,3 +85,16 @@ def test_a_stream_that_is_spent_is_not_taken_for_no_rows(client: tamp.Client, ho
         client.flush([tamp.Append(hours, stream, producer="p", sequence=2)])
     assert (values(client, hours), client.sequence(hours, "p")) == ([1, 2, 3, 4], 1)
     assert not client.append(hours, stream.read_all(), producer="p", sequence=2).duplicate
+
+
+def test_a_query_of_a_spent_stream_is_not_taken_for_no_rows(client: tamp.Client, hours: str) -> None:
+    with duckdb.connect() as db:
+        db.register("source", pa.table({"k": [4]}).to_reader())
+        query = db.sql("FROM source")
+        client.append(hours, query)
+        with client.snapshot(hours) as read, pytest.raises(tamp.BadDataError, match="stream"):
+            client.replace(read, query, partition="", window=1)
+    assert values(client, hours) == [1, 2, 3, 4]
+    none = pa.table({"k": [1]})[:0]
+    for sequence, rows in enumerate([none, none.to_pandas(), pl.DataFrame(none), {"k": none["k"]}], 1):
+        assert not client.append(hours, rows, producer="p", sequence=sequence).duplicate

@@ -1,0 +1,13 @@
+# A forked process crashed or hung at its exit
+
+**Found** by a model, in a test of the real programs. Parent and child had both read, and the child called `sys.exit()`. The last release hangs too.
+
+**Cause.** As the AWS SDK shuts down, it joins threads that only the parent has.
+
+**Fix.** A process that was forked after the store was in use does not shut the SDK down. Once Python has ended, it flushes C's streams and calls `_exit` with its status.
+
+**Cost.** Such a process runs no exit handlers of C libraries. This needs glibc's `on_exit`, so elsewhere nothing has changed.
+
+**Test.** `test_a_forked_process_that_has_read_exits`.
+
+**What did not work.** Leaving out only pyarrow's handler: a static destructor joins the same threads.

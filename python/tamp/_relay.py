@@ -1,0 +1,135 @@
+"""Has pyarrow read stored files from a second process, which checks each range.
+
+If pyarrow's threads called Python, they would wait for ever for a reader that keeps the GIL, as polars does.
+"""
+
+import contextlib
+import copyreg
+import http.client
+import os
+import pickle
+import secrets
+import subprocess
+import sys
+import threading
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.fs
+
+from ._aws import metadata_only_if_configured
+from ._checked import Checked, Ticket
+from ._serving import Origin, Server, aws_variables, signature
+
+# The relay's own requests to the store have their limits.
+_PATIENCE_SECONDS = 3600
+
+
+class _Relay:
+    def __init__(self, *, apart: bool) -> None:
+        self.secret, self._owner = secrets.token_hex(), os.getpid()
+        self._process, self._port = _start(self.secret) if apart else (None, 0)
+        self.server = None if self._process else Server(self.secret)
+        if self.server:
+            self._port = self.server.server_address[1]
+        with metadata_only_if_configured():
+            self.filesystem = pa.fs.S3FileSystem(
+                scheme="http",
+                endpoint_override=f"127.0.0.1:{self._port}",
+                region="us-east-1",
+                anonymous=True,
+                connect_timeout=60,
+                request_timeout=_PATIENCE_SECONDS,
+            )
+
+    def has_ended(self) -> bool:
+        """A forked process shares its parent's relay, unless that is a thread."""
+        if self._owner == os.getpid():
+            return self._process is not None and self._process.poll() is not None
+        with contextlib.suppress(OSError):
+            if self._process:
+                os.kill(self._process.pid, 0)
+                return False
+        return True
+
+    def call(self, method: str, *arguments: Any) -> Any:
+        if self.server:
+            return getattr(self.server, method)(*arguments)
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self._port, _PATIENCE_SECONDS)) as connection:
+            connection.request("POST", "/", pickle.dumps((method, arguments)), {"Authorization": self.secret})
+            answer = connection.getresponse()
+            if answer.status != 200:
+                raise OSError(answer.read().decode())
+            return pickle.loads(answer.read())
+
+
+def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
+    """In a program that embeds Python, the executable may be the program itself."""
+    if getattr(sys, "frozen", False) or not os.path.basename(sys.executable or "").lower().startswith("python"):
+        return None, 0
+    with contextlib.suppress(OSError, RuntimeError, ValueError):
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-c", f"import {__package__}._serving as serving; serving.main()"],
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, [_ROOT, *sys.path]))},
+            bufsize=0,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            # The program may go on after a Ctrl-C.
+            start_new_session=True,
+        )
+        assert process.stdin and process.stdout
+        process.stdin.write(f"{secret}\n".encode())
+        with process.stdout as lines:
+            # A site's own start-up code may print too.
+            return process, int(next((line for line in lines if line.strip().isdigit()), b""))
+    return None, 0
+
+
+_ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+# By process, since a fork may find one held.
+_locks: dict[int, threading.Lock] = {}
+_relays: dict[bool, _Relay] = {}
+_stores: dict[str, tuple[_Relay, Origin]] = {}
+
+
+def _relay(*, apart: bool) -> _Relay:
+    with _locks.setdefault(os.getpid(), threading.Lock()):
+        if apart not in _relays or _relays[apart].has_ended():
+            _relays[apart] = _Relay(apart=apart)
+        return _relays[apart]
+
+
+def relayed(origin: Origin, file: Checked) -> pa.fs.FileSystem:
+    """Returns a filesystem that has only this file. A filesystem of Python's needs the GIL anyway, and gets a thread."""
+    relay, variables = _relay(apart=_is_native(origin.filesystem)), aws_variables()
+    sent = origin if relay.server else pickle.dumps(origin)
+    store = signature(relay.secret, repr(id(origin.filesystem) if relay.server else (sent, variables)))
+    _stores.setdefault(store, (relay, origin))
+    relay.call("add", store, sent, variables, file)
+    ticket = str(file.ticket)
+    return pa.fs.SubTreeFileSystem(f"{signature(relay.secret, store, ticket)}/{store}/{ticket}", relay.filesystem)
+
+
+def _is_native(filesystem: pa.fs.FileSystem) -> bool:
+    if isinstance(filesystem, pa.fs.SubTreeFileSystem):
+        return _is_native(filesystem.base_fs)
+    return type(filesystem).__module__.startswith("pyarrow.") and filesystem.type_name in ("s3", "gcs", "abfs", "local")
+
+
+def source_of(filesystem: pa.fs.SubTreeFileSystem) -> tuple[Origin, Checked] | None:
+    """Returns what relayed was given, if the filesystem is from it."""
+    match filesystem.base_path.split("/"):
+        case [_, store, ticket, ""] if store in _stores:
+            relay, origin = _stores[store]
+            return origin, relay.call("find", store, Ticket.parse(ticket))
+    return None
+
+
+def _pickled(filesystem: pa.fs.SubTreeFileSystem) -> Any:
+    """A fragment that is sent elsewhere reads through that process's relay."""
+    source = source_of(filesystem)
+    return (relayed, source) if source else filesystem.__reduce__()
+
+
+copyreg.pickle(pa.fs.SubTreeFileSystem, _pickled)

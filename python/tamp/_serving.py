@@ -1,0 +1,145 @@
+"""The relay's server. It answers as much of S3 as pyarrow needs to read a file, with bytes that have been checked."""
+
+import contextlib
+import hmac
+import http.server
+import os
+import pickle
+import socketserver
+import sys
+import threading
+from collections import OrderedDict
+from collections.abc import Iterable
+from typing import Any, Protocol
+from urllib.parse import unquote
+from xml.sax.saxutils import escape
+
+import pyarrow as pa
+import pyarrow.fs
+
+from ._checked import Checked, Ticket
+
+# Nothing tells when pyarrow has done with a file. One that has been forgotten is checked again.
+_REMEMBERED_BYTES = 128 << 20
+_BYTES_PER_FILE = 4 << 10
+
+
+class Origin(Protocol):
+    filesystem: pa.fs.FileSystem
+
+    def check_again(self, ticket: Ticket) -> Checked: ...
+
+
+def signature(secret: str, *parts: str) -> str:
+    return hmac.new(secret.encode(), "/".join(parts).encode(), "sha256").hexdigest()[:32]
+
+
+def aws_variables() -> dict[str, str]:
+    return {name: os.environ.get(name, "") for name in list(os.environ) if name.startswith("AWS_")}
+
+
+class Server(socketserver.ThreadingTCPServer):
+    """Only those who have the secret can name a file, since the machine may have other users."""
+
+    daemon_threads = True
+    request_queue_size = 1024
+
+    def __init__(self, secret: str) -> None:
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.secret, self._lock, self._bytes = secret, threading.Lock(), 0
+        self.origins: dict[str, Origin] = {}
+        self._files: OrderedDict[tuple[str, Ticket], Checked] = OrderedDict()
+        threading.Thread(target=self.serve_forever, args=(None,), name="tamp-relay", daemon=True).start()
+
+    def add(self, store: str, origin: Origin | bytes, variables: dict[str, str], file: Checked) -> None:
+        """A pickled origin is from another process, whose variables may have keys that are newer than these."""
+        with self._lock:
+            if isinstance(origin, bytes) and variables != (own := aws_variables()):
+                for name in own.keys() - variables.keys():
+                    del os.environ[name]
+                os.environ.update(variables)
+            if store not in self.origins:
+                self.origins[store] = pickle.loads(origin) if isinstance(origin, bytes) else origin
+            if earlier := self._files.pop((store, file.ticket), None):
+                self._bytes -= _weight(earlier)
+            self._files[store, file.ticket] = file
+            self._bytes += _weight(file)
+            while self._bytes > _REMEMBERED_BYTES and len(self._files) > 1:
+                self._bytes -= _weight(self._files.popitem(last=False)[1])
+
+    def find(self, store: str, ticket: Ticket) -> Checked:
+        with self._lock, contextlib.suppress(KeyError):
+            self._files.move_to_end((store, ticket))
+            return self._files[store, ticket]
+        file = self.origins[store].check_again(ticket)
+        self.add(store, self.origins[store], {}, file)
+        return file
+
+
+def _weight(file: Checked) -> int:
+    return _BYTES_PER_FILE + file.known.weight + len(file.ending)
+
+
+def _refusal(cause: str, path: str, room: int) -> bytes:
+    """pyarrow's client takes an error into its buffer for the range, and parses that up to a zero."""
+    short = cause.replace(path, "a file")
+    for message in cause, short, short.partition(":")[0]:
+        text = f"<Error><Code>Tamp</Code><Message>{escape(message)}</Message></Error>\0".encode(errors="replace")
+        if len(text) <= room:
+            return text
+    return b""
+
+
+class _Handler(http.server.BaseHTTPRequestHandler):
+    """Closes each connection, so that a forked process shares none."""
+
+    server: Server
+    disable_nagle_algorithm = True
+
+    def do_POST(self) -> None:
+        if not hmac.compare_digest(self.headers.get("Authorization", "").encode(), self.server.secret.encode()):
+            return self._answer(403, [])
+        method, arguments = pickle.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        try:
+            status, body = 200, pickle.dumps(getattr(self.server, method)(*arguments))
+        except Exception as error:  # noqa: BLE001 - The caller raises it.
+            status, body = 400, str(error).encode(errors="replace")
+        return self._answer(status, [body])
+
+    def do_GET(self) -> None:
+        path, first, last = "", 0, -1
+        try:
+            if self.command == "GET" and "Range" in self.headers:
+                first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
+            _, signed, store, ticket, path = unquote(self.path).split("/", 4)
+            is_signed = hmac.compare_digest(signed, signature(self.server.secret, store, ticket))
+            if not is_signed or Ticket.parse(ticket).path != path:
+                return self._answer(403, [])
+            file = self.server.find(store, Ticket.parse(ticket))
+            if self.command == "HEAD":
+                return self._answer(200, [], file.size)
+            body = file.read(self.server.origins[store].filesystem, first, last + 1)
+        except Exception as error:  # noqa: BLE001 - pyarrow raises it, and does not try again.
+            return self._answer(400, [_refusal(str(error), path, last + 1 - first)])
+        return self._answer(206, body)
+
+    do_HEAD = do_GET
+
+    def _answer(self, status: int, body: Iterable[memoryview | bytes], size: int = 0) -> None:
+        with contextlib.suppress(ConnectionError):
+            self.send_response(status)
+            self.send_header("Content-Length", str(size or sum(map(len, body))))
+            self.end_headers()
+            self.wfile.writelines(body)
+
+    def log_message(self, format: str, *args: Any) -> None:
+        """Says nothing."""
+
+
+def main() -> None:
+    """Serves until its input ends, as it does however the program ends."""
+    try:
+        print(Server(input()).server_address[1], flush=True)
+        sys.stdin.read()
+    finally:
+        os._exit(0)
