@@ -16,4 +16,5 @@ With a filesystem that is written in Python, or in a frozen or embedded program,
 
 **Not chosen.** A reader that lets go of the GIL would cover neither DuckDB's streams nor a union's. Reading the store directly would bring back the wrong answers. Local copies would fetch a whole table for a `LIMIT`.
 
-**Wrong guesses.** pyarrow's errors do not show a header, and show a body only if a zero ends it. A pickled filesystem loses its retries, so the relay gives them back (`test_the_relay_tries_a_busy_store_again`).
+**Wrong guesses.** A relay that is a thread at first hung the exit after a `head(1)`, since pyarrow keeps the GIL while it waits for its last requests. It now fails them first (`test_a_process_whose_relay_is_a_thread_ends_during_a_read`).
+pyarrow's errors do not show a header, and show a body only if a zero ends it. A pickled filesystem loses its retries, so the relay gives them back (`test_the_relay_tries_a_busy_store_again`).

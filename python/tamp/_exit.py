@@ -26,6 +26,12 @@ class _LastAtExit:
 
 
 _users: list[int] = []
+_actions: list[tuple[int, Callable[[], None]]] = []
+
+
+def before_the_end(action: Callable[[], None]) -> None:
+    """The action is for this process alone."""
+    _actions.append((os.getpid(), action))
 
 
 def note_use() -> None:
@@ -34,6 +40,9 @@ def note_use() -> None:
 
 
 def _finalize() -> None:
+    for process, action in _actions:
+        if process == os.getpid():
+            action()
     if _users in ([], [os.getpid()]) or not _skip_destructors():
         pa.fs.ensure_s3_finalized()
 

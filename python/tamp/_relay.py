@@ -17,8 +17,9 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import metadata_only_if_configured
+from ._aws import metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
+from ._exit import before_the_end
 from ._serving import Origin, Server, aws_variables, signature
 
 # The relay's own requests to the store have their limits.
@@ -32,6 +33,8 @@ class _Relay:
         self.server = None if self._process else Server(self.secret)
         if self.server:
             self._port = self.server.server_address[1]
+            # pyarrow keeps the GIL while it waits for its last requests.
+            before_the_end(self.server.stop)
         with metadata_only_if_configured():
             self.filesystem = pa.fs.S3FileSystem(
                 scheme="http",
@@ -40,6 +43,7 @@ class _Relay:
                 anonymous=True,
                 connect_timeout=60,
                 request_timeout=_PATIENCE_SECONDS,
+                retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
             )
 
     def has_ended(self) -> bool:

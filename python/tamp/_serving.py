@@ -5,9 +5,11 @@ import hmac
 import http.server
 import os
 import pickle
+import socket
 import socketserver
 import sys
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Iterable
 from typing import Any, Protocol
@@ -22,6 +24,7 @@ from ._checked import Checked, Ticket
 # Nothing tells when pyarrow has done with a file. One that has been forgotten is checked again.
 _REMEMBERED_BYTES = 128 << 20
 _BYTES_PER_FILE = 4 << 10
+_STOP_SECONDS = 5
 
 
 class Origin(Protocol):
@@ -49,7 +52,27 @@ class Server(socketserver.ThreadingTCPServer):
         self.secret, self._lock, self._bytes = secret, threading.Lock(), 0
         self.origins: dict[str, Origin] = {}
         self._files: OrderedDict[tuple[str, Ticket], Checked] = OrderedDict()
-        threading.Thread(target=self.serve_forever, args=(None,), name="tamp-relay", daemon=True).start()
+        self._connections: set[socket.socket] = set()
+        threading.Thread(target=self.serve_forever, name="tamp-relay", daemon=True).start()
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        self._connections.add(request)
+        super().process_request(request, client_address)
+
+    def close_request(self, request: Any) -> None:
+        super().close_request(request)
+        self._connections.discard(request)
+
+    def stop(self) -> None:
+        """Fails every request, and gives their threads a moment to end."""
+        self.shutdown()
+        for connection in self.socket, *self._connections.copy():
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+        self.server_close()
+        deadline = time.monotonic() + _STOP_SECONDS
+        while self._connections and time.monotonic() < deadline:
+            time.sleep(0.01)
 
     def add(self, store: str, origin: Origin | bytes, variables: dict[str, str], file: Checked) -> None:
         """A pickled origin is from another process, whose variables may have keys that are newer than these."""

@@ -78,6 +78,25 @@ has_read.wait()
     run_apart(start + code)
 
 
+def test_a_process_whose_relay_is_a_thread_ends_during_a_read(start: str) -> None:
+    code = """
+asked, stored = threading.Event(), s.filesystem
+class Slow(pa.fs.FSSpecHandler):
+    def open_input_file(self, path):
+        if self.fs:
+            asked.set()
+            time.sleep(999)
+        return stored.open_input_file(path)
+handler = Slow(False)
+own = tamp.Client(filesystem=pa.fs.PyFileSystem(handler)).snapshot(s.table)
+part = next(own.dataset().get_fragments())
+handler.fs = True
+threading.Thread(target=part.scanner().to_reader().read_all, daemon=True).start()
+asked.wait()
+"""
+    run_apart(start + code)
+
+
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only it has on_exit")
 def test_a_forked_process_that_has_read_exits(start: str) -> None:
     code = """
