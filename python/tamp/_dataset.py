@@ -121,11 +121,13 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
             # No bounds can settle these two tests, of which the first never holds and the second always does.
             chance = pc.Expression._call("random", [], pc.RandomOptions(initializer=0))
             filter = (filter | (chance < 0)) & (chance >= 0)
-        if self._has_parts_of_files:
-            # Unless a filter names a column, pyarrow counts some of a file's row groups as all of them.
-            every_row = ds.field(self.schema.names[0]).is_null() | ds.field(self.schema.names[0]).is_valid()
-            filter = every_row if filter is None else filter & every_row
         return super().scanner(columns=columns, filter=filter, **options)
+
+    def count_rows(self, filter: ds.Expression | None = None, **options: Any) -> int:
+        """Unless a filter names a column, pyarrow counts some of a file's row groups as all of them."""
+        if (filter is None or not _fields_in(self.schema, filter)) and self._has_parts_of_files:
+            return sum(batch.num_rows for batch in self.to_batches(columns=[], filter=filter, **options))
+        return int(super().count_rows(filter=filter, **options))
 
     @functools.cached_property
     def _has_parts_of_files(self) -> bool:

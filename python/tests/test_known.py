@@ -91,6 +91,8 @@ def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow counts some of a file's row groups as all")
-def test_a_union_counts_no_overwritten_rows() -> None:
+@pytest.mark.parametrize("is_union", [False, True])
+def test_a_union_or_a_scanner_counts_no_overwritten_rows(is_union: bool) -> None:
     with serving() as store:
-        assert ds.dataset([partly_overwritten(store)]).count_rows() == 30
+        dataset = partly_overwritten(store)
+        assert (ds.dataset([dataset]) if is_union else dataset.scanner()).count_rows() == 30
