@@ -15,7 +15,7 @@ Promise 9 is broken only if a job waits a second beside an idle slot, and that s
 At 9,900 to 13,200 jobs/s, the slowest starts were 1,078, 962, 1,192 and 1,166 ms. The longest polls were 813, 487, 519 and 507 ms. The jobs waited for their ingests and for busy slots: 60 writers keep up to 12,000 jobs before 600 slots.
 The starts of 13 s on 24 machines were timed the same way by the lab, and were not repeated.
 
-## Starved nodes are overloaded, and not stuck
+## Starved nodes
 
 Three nodes that shared one core with twelve busy loops held some commits for as long as the loops ran, which was 14 s, before and after [the quicker handovers](bugs/a-stuck-or-starved-leader-made-jobs-late.md).
 `tamp-lab bench cycle --listings 0` was run that way at two rates, once each:
@@ -25,12 +25,12 @@ Three nodes that shared one core with twelve busy loops held some commits for as
 | 20 | 0.7; 0.25 | 348 ms | 315 ms |
 | 500 | 1.1; 0.26 | 9.9 s | 11.5 s |
 
-So the same starvation keeps the bounds under a load that fits. At 500 jobs/s only about 16 a second finished, and there were some 35 elections among 24 shards. Where that quarter of a core went was not profiled.
-No attempt was redone, the backlog was gone 4 s after the loops ended, and the final check passed. That is the brief's overload: work was delayed, and no result was lost. [The limits](../docs/limits.md#what-the-time-bounds-need) now say so.
+So the same starvation keeps the bounds under a load that fits. At 500 jobs/s only about 16 a second finished, and there were some 35 elections among 24 shards.
+No attempt was redone, the backlog was gone 4 s after the loops ended, and the final check passed. But overload must not delay results, so this is [an open bug](bugs/starved-nodes-delay-results.md).
 
 ## Slow links
 
-This one was a bug: [a large commit choked one door after another](bugs/a-large-commit-choked-one-door-after-another.md). What remains is the time on the wire. The largest commit needs 3.4 s to cross two links of 10 Mbit/s, so no design keeps 3 s there.
+This one was a bug: [a large commit choked one door after another](bugs/a-large-commit-choked-one-door-after-another.md). [Other tables still wait behind it](bugs/a-large-entry-holds-up-a-slow-link.md). The largest commit needs 3.4 s to cross two links of 10 Mbit/s, so no design keeps 3 s there.
 
 ## Half the usual rate, once
 

@@ -20,6 +20,8 @@ From a leader's crash until both others have applied a new entry, in 60 simulate
 | 200 ms | 8.4 s | 2.4 s |
 | 380 ms | 11.8 s | 4.2 s |
 
+On real processes, the load that found it then had slowest results of 1.6, 4.4 and 1.1 s in three such faults, of which the second had elections.
+
 **Cost.** A leader that is cut off just after slow votes resigns up to 0.75 s later. If the better candidate dies just after a split vote, the other tries again about 0.4 s later.
 
 **Tests.** `TestALeaderIsElectedAndKeptOverRoundTripsLongerThanALease`, `TestVotesDoNotSplitTimeAfterTimeOverLongRoundTrips`, and the guard `TestANewLeaderThatHearsNoReplyOverLongRoundTripsResignsAndAnswersNoRead`.

@@ -1,0 +1,30 @@
+# Starved nodes delay results (open)
+
+**Found by** a model, in `tamp-lab bench cycle --rate 500 --listings 0`, while three coordinators shared one core with twelve busy loops for 14 s.
+
+**How it shows.** They get a quarter of a core in all. Commits take up to 11 s, which breaks promise 8, and in the worst runs under 30 jobs a second finish.
+
+**Where the time goes.** The CPU profile is flat. On one core Go runs one thread, and in a trace the goroutines that read clients' connections waited 190 ms on average for their turn. So fixed timeouts pass though nothing has failed:
+
+- A door misses its leaders' echoes and says "elsewhere". Clients move to one that is ready for a moment, lose the answers that were on their way, and send everything again. This seems to matter most.
+- Meanwhile they poll the other nodes' status, which takes a turn of every shard. Calls' handlers had about 30% of one node's trace.
+- Members depose each other, and the balancer moves leads among them. Terms rose by up to 47 among 24 shards, but one of the worst runs had only 3.
+- The door whose figures were read had rationed nothing. That begins at 1,024 commands, and an ingest whose token came in a block is a result already.
+
+**Attempts.** The machine was busy with other work, so the ranges are wide.
+
+| Change | Runs | Jobs/s: median, range | Slowest commit, s |
+| --- | --- | --- | --- |
+| None | 12 | 128, 26 to 255 | 2.2 to 11.2 |
+| Clients poll a status of two flags, at half the cost | 11 | 66, 26 to 252 | 2.3 to 12.1 |
+| That, and a node's tick yields to waiting goroutines | 13 | 139, 42 to 317 | 1.9 to 6.2 |
+| Clients stay for 2 s or more after two quick moves | 8 | 90, 33 to 239 | 2.4 to 8.5 |
+| Clients never move for "elsewhere" | 4 | 188, 160 to 291 | 1.9 to 3.2 |
+| That, the yield, and no handovers by the balancer | 4 | 200, 117 to 247 | 1.4 to 4.6 |
+| `GOMAXPROCS=6`, which got them half a core | 1 | 481 | 0.9 |
+
+None was kept. Never moving would strand a client at a door that is cut off, and more threads only take a larger share from the neighbours.
+The longer stay is a floor of `chokesWithin` under the transit in `client/choke.go`. It mends the first test below and passes the client's others, but showed no gain here, and would hold a client at a door that fails third in a row. It was not run under chaos.
+A fix probably needs a door to say whether it is slow or cut off, and timeouts that stretch while all members are late.
+
+**Tests.** `TestKnownBugAResultIsMovedFromOneStarvedDoorToTheNext`, in which a commit is sent 30 times and never answered, and `TestKnownBugMembersThatAreAllStarvedDeposeEachOther`.
