@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,21 +41,14 @@ func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 // reclaimPlace is for a member that starts with --advertise. If it has been replaced, and its replacement has stopped, it
 // takes its place back. It asks only until some peer has answered, so a later restart of the replacement changes nothing.
 func (n *Node) reclaimPlace(m *member) {
-	for answered := false; !answered; {
-		others := slices.DeleteFunc(m.placement().Current(), func(other *tampv1.Member) bool { return other.Id == m.id })
-		answered = len(others) == 0
-		for _, other := range others {
-			// A peer answers only if no process runs as this member where it believes the member to be.
-			reply, err := transport.Join(n.ctx, m.addresses.Address(other.Id), m.name(m.id), n.cfg.DialOptions)
-			if status.Code(err) == codes.AlreadyExists {
-				return
-			}
-			if reply.GetGenesis().GetClusterId() == m.genesis.ClusterId && reply.GetId() == m.id {
-				answered = true
-				if m.addresses.Reclaim(reply.Moves) {
-					return
-				}
-			}
+	request := &wire.JoinRequest{Name: m.name(m.id), Process: m.transport.Process(m.id)}
+	for {
+		replies, err := n.askWhetherVacant(m.addresses, m.genesis, m.id, request)
+		for _, reply := range replies {
+			m.addresses.Reclaim(reply.Moves)
+		}
+		if err != nil || len(replies) > 0 || len(m.placement().Current()) < 2 {
+			return
 		}
 		select {
 		case <-n.ctx.Done():
@@ -62,6 +56,28 @@ func (n *Node) reclaimPlace(m *member) {
 		case <-time.After(joinEvery):
 		}
 	}
+}
+
+// askWhetherVacant asks all the other members, since a member may run though some cannot reach it. It returns
+// the replies of those that find no other process running as the member, or the refusal of any that does.
+func (n *Node) askWhetherVacant(book *transport.AddressBook, genesis *tampv1.Genesis, id uint64, request *wire.JoinRequest) ([]*wire.JoinResponse, error) {
+	others := slices.DeleteFunc(book.Placement().Current(), func(other *tampv1.Member) bool { return other.Id == id })
+	replies := make([]*wire.JoinResponse, len(others))
+	asking, ctx := errgroup.WithContext(n.ctx)
+	for i, other := range others {
+		asking.Go(func() (err error) {
+			if replies[i], err = transport.Join(ctx, book.Address(other.Id), request, n.cfg.DialOptions); status.Code(err) == codes.AlreadyExists {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(replies, func(r *wire.JoinResponse) bool {
+		return r.GetGenesis().GetClusterId() != genesis.GetClusterId() || r.GetId() != id
+	}), nil
 }
 
 // saveIdentity replaces the member file. The caller holds savingIdentity.

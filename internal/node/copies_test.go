@@ -115,3 +115,68 @@ func TestAMemberThatHadAlreadyMovedTakesItsPlaceBack(t *testing.T) {
 	c.write(original, 5)
 	c.check(original)
 }
+
+// cutOff keeps one node from reaching another.
+func (c *testCluster) cutOff(from, to *testNode) {
+	c.crash(from)
+	from.cfg.PeerAddresses = map[string]string{to.member.Name: "127.0.0.1:0"}
+	c.start(from)
+}
+
+func TestANewcomerEvictsNoMemberThatOnlyOnePeerCannotReach(t *testing.T) {
+	c := threeNodes(t)
+	c.needMarkers()
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	c.cutOff(c.nodes[0], c.nodes[1])
+	twin, log := c.twin(c.nodes[1])
+	twin.cfg.Advertise, twin.cfg.Join = twin.member.Address, []string{c.nodes[0].member.Address}
+	c.start(twin)
+	c.eventually("the newcomer is let in or refused", func() bool { return twin.Genesis() != nil || log.has("member n2 is running at") })
+	if twin.Genesis() != nil {
+		t.Error("the newcomer became a member")
+	}
+}
+
+func TestAReplacedMachineEvictsNoSuccessorThatOnlyOnePeerCannotReach(t *testing.T) {
+	c := threeNodes(t)
+	c.needMarkers()
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	original := c.nodes[1]
+	c.crash(original)
+	twin, _ := c.twin(original)
+	twin.cfg.Advertise = twin.member.Address
+	c.start(twin)
+	c.check(twin)
+	c.cutOff(c.nodes[0], twin)
+	c.start(original)
+	m := original.Node.member.Load()
+	m.addresses.Settle(original.member.Address, 1)
+	original.reclaimPlace(m)
+	if own := m.addresses.Moves()[0]; own.GetNumber() != 1 {
+		t.Errorf("it has claimed its place: %v", own)
+	}
+}
+
+func TestAMemberThatTookItsPlaceBackRecoversFromAnOlderDisk(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3)
+	original, older := c.nodes[1], t.TempDir()
+	twin, _ := c.twin(original)
+	original.cfg.Advertise, twin.cfg.Advertise = original.member.Address, twin.member.Address
+	c.found().write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	c.crash(original)
+	must(t, os.CopyFS(older, os.DirFS(original.cfg.DataDir)))
+	c.start(twin)
+	c.check(twin)
+	c.crash(twin)
+	c.start(original)
+	c.check(original)
+
+	c.crash(original)
+	must(t, os.RemoveAll(original.cfg.DataDir))
+	must(t, os.CopyFS(original.cfg.DataDir, os.DirFS(older)))
+	c.start(original)
+	c.write(original, 5)
+}

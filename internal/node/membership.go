@@ -168,12 +168,17 @@ func (n *Node) birth(id uint32, seed Seed) (*replica.Write, error) {
 // join asks around for the genesis until the node has one.
 func (n *Node) join() {
 	addresses := slices.Clone(n.cfg.Join)
-	warned := map[string]bool{}
+	warned, request := map[string]bool{}, &wire.JoinRequest{Name: n.cfg.Name}
 	for {
 		for _, address := range addresses {
-			reply, err := transport.Join(n.ctx, address, n.cfg.Name, n.cfg.DialOptions)
+			reply, err := transport.Join(n.ctx, address, request, n.cfg.DialOptions)
 			identity := &wire.Identity{Genesis: reply.GetGenesis(), Id: reply.GetId(), Moves: reply.GetMoves(), Placement: reply.GetPlacement()}
-			if reply.GetFounded() {
+			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
+			// Only a node that announces an address can take the place of a member that runs.
+			if reply.GetFounded() && n.cfg.Advertise != "" {
+				_, err = n.askWhetherVacant(known, reply.Genesis, reply.Id, request)
+			}
+			if reply.GetFounded() && err == nil {
 				identity.Founding = reply.GetFounding()
 				if err = n.adopt(identity, nil); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
@@ -181,7 +186,6 @@ func (n *Node) join() {
 				}
 			}
 			// Only a member that shares a shard with this one can vouch for it, and --join may name none.
-			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
 			for _, m := range known.Placement().Current() {
 				other := known.Address(m.Id)
 				if m.Id != reply.Id && !slices.Contains(addresses, other) && len(addresses) < len(n.cfg.Join)+placement.MaxMembers {

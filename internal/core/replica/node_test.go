@@ -18,6 +18,9 @@ import (
 
 // node is one member's driver and Env.
 type node struct {
+	// namesNoGenerations makes its messages like the second release's.
+	namesNoGenerations bool
+
 	applyStalled bool
 	world        *world
 	id           uint64

@@ -69,8 +69,8 @@ func (b *AddressBook) Settle(address string, unixMs uint64) (moved bool) {
 	return true
 }
 
-// Reclaim makes this member's own move the latest again, if a peer knows a later one. It reports whether it did.
-func (b *AddressBook) Reclaim(known []*wire.Move) bool {
+// Reclaim makes this member's own move the latest again, if a peer knows a later one.
+func (b *AddressBook) Reclaim(known []*wire.Move) {
 	i := slices.IndexFunc(known, func(move *wire.Move) bool { return move.Member == b.self })
 	b.mu.Lock()
 	own := b.moves[b.self]
@@ -82,7 +82,6 @@ func (b *AddressBook) Reclaim(known []*wire.Move) bool {
 	if replaced {
 		b.changed()
 	}
-	return replaced
 }
 
 func (b *AddressBook) move(member uint64) *wire.Move {

@@ -105,7 +105,7 @@ func (w chunkWriter) Write(p []byte) (int, error) {
 }
 
 // Join asks the node at an address about its peer of the given name.
-func Join(ctx context.Context, address, name string, options []grpc.DialOption) (*wire.JoinResponse, error) {
+func Join(ctx context.Context, address string, request *wire.JoinRequest, options []grpc.DialOption) (*wire.JoinResponse, error) {
 	conn, err := Dial(address, options)
 	if err != nil {
 		return nil, err
@@ -113,5 +113,5 @@ func Join(ctx context.Context, address, name string, options []grpc.DialOption) 
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	return wire.NewPeerClient(conn).Join(ctx, &wire.JoinRequest{Name: name})
+	return wire.NewPeerClient(conn).Join(ctx, request)
 }

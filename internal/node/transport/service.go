@@ -172,7 +172,8 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		if m.Name != request.Name || m.Id == t.cfg.ID {
 			continue
 		}
-		if address := t.cfg.Addresses.Address(m.Id); t.processAt(ctx, address, m.Id) != 0 {
+		address := t.cfg.Addresses.Address(m.Id)
+		if found := t.processAt(ctx, address, m.Id); found != 0 && found != request.Process {
 			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
 		}
 		return &wire.JoinResponse{

@@ -234,7 +234,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	if _, err := f.greet(t, &wire.Greeting{ClusterId: cluster, From: 1, To: 2}); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("a peer of level 0 got %v", err)
 	}
-	if _, err := Join(t.Context(), f.address, "stranger", nil); status.Code(err) != codes.NotFound {
+	if _, err := Join(t.Context(), f.address, &wire.JoinRequest{Name: "stranger"}, nil); status.Code(err) != codes.NotFound {
 		t.Errorf("a stranger's join gave %v", err)
 	}
 }
