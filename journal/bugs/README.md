@@ -5,15 +5,20 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
 - [A `Batch` was carried out and answered 429](a-batch-applied-and-refused.md)
 - [A `replace` without `version` could miss a write](a-replace-without-a-version-missed-a-write.md)
+- [A backup failed just after the store's clock jumped](backup-failed-at-a-jump-of-the-stores-clock.md)
+- [A backup that a lifecycle rule removes does not expire](removed-backup-does-not-expire.md)
 - [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
 - [A backup with only its mark was taken for deleted in a store with room](emptied-backup-taken-for-deleted.md)
+- [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
+- [A bit that flipped in a run was served for ever](a-flipped-bit-in-a-run-was-served.md)
 - [A blocked build's result could commit](a-blocked-build-commits.md)
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
 - [A busy Python client was lost when all members were replaced quickly](python-lost-by-quick-replacement.md)
 - [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
 - [A census counted a generation that nobody else knew](census-counted-an-unknown-generation.md)
 - [A census counted the reply of a member that had since lost its disk](census-counted-a-lost-disks-reply.md)
+- [A change of leader failed a backup that was asked for](backup-failed-by-a-change-of-leader.md)
 - [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
 - [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
 - [A client stayed 5 s at a door that reached fewer shards](a-client-stayed-at-a-door-that-reached-fewer-shards.md)
@@ -26,12 +31,14 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A completion that raced with an abort reported success](store-completion-races-abort.md)
 - [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
 - [A copy could not leave a store that was gone](copy-could-not-leave-a-dead-store.md)
-- [A copy inherits an unfinished acceptance](copy-inherits-an-acceptance.md)
+- [A copy inherited an unfinished acceptance](copy-inherits-an-acceptance.md)
+- [A copy moved back into its original's store, or followed it to a new one](copy-moved-into-its-originals-store.md)
 - [A copy of a cluster could delete its original's record of an export](copy-ended-its-originals-export.md)
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
 - [A copy that was accepted was stopped again by a member that looked late](accepted-copy-stopped-again.md)
+- [A copy's shard took an old acceptance from shard 0](copy-passes-on-an-acceptance.md)
 - [A credential that an override had lost worked again](lost-credential-worked-again.md)
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
 - [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
@@ -42,33 +49,43 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A decimal key found no rows](python-decimal-key.md)
 - [A decline was forgotten with its leader, and a job waited a whole lease](decline-lost-with-its-leader.md)
 - [A delete that a later row of the same put hid led to no purge](delete-hidden-within-a-put.md)
-- [A deleted export comes back as missing](deleted-export-came-back-as-missing.md)
+- [A deleted export came back as missing](deleted-export-came-back-as-missing.md)
 - [A deleted row was never purged if its key was written again](an-overwritten-tombstone-cancels-its-purge.md)
+- [A drill of a drill had its export confirmed by its parent alone](drill-of-a-drill-asked-only-its-parent.md)
 - [A drill that was cleared away in a full store still reached a real restore](drill-cleared-in-a-full-store.md)
+- [A drill's export of many tables ran out of time](drills-export-of-many-tables-timed-out.md)
 - [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
 - [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
 - [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
 - [A file that was written for old format options committed under new ones](a-write-under-changed-options.md)
 - [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
 - [A forked client read another file's rows](python-forked-client.md)
+- [A forked process crashed or hung at its exit](python-forked-child-crashes-at-exit.md)
 - [A fresh export doubled rows](second-export-doubles-rows.md)
 - [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
 - [A full store could not be freed by deleting or expiring backups](full-store-not-freed.md)
 - [A key with nanoseconds selected another row](python-key-cut.md)
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
+- [A large commit choked one door after another](a-large-commit-choked-one-door-after-another.md)
+- [A large entry holds up a slow link (open)](a-large-entry-holds-up-a-slow-link.md)
 - [A large entry on a slow link silenced its leader](a-large-entry-on-a-slow-link-silenced-its-leader.md)
 - [A large imported run could not be restored](table-restore-large-run.md)
 - [A leader with stuck entries kept its place](a-leader-with-stuck-entries-kept-its-place.md)
+- [A leak of leases stopped others in its own table](a-leak-stopped-others-in-its-table.md)
 - [A leak of leases under many names stopped every table](a-leak-under-many-names-stopped-every-table.md)
 - [A limited credential restored another team's table, and saw its formats](limited-credential-and-backups.md)
 - [A listing never got through a slow link](plain-calls-on-a-slow-link.md)
 - [A listing that was cut short passed for whole over HTTP/1.0](cut-listing-over-http-1-0.md)
 - [A lone replica took a damaged last record for a torn write](lone-log-loses-its-last-record.md)
 - [A long read loses its pin after an hour](a-long-read-lost-its-pin.md)
+- [A lost disk's acknowledgement still counted](a-lost-disks-acknowledgement-still-counted.md)
 - [A lower delete delay took files that were promised at level 1](a-lower-delay-took-files-promised-at-level-1.md)
 - [A lower delete delay took the files of a cut-off snapshot](a-lower-delay-took-a-cut-off-snapshots-files.md)
+- [A manifest that overlapped an interrupted import ended it](an-overlapping-manifest-ended-an-import.md)
 - [A member that an override had forgotten went on under another's id](forgotten-member-shares-an-id.md)
+- [A member that caught up filled its disk](catching-up-filled-the-disk.md)
+- [A member that missed a recovery counted the seat's old holder](a-member-that-missed-a-recovery-counted-the-old-holder.md)
 - [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
 - [A member without shard 0 confirmed records in the wrong store](wrong-store-through-another-member.md)
 - [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
@@ -85,34 +102,49 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
 - [A missing backup held its files, and could be neither listed nor deleted](missing-backup-could-not-be-deleted.md)
+- [A move from a store that was down looked only for the newest backup](move-from-a-dead-store-left-backups.md)
+- [A move in a copy's first second released it](move-in-a-copys-first-second.md)
 - [A move of the store brought back an export that had ended](move-brought-back-an-export.md)
 - [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
 - [A move was refused for a backup that was made meanwhile](move-refused-for-a-new-backup.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
+- [A node without secrets held unfinished requests without limit](open-node-held-unfinished-requests.md)
+- [A null among categories sent rows to the partition ""](python-null-partition-among-categories.md)
 - [A null in a list of fixed size made its column unreadable](parquet-null-vector.md)
 - [A part that ended after its abort stayed for ever](store-part-after-abort.md)
 - [A partly copied cluster deleted the original's files](partly-copied-cluster.md)
 - [A plain move of the store gave up every missing backup](move-gave-up-missing-backups.md)
+- [A process never ended while a daemon thread kept reading](python-daemon-reader-stops-the-exit.md)
+- [A process that was forked during a read hung (partly open)](python-fork-during-a-read.md)
 - [A proxy's 404 made sound objects count as missing](proxys-404.md)
+- [A purge that was cancelled waited for a whole period](a-cancelled-sinking-waited-a-period.md)
 - [A purge with long keys stalled its shard](a-purge-with-long-keys-stalled-its-shard.md)
+- [A range of keys cost the square of a file's row groups](python-range-of-keys-quadratic.md)
 - [A range that the server cut short was taken for the object's end](capped-ranges.md)
 - [A read crashed a shard's only holder](read-panics-lone-holder.md)
 - [A read in an exit handler called a sound file corrupt](python-read-in-an-exit-handler.md)
+- [A read waited 2 s at a node that had lost its leader](a-read-outwaited-its-lost-leader.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
 - [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
+- [A refused pre-vote cost a whole election timeout](a-refused-pre-vote-cost-an-election-timeout.md)
+- [A rehearsal's move of the store blocked the real cluster's override](rehearsals-move-blocked-an-override.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
 - [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
 - [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
 - [A repeated init made a lost shard anew, and could not finish an interrupted restore](init-made-a-lost-shard-anew.md)
+- [A replaced machine kept its successor recovering](a-replaced-machine-kept-its-successor-recovering.md)
 - [A replacement across the end of an upgrade missed a write](a-replacement-across-an-upgrade-missed-a-write.md)
 - [A replacement that was read from a first-release backup lost later rows](guard-from-a-first-release-backup.md)
 - [A replica that differed went on answering](a-replica-that-differs-goes-on-answering.md)
 - [A restart replayed a whole purge](a-restart-replayed-a-whole-purge.md)
+- [A restore deleted the files of a later backup that was listed as missing](restore-beside-a-later-missing-backup.md)
 - [A restore forgot a missing backup](restore-forgot-a-missing-backup.md)
+- [A resume of retention trusted one fast clock](a-resume-trusted-one-fast-clock.md)
 - [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
 - [A rollback could take a drill's export unnoticed](drills-export-unconfirmed.md)
+- [A scan's own options turned off the check of pages](python-scan-options-turn-off-checksums.md)
 - [A seat that fell back on a census needed both other members](census-in-a-move-needs-both-others.md)
 - [A seat that moved during a long read crashed the node, or cut a list short](reads-while-a-seat-moves.md)
 - [A seat was granted to a request for another](a-seat-was-granted-to-a-request-for-another.md)
@@ -120,6 +152,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
+- [A store that is swapped under a request to delete loses the files](store-swapped-under-a-delete.md)
 - [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
 - [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
 - [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)
@@ -130,24 +163,31 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A table with string views could not be filtered](python-string-views.md)
 - [A table's status said that a busy shard had no leader](status-said-no-leader-of-a-busy-one.md)
 - [A test's store lost its port to another test](test-store-loses-its-port.md)
+- [A tombstone with no room to sink was rewritten without end](a-sinking-never-stopped.md)
 - [A version with no new rows woke no follower](a-version-with-no-rows-woke-no-follower.md)
 - [A whole object's SHA256 was never compared](whole-objects-sha-not-compared.md)
 - [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
 - [A writer could change a table's version column and types, by naming a JSON key twice](options-with-a-repeated-key.md)
 - [A writer heard the verdict of another result](verdicts-of-another-result.md)
 - [A writer with a block of tokens passed a table's backlog limit](a-block-passed-the-backlog-limit.md)
+- [After a copy of the store, a folder's import could not be repeated](a-copied-folder-refused-its-own-import.md)
 - [After a cut connection, Python took another file's footer](python-cut-answer.md)
 - [After a merge, pandas read intervals in rows that had none](parquet-invented-intervals.md)
 - [After a rehearsed override, a Python snapshot took 11 s while the store hung](listing-waited-for-a-hung-store.md)
 - [After one start on a wrong folder, the right disk was refused for good](right-disk-condemned.md)
+- [All that showed an export lay in the backup's own folder](export-known-only-in-its-backup.md)
 - [An append committed files that no worker could merge](python-appends-that-cannot-merge.md)
+- [An append cut the times in a pandas column of objects](python-times-as-objects-cut.md)
 - [An append dropped an index that shared a column's name](python-index-dropped.md)
 - [An append made up values for a required struct or list](python-null-in-a-required-group.md)
 - [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
 - [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
 - [An expired export that went in part freed its files](expired-export-that-went-in-part.md)
+- [An expiry that is interrupted in a full store is not finished](expiry-interrupted-in-a-full-store.md)
+- [An export during a move's last look stayed in the old store](export-during-a-moves-last-look.md)
 - [An export from a backup carried a running retention](exported-backup-keeps-an-old-retention.md)
 - [An export from a backup succeeded although its cluster could not know of it](export-unconfirmed.md)
+- [An export from a rehearsed override held no files](export-from-a-rehearsal.md)
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
 - [An export that an override forgot freed its files when it went missing](forgotten-export-went-missing.md)
 - [An exported backup past the count freed its files as soon as it went missing](claimed-backup-past-the-count.md)
@@ -173,24 +213,37 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [At level 1, a resent duplicate was late](a-resent-duplicate-was-late-at-level-1.md)
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
+- [Broken workers were still believed at first, and whenever they named a file](broken-workers-were-believed-too-soon.md)
 - [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
+- [Clients' leases could leave jobs none](clients-leases-left-jobs-none.md)
+- [Copies queued behind a frozen donor](copies-queued-behind-a-frozen-donor.md)
 - [Damage to an imported file that was uploaded in parts went unseen (partly open)](import-uploaded-in-parts-is-never-checked.md)
 - [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
+- [Deleted rows outlasted the purge period where no merge could reach the oldest run](deleted-rows-beyond-a-purges-reach.md)
+- [DuckDB's null array of fixed size made a table unreadable](parquet-null-array-of-duckdb.md)
 - [DuckDB's own filters lost rows of the view](duckdb-filters-lose-rows.md)
 - [Each change of leader began a quarantine's ten minutes anew](failovers-put-off-a-quarantine.md)
+- [Eight scans with a filter on floats hung](python-filters-on-floats-deadlock.md)
 - [Ending an export removed an unrelated cluster's record](ending-an-export-of-a-stranger.md)
+- [False bounds in polars' files hid rows from Python](parquet-false-bounds.md)
 - [Files ended far below a small target size](sstable-small-target.md)
 - [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
+- [Four frozen senders held up their credential's HTTP calls](frozen-senders-held-up-http-calls.md)
+- [Imported full runs of an append-only table stayed unmerged](imported-full-runs-stayed-unmerged.md)
+- [In a full store, a backup that lost its parts freed its files](parts-lost-in-a-full-store.md)
 - [Init made an earlier release's lost shard anew, and never ended among two releases](init-beside-an-earlier-release.md)
 - [Inputs were deleted behind a damaged output that declared no checksum](output-without-a-checksum.md)
 - [Inputs were deleted behind a large output that had rotted](large-output-rots-behind-its-checksum.md)
 - [Jobs started seconds late after a change of leader in a large shard](late-starts-after-a-change-of-leader.md)
 - [Large polls made a healthy member look down, and could fill memory](large-polls.md)
 - [Large rows made sstables that Tamp could not read](sstable-block-too-large.md)
+- [Large values that small ones overwrite stay (open)](merging-that-does-not-settle.md)
 - [Leases ran out while the session was silent](renewals-behind-a-silent-session.md)
 - [Lost leases made jobs wait](lost-leases-made-jobs-wait.md)
+- [No leader lasted over long round trips](no-leader-over-long-round-trips.md)
 - [Old nodes refused the new Python `replace`](old-nodes-refused-the-new-python-replace.md)
 - [One client's released blocks stopped every table's ingests](released-blocks-fill-memory.md)
+- [One dead link let a newcomer evict a running member](one-dead-link-let-a-newcomer-evict-a-member.md)
 - [One flipped bit in a page's header gave wrong rows](parquet-damaged-page-header.md)
 - [One flipped bit made a read by key give a wrong value](sstable-footer-version.md)
 - [One frozen worker hung `tamp store` for everybody](store-hangs-behind-frozen-senders.md)
@@ -198,15 +251,17 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [One long name kept `tamp store` from starting again](store-long-name.md)
 - [One malformed part failed a whole flush](python-one-part-sinks-a-flush.md)
 - [One unreadable backup of an unrelated cluster stopped all deleting](strangers-unreadable-backup.md)
-- [Overwritten bytes, stranded tombstones and broken workers](merging-that-does-not-settle.md)
 - [Parts of a large merge, its cancelling, and wide replacements stalled a shard](small-commands-that-stall-a-shard.md)
 - [Past 1,000 unfinished uploads, none was ever aborted](store-pages-of-uploads.md)
 - [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
 - [Python called a sound file damaged](python-wrong-total-of-rows.md)
+- [Python confirmed a spent stream as an empty batch](python-spent-stream.md)
 - [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
+- [Python missed damage that came after its check of a file](python-damage-after-the-check.md)
 - [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
 - [Python opened no table once the main thread had ended](python-pool-closed-with-the-main-thread.md)
-- [Python reads a sealed file one request at a time (open)](python-sealed-file-one-request-at-a-time.md)
+- [Python read a sealed file one request at a time](python-sealed-file-one-request-at-a-time.md)
+- [Python's count of a newest-wins table was too high (partly open)](python-count-of-overwritten-rows.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
@@ -214,11 +269,15 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Retention believed a clock that ran fast](fast-clock-drops-live-windows.md)
 - [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
-- [Several lost shards still stop a Go client's calls to healthy ones](several-lost-shards-stop-a-client.md)
+- [Several broken workers had sound runs quarantined](broken-workers-quarantined-sound-runs.md)
+- [Several lost shards stopped a Go client's calls to healthy ones](several-lost-shards-stop-a-client.md)
+- [Short leases slowed a Go client's clock](short-leases-slowed-a-clients-clock.md)
 - [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
 - [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
 - [Sound files with the first layout of seal were called damaged](parquet-first-seal-refused.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
+- [Starved nodes delay results (open)](starved-nodes-delay-results.md)
+- [Status said nothing of a wrong clock](status-silent-on-a-wrong-clock.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
 - [The balancer undid a starved leader's handover](balancer-undid-a-starved-handover.md)
@@ -237,9 +296,12 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The only replica was set aside for a damaged member file](lone-replica-set-aside.md)
 - [The roll-up example made rows expire up to 23 hours early](rolled-up-rows-expire-early.md)
 - [The simulator took a cell for settled while its only cutter was busy](three-full-runs-seem-settled.md)
+- [The simulator took an export's note for a stamp](simulator-took-an-exports-note-for-a-stamp.md)
 - [The store's replay could drop a confirmed put](store-replay-order.md)
+- [Three late starts that no safe fix bounds](starts-that-no-safe-fix-bounds.md)
 - [Timers that were already due crashed the race detector](due-timers-crash-the-race-detector.md)
 - [Two bad requests were carried out](bad-requests-carried-out.md)
+- [Two imports into one table shared one guard](two-imports-shared-one-guard.md)
 - [What an override forgot was never deleted](garbage-that-an-override-forgot.md)
 - [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
 - [Writers failed during a move of the store](writers-failed-during-a-move-of-the-store.md)
@@ -248,6 +310,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`duckdb()` cut nanoseconds](duckdb-nanoseconds.md)
 - [`duckdb()` leaked its connection, and a thread for each core](duckdb-view-leaks.md)
 - [`import --undo --prefix` dropped other folders' imports too](undo-of-one-folder.md)
+- [`parquet.Upload` committed a file that changed after its check](parquet-upload-of-a-changing-file.md)
 - [`remove-file` brought back a superseded value without `--force`](remove-file-with-a-version-column.md)
 - [`replace-file` took a Parquet copy with other values](replace-file-changes-values.md)
 - [`replace-file` took a copy with equal keys in another order](replace-file-reorders-equal-keys.md)
@@ -261,7 +324,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp put` held its whole input in memory if rows were large](put-holds-large-rows.md)
 - [`tamp scan --key` found nothing for a key as it was printed](parquet-binary-key.md)
 - [`tamp scan` ignored the store's checksum](scan-ignores-the-stores-checksum.md)
+- [`tamp scan` printed the time 24:00:00 as 00:00:00](scan-end-of-day.md)
 - [`tamp store` confirmed a cut part, and padded it with zeros](store-padded-a-cut-part.md)
+- [`tamp store` read a whole folder for each page of a listing](tamp-store-read-a-folder-for-each-page.md)
 - [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
 - [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
+- [polars hung on a stream of a snapshot](python-polars-hangs-on-a-stream.md)

@@ -158,7 +158,9 @@ func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 func (w *world) unmarkedExports() (unmarked []*savedBackup) {
 	hidden := w.store.loss.hidden
 	for path := range hidden {
-		if _, stored := w.store.own[path]; stored && strings.HasPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId())) {
+		name, isAmongStamps := strings.CutPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId()))
+		// The export leaves its own note there, whose loss shows the cluster nothing.
+		if _, stored := w.store.own[path]; stored && isAmongStamps && !strings.HasPrefix(name, "watched-") {
 			return nil
 		}
 	}
