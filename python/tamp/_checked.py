@@ -23,6 +23,8 @@ class Ticket:
     bytes: int
     checksum: int | None
     footer_checksum: int
+    # The total that the footer is to show, if only some of the row groups are read.
+    rows: int | None = None
 
     def __str__(self) -> str:
         return base64.urlsafe_b64encode(json.dumps(astuple(self)).encode()).decode()

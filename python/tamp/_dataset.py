@@ -123,18 +123,6 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
             filter = (filter | (chance < 0)) & (chance >= 0)
         return super().scanner(columns=columns, filter=filter, **options)
 
-    def count_rows(self, filter: ds.Expression | None = None, **options: Any) -> int:
-        """Unless a filter names a column, pyarrow counts some of a file's row groups as all of them."""
-        if (filter is None or not _fields_in(self.schema, filter)) and self._has_parts_of_files:
-            return sum(batch.num_rows for batch in self.to_batches(columns=[], filter=filter, **options))
-        return int(super().count_rows(filter=filter, **options))
-
-    @functools.cached_property
-    def _has_parts_of_files(self) -> bool:
-        if self._origin:
-            return not _fields_in(self.schema, self._origin[1]) and self._origin[0]._has_parts_of_files
-        return any(part.num_row_groups != part.metadata.num_row_groups for part in self.get_fragments())
-
     def filter(self, expression: ds.Expression) -> ds.Dataset:
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))

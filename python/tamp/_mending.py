@@ -90,10 +90,10 @@ def rows_in(footer: pq.FileMetaData) -> int:
     return sum(footer.row_group(group).num_rows for group in range(footer.num_row_groups))
 
 
-def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool) -> bytes:
+def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool, rows: int | None = None) -> bytes:
     """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats, and any that are doubtful."""
     metadata = _thrift.of_footer(footer)
-    metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer)
+    metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer) if rows is None else rows
     if types and _FILE_ENTRIES in metadata:
         entries = metadata[_FILE_ENTRIES][1][1]
         entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]

@@ -9,6 +9,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from ._columns import holds, schema_of
+from ._opening import some_groups
 from ._options import Options
 from ._run import sort_keys, winners
 
@@ -37,7 +38,7 @@ def without_overwritten(
             elif mask.true_count:
                 yield in_memory(file.subset(row_group_ids=[group.id]).to_table().filter(mask), file.format)
         if whole:
-            yield file.subset(row_group_ids=whole)
+            yield file if len(whole) == file.num_row_groups else some_groups(file, whole)
 
 
 def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import google_crc32c
@@ -20,7 +20,7 @@ from ._exit import note_use
 from ._known import Known
 from ._ranges import read_range, read_whole
 from ._recorded import Recorded, Records, ShutOutError, of_crc32c
-from ._relay import relayed
+from ._relay import relayed, source_of
 from ._serving import Origin
 
 # A file of up to this size takes one request, and is checked whole.
@@ -59,10 +59,11 @@ class Opener:
 
     def check_again(self, ticket: Ticket) -> Checked:
         file = File(ticket.path, ticket.bytes, 0, "", 0, checksum=ticket.checksum)
-        checked = self._checked(file)[0]
-        if checked.ticket != ticket:
+        checked, footer, *_ = self._checked(file)
+        if checked.ticket != replace(ticket, rows=None):
             raise _damaged(file, "its footer has changed")
-        return checked
+        footer = _footer_of(file, checked.ending) if checked.ending else footer
+        return checked if ticket.rows is None else _with_total(checked, footer, ticket.rows)
 
     def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
         """Also returns the footer, where that starts, and whether the file has a seal."""
@@ -160,6 +161,28 @@ def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener:
 
 def fragment_of(origin: Origin, file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
     return parquet.make_fragment(file.ticket.path, relayed(origin, file), file_size=file.size)
+
+
+def some_groups(file: ds.ParquetFileFragment, groups: list[int]) -> ds.ParquetFileFragment:
+    """pyarrow counts a fragment's rows by its footer's total, so this one gets a footer of its own."""
+    footer = file.metadata
+    rows = sum(footer.row_group(group).num_rows for group in groups)
+    if file.buffer is None:
+        source = source_of(file.filesystem)
+        assert source
+        recounted = fragment_of(source[0], _with_total(source[1], footer, rows), file.format)
+    else:
+        recounted = file.format.make_fragment(_mending.local_copy([file.buffer, _footer_with_total(footer, rows)]))
+    return recounted.subset(row_group_ids=groups)
+
+
+def _with_total(file: Checked, footer: pq.FileMetaData, rows: int) -> Checked:
+    """The new footer follows what is shown of the stored file, so an old one is only passed over."""
+    return Checked(replace(file.ticket, rows=rows), file.known, file.stored, _footer_with_total(footer, rows))
+
+
+def _footer_with_total(footer: pq.FileMetaData, rows: int) -> bytes:
+    return _mending.mended_footer(footer, types=False, bounds=False, rows=rows)
 
 
 def _damaged(file: File, cause: str) -> Error:

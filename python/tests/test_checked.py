@@ -20,7 +20,7 @@ import pytest
 from test_ranges import Gateway, Store, sealed_file, serving
 
 import tamp
-from tamp import _opening, _seal
+from tamp import _opening, _relay, _seal
 from tamp._columns import columns_of
 from tamp._crc64 import Crc64
 from tamp._dataset import files_dataset
@@ -240,14 +240,32 @@ def test_no_options_of_a_scan_turn_off_the_check_of_pages(is_sealed: bool, is_bu
                 source.to_table(fragment_scan_options=options)
 
 
-def partly_overwritten(store: Store) -> ds.Dataset:
-    """Has 30 rows, in a file of three row groups and a file that overwrites one row."""
-    rows, sink = pa.table({"a": range(30), "b": [None, 1] * 15}), pa.BufferOutputStream()
+def partly_overwritten(store: Store, other: float = 1) -> ds.Dataset:
+    """Has 30 rows, in a file of three row groups and a file that overwrites one row. A NaN has the first copied."""
+    rows, sink = pa.table({"a": range(30), "b": [None, other, 2] * 10}), pa.BufferOutputStream()
     pq.write_table(rows, sink, row_group_size=10)
     old = store.objects["/b/old"] = sink.getvalue().to_pybytes()
     runs = [[tamp.File("b/old", len(old), 30, "", 0)], [store.add("new", rows[:1])]]
     options = Options(sort_by=["a"], columns=columns_of(rows.schema), newest_wins=True)
     return files_dataset([runs], options, rows.schema, _opening.Opener(store.filesystem), None, for_view=False)
+
+
+@pytest.mark.parametrize("other", [1, float("nan")])
+def test_a_union_or_a_scanner_counts_no_overwritten_rows(other: float) -> None:
+    with serving() as store:
+        dataset = partly_overwritten(store, other)
+        assert ds.dataset([dataset]).count_rows() == dataset.scanner().count_rows() == 30
+        assert sum(fragment.count_rows() for fragment in dataset.get_fragments()) == 30
+        assert sorted(dataset.to_table()["a"].to_pylist()) == list(range(30))
+
+
+def test_part_of_a_file_keeps_its_count_when_the_relay_checks_it_again() -> None:
+    with serving() as store:
+        (part,) = (f for f in partly_overwritten(store).get_fragments() if f.num_row_groups == 2)
+        source = _relay.source_of(part.filesystem)
+        assert source
+        again = source[0].check_again(source[1].ticket)
+        assert (again.ticket, again.stored, again.ending) == (source[1].ticket, source[1].stored, source[1].ending)
 
 
 def test_a_count_leaves_out_the_row_groups_that_were_overwritten() -> None:

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from test_checked import flipped, partly_overwritten, record
+from test_checked import flipped, record
 from test_ranges import run_apart, serving
 from test_readable import stored
 from test_types import merged
@@ -88,11 +88,3 @@ def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_bot
 )
 def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=True)") == "0\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow counts some of a file's row groups as all")
-@pytest.mark.parametrize("is_union", [False, True])
-def test_a_union_or_a_scanner_counts_no_overwritten_rows(is_union: bool) -> None:
-    with serving() as store:
-        dataset = partly_overwritten(store)
-        assert (ds.dataset([dataset]) if is_union else dataset.scanner()).count_rows() == 30
