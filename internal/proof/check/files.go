@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -25,11 +26,11 @@ type file struct {
 	digest, columnDigest optional
 	tombstones           optional
 
-	// cell is as a listing or a grant first showed it, and highest is the highest position at which one did.
-	cell       *cellKey
-	highest    uint64
-	firstShown time.Duration
-	takers     []*lease
+	// cell is as a listing or a grant first showed it, and these are the lowest and highest positions at which one did.
+	cell            *cellKey
+	lowest, highest uint64
+	firstShown      time.Duration
+	takers          []*lease
 
 	// Set by Finish.
 
@@ -102,6 +103,7 @@ func (c *Checker) seeRun(at stamp, shown *tampv1.Run, whole bool) shownRun {
 			continue
 		}
 		f.cell, f.highest, f.firstShown = s.cell, max(f.highest, s.position), min(f.firstShown, at.received)
+		f.lowest = min(cmp.Or(f.lowest, s.position), s.position)
 	}
 	return s
 }

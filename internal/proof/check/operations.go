@@ -41,11 +41,11 @@ func (c *Checker) addOperation(at stamp, e *Admin) {
 }
 
 // lastOperated returns the answer by which every operation that was sent before a time had taken effect, or failed.
-// It passes over the removal of a file in another cell, or above a position.
+// It passes over the removal of a file in another cell, or of one that was always above a position.
 func (n *name) lastOperated(before time.Duration, in *cellKey, upTo uint64) (answer stamp, found bool) {
 	var lastSent time.Duration
 	for _, op := range n.operations {
-		if f := op.removed.committedFile(); f != nil && f.cell != nil && (f.cell != in || f.highest > upTo) {
+		if f := op.removed.committedFile(); f != nil && f.cell != nil && (f.cell != in || f.lowest > upTo) {
 			continue
 		}
 		if op.sent < before {
