@@ -65,7 +65,11 @@ func openBackend(dir, bucket string, synced bool) (*backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b, errors.Join(reopenUploads(), replayJournals(), removeLeftovers())
+	err = errors.Join(reopenUploads(), replayJournals(), removeLeftovers())
+	if err == nil && synced {
+		err = syncEarlierRemovals(bucket)
+	}
+	return b, err
 }
 
 func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
@@ -116,7 +120,7 @@ func (b *backend) publish(bucket, key *string, write func() error) error {
 
 // prune removes the empty folders above path.
 func (b *backend) prune(path string) {
-	b.folders.prune(path)
+	b.folders.prune(path, func(dir string) { b.journal.noteFreed(dir + "/") })
 	b.kept.note(path)
 }
 
@@ -150,7 +154,8 @@ func (b *backend) syncObject(path string) error {
 	return b.folders.syncNames(path)
 }
 
-func syncPath(path string) error {
+// syncPath is a variable so that a test can tell what a power cut would keep.
+var syncPath = func(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err

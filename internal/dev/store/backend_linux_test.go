@@ -14,8 +14,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3response"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // replayed replays records in a new bucket, on whose disk the given files are.
@@ -63,30 +61,61 @@ func TestReplayKeepsAPutWhoseNameADeleteFreed(t *testing.T) {
 	}
 }
 
-// The object "a" is older than the journal, so its delete is neither recorded nor synced.
+// The deleted object is older than the journal, so its delete is neither recorded nor synced.
 func TestAPutSurvivesAPowerCutThatUndoesTheDeleteThatFreedItsName(t *testing.T) {
-	t.Chdir(t.TempDir())
-	b, err := openBackend(".", "bucket", true)
-	if err == nil {
-		err = ensureBucket(t.Context(), b.Posix, b.bucket, "owner")
+	for old, put := range map[string]string{"a": "a/b", "c": "c/d/e", "f/g": "f", "h/i/j": "h", "k/l": "k/m", "n": "n"} {
+		t.Run(old, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			b, err := openBackend(".", "bucket", true)
+			if err == nil {
+				err = ensureBucket(t.Context(), b.Posix, b.bucket, "owner")
+			}
+			if err == nil {
+				b.journal, err = openJournal(filepath.Join(b.bucket, posix.MetaTmpDir))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			makeOld := func() error {
+				return errors.Join(os.MkdirAll(filepath.Dir("bucket/"+old), 0o750), os.WriteFile("bucket/"+old, nil, 0o600))
+			}
+			synced, realSync := false, syncPath
+			t.Cleanup(func() { syncPath = realSync })
+			syncPath = func(path string) error {
+				synced = synced || path == "bucket"
+				return realSync(path)
+			}
+			err = makeOld()
+			_, notRemoved := b.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &b.bucket, Key: &old})
+			if err := errors.Join(err, notRemoved, b.putSmall("bucket/"+put, describe([]byte("rows")))); err != nil {
+				t.Fatal(err)
+			}
+			// The power fails. Unless the bucket's folder was synced, only the journal has reached the disk.
+			if !synced {
+				err = errors.Join(os.RemoveAll("bucket/"+old[:1]), makeOld())
+			}
+			if err := errors.Join(err, replayJournals()); err != nil {
+				t.Fatal(err)
+			}
+			if got, err := os.ReadFile("bucket/" + put); string(got) != "rows" {
+				t.Errorf("got %q, %v", got, err)
+			}
+			if synced && strings.Contains(old, "/") == strings.Contains(put, "/") {
+				t.Error("a put that nothing could displace paid for a sync")
+			}
+		})
 	}
-	if err == nil {
-		b.journal, err = openJournal(filepath.Join(b.bucket, posix.MetaTmpDir))
-	}
+}
+
+func TestDeletesAloneAreCheckpointed(t *testing.T) {
+	j, err := openJournal(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = os.WriteFile("bucket/a", nil, 0o600)
-	_, _, notRemoved := b.remove(&b.bucket, new("a"))
-	if err := errors.Join(err, notRemoved, b.putSmall("bucket/a/b", describe([]byte("rows")))); err != nil {
-		t.Fatal(err)
+	j.noteFreed("bucket/a")
+	if err := j.checkpoint(); err != nil || j.wasFreed("bucket/a") {
+		t.Errorf("a freed name outlasted a checkpoint: %v", err)
 	}
-	// The power fails, and only the journal has reached the disk.
-	if err := errors.Join(os.RemoveAll("bucket/a"), os.WriteFile("bucket/a", nil, 0o600), replayJournals()); err != nil {
-		t.Fatal(err)
-	}
-	_, lost := os.ReadFile("bucket/a/b")
-	known.Bug(t, lost)
 }
 
 func TestAnAbortWaitsForACompletion(t *testing.T) {

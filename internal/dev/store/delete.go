@@ -86,7 +86,9 @@ func (b *backend) remove(bucket, key *string) (path string, recorded bool, err e
 	b.changes.begin(path)
 	defer b.changes.end(path)
 	defer b.kept.note(path)
-	err = unlink(path)
+	if err = unlink(path); err == nil {
+		b.journal.noteFreed(path)
+	}
 	return path, err == nil && b.journal != nil && b.journal.deleted(path), err
 }
 

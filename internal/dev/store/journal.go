@@ -47,7 +47,9 @@ type segment struct {
 	// The journal's lock covers the rest.
 	bytes int
 	// paths are those whose last record here is a put or a delete.
-	paths  map[string]bool
+	paths map[string]bool
+	// freed are the names that were removed in its time. A folder's ends in a slash.
+	freed  map[string]bool
 	broken error
 }
 
@@ -82,7 +84,7 @@ func openJournal(folder string) (*journal, error) {
 }
 
 func newSegment(number uint64) *segment {
-	return &segment{number: number, marker: rand.Uint64(), paths: map[string]bool{}}
+	return &segment{number: number, marker: rand.Uint64(), paths: map[string]bool{}, freed: map[string]bool{}}
 }
 
 func wake(c chan struct{}) {
@@ -279,7 +281,7 @@ func (j *journal) checkpoints(ctx context.Context) error {
 func (j *journal) checkpoint() error {
 	j.mu.Lock()
 	old := j.segments[0]
-	if old.bytes == 0 {
+	if old.bytes == 0 && len(old.freed) == 0 {
 		j.mu.Unlock()
 		return nil
 	}
@@ -295,6 +297,10 @@ func (j *journal) checkpoint() error {
 		// Whatever an error of Close could mean, a sync has reported already.
 		_ = old.file.Close()
 		if err := retire(j.folder, old.file.Name()); err != nil {
+			return err
+		}
+	} else if len(old.freed) > 0 {
+		if err := syncRemovals(j.folder); err != nil {
 			return err
 		}
 	}

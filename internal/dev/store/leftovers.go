@@ -27,7 +27,7 @@ func removeHiddenCopies(bucket string) error {
 		if err != nil || entry.IsDir() || !isOverwriting(entry.Name()) {
 			return nil //nolint:nilerr // A folder that cannot be read, such as lost+found, is no reason to serve nothing.
 		}
-		defer newFolders().prune(path)
+		defer pruneAtStart(path)
 		return unlink(path)
 	})
 }

@@ -164,7 +164,7 @@ func (r record) redo(folder, path string) error {
 		return nil
 	}
 	if err := unlink(path); err != nil || r.kind == deleteRecord {
-		newFolders().prune(path)
+		pruneAtStart(path)
 		return err
 	}
 	// An empty folder is in the way if its removal did not reach the disk.
@@ -182,7 +182,7 @@ func (r record) redo(folder, path string) error {
 		return err
 	}
 	// No file can have the name, so its own write had failed too.
-	newFolders().prune(path)
+	pruneAtStart(path)
 	return nil
 }
 

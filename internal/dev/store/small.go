@@ -47,6 +47,8 @@ func (b *backend) putSmall(path string, object smallObject) error {
 	b.folders.release(path)
 	if err != nil {
 		b.prune(path)
+	} else if b.mayBeDisplaced(path) {
+		err = b.syncObject(path)
 	}
 	return err
 }
