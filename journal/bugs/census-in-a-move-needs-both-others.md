@@ -14,6 +14,10 @@ If those that name the old holder's make a majority with the seat, no other cens
 **Limits.** The evidence is kept in memory, so no stored format changes. If the new holder restarts during its census, or the old one after it has stopped, the shard waits for the third member as before. So it does with an earlier release in either part.
 That is still open: `TestAMajorityCommitsThoughANewHolderRestartsInItsCensus` is the expected failure. A fix would have to store the evidence, and was not tried.
 
+**Why waiting is safe.** After the restart, nothing shows that the old holder's state is the seat's latest. A generation in between may have acknowledged an entry with the third member, which alone would now have it.
+To go on from the old holder's log could lose that entry. Waiting acknowledges and discards nothing, and the test shows that the shard commits again once the third member is back. Only an override, which says that it may lose data, goes on without it.
+This shows that waiting is right for what is stored today, not that no fix is possible.
+
 **Cost.** Three fields in peers' messages.
 
 **Tests.** `TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember`. `TestAHolderThatMissedAGenerationCannotHandOver` and `TestNothingAppliedIsLostInLateHandovers` guard its safety.
