@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -144,7 +145,7 @@ func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
 }
 
 // HeldBackups returns the ids of the backups whose files the cluster holds, whether or not the store has them.
-// A node of an earlier release names none, since it lets go of a backup that the store lacks.
+// With a node of an earlier release the error is errors.ErrUnsupported: that one lets go of a backup that the store lacks.
 func (c *Client) HeldBackups(ctx context.Context) ([]string, error) {
 	var held *tampv1.HeldBackups
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
@@ -153,6 +154,9 @@ func (c *Client) HeldBackups(ctx context.Context) ([]string, error) {
 		}
 		return err
 	})
+	if err == nil && held == nil {
+		return nil, fmt.Errorf("the node runs an earlier release: %w", errors.ErrUnsupported)
+	}
 	return held.GetIds(), err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // How many missing files a message names.
@@ -82,6 +83,10 @@ func (b backups) list(ctx context.Context, out *console, cluster connectFlags) (
 		held, err = conn.HeldBackups(ctx)
 		return err
 	})
+	// An earlier release holds no files for a backup that has gone, whatever notes an export has left for it.
+	if errors.Is(err, errors.ErrUnsupported) {
+		return b.List(ctx)
+	}
 	if err != nil {
 		fmt.Fprintf(out.stderr, "A backup that has gone missing may be left out, since the cluster has not said which it holds: %s\n", trouble(err))
 	}
@@ -368,6 +373,12 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 	}
 	for _, in := range kept {
+		// Without the note an export only waits for the old cluster, so a full store may do without it.
+		if c.Restored {
+			if err := vault.Part(ctx, in); err != nil && !errors.Is(err, s3store.ErrFull) {
+				return err
+			}
+		}
 		if in.Missing() {
 			fmt.Fprintf(out.stdout, "Kept the files of %s, which is missing and may have been exported. Delete it once nothing needs them.\n", in.ID)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
@@ -27,11 +28,10 @@ func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.
 }
 
 func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone bool) error {
-	backups, err := v.List(ctx)
+	clusters, err := v.withForebears(ctx, id.Cluster)
 	if err != nil {
 		return err
 	}
-	clusters := withForebears(backups, id.Cluster)
 	patience := stamp.LongestSilence
 	if gone {
 		if patience = stamp.UsualSilence; len(clusters) == 1 {
@@ -54,14 +54,33 @@ func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone b
 }
 
 // withForebears returns a cluster, and then those that it descends from and that no operator has said to be gone.
-func withForebears(backups []Info, cluster uint64) []uint64 {
+func (v *Vault) withForebears(ctx context.Context, cluster uint64) ([]uint64, error) {
+	backups, err := v.List(ctx)
+	if err != nil {
+		return nil, err
+	}
 	clusters := []uint64{cluster}
 	for i := 0; i < len(clusters); i++ {
 		for _, in := range backups {
-			if slices.Contains(in.RestoredAs, tampv1.FormatClusterID(clusters[i])) && !slices.Contains(clusters, in.ID.Cluster) {
+			if !slices.Contains(in.RestoredAs, tampv1.FormatClusterID(clusters[i])) || slices.Contains(clusters, in.ID.Cluster) {
+				continue
+			}
+			if parted, err := v.records(clusters[i]).HasParted(ctx); err != nil {
+				return nil, err
+			} else if !parted {
 				clusters = append(clusters, in.ID.Cluster)
 			}
 		}
 	}
-	return clusters
+	return clusters, nil
+}
+
+// Part takes an operator's word that a backup's cluster can never run beside those that were restored from it.
+func (v *Vault) Part(ctx context.Context, in Info) (err error) {
+	for _, name := range in.RestoredAs {
+		if cluster, badName := strconv.ParseUint(name, 16, 64); badName == nil {
+			err = errors.Join(err, v.records(cluster).NoteParted(ctx))
+		}
+	}
+	return err
 }

@@ -75,12 +75,12 @@ func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, s
 
 // awaitForebears waits for a stamp of each cluster whose files one that was restored from this backup may share.
 func (v *Vault) awaitForebears(ctx context.Context, env chores.Env, source ID) error {
-	backups, err := v.List(ctx)
+	clusters, err := v.withForebears(ctx, source.Cluster)
 	if err != nil {
 		return err
 	}
 	waits, ctx := errgroup.WithContext(ctx)
-	for _, cluster := range withForebears(backups, source.Cluster) {
+	for _, cluster := range clusters {
 		waits.Go(func() error {
 			stamped, err := v.records(cluster).AwaitStamp(ctx, env, stamp.UsualSilence)
 			if err == nil && !stamped {

@@ -30,6 +30,8 @@ type Survivors struct {
 	heardOf uint64
 	// Those of shard 0, if it is among them.
 	stamps *wire.Stamps
+	// copied is set if a catalog knows that its folders were copied.
+	copied bool
 }
 
 // NewSurvivors starts with no catalog.
@@ -48,6 +50,7 @@ func (s *Survivors) Learn(settings *tampv1.Settings) {
 func (s *Survivors) Add(c *catalog.Catalog) {
 	s.Learn(c.Settings())
 	s.heardOf = min(s.heardOf, c.Backups().GetLast())
+	s.copied = s.copied || stamp.WasCopied(c.Stamps().GetTrouble())
 	if c.Shard() == catalog.BackupShard {
 		s.stamps = c.Stamps()
 	}
@@ -59,7 +62,11 @@ func (s *Survivors) Add(c *catalog.Catalog) {
 // objectToStamps looks for signs that the cluster has gone on without these disks.
 func (s *Survivors) objectToStamps(ctx context.Context, v *Vault) (string, error) {
 	records := v.records(s.cluster)
-	if left, err := records.Left(ctx, s.settings.GetStoreAccepted()); left || err != nil {
+	left, err := records.Left(ctx, s.settings.GetStoreAccepted())
+	if !left && err == nil && s.copied {
+		left, err = records.LeftAsCopy(ctx, s.settings.GetStoreAccepted())
+	}
+	if left || err != nil {
 		return `the surviving disks are older than a move of the store, and so may be older than the newest backup. ` +
 			`A restore from the new store loses less: see "tamp backup list --store-endpoint"`, err
 	}

@@ -249,3 +249,25 @@ func TestAClusterThatGoesOnRemovesARehearsalsNoteOfAMove(t *testing.T) {
 		c.wantTrouble("")
 	})
 }
+
+func TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.stop()
+		c.store.mount(disk{})
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, catalog.NewAtLevel(wire.BaseLevel, 0, c.genesis.Incarnation, c.genesis.Settings))
+		c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+		time.Sleep(time.Minute)
+		files := c.ingest(2)
+		c.settled().stop()
+		c.acceptStore()
+		c = c.startCold(c.snapshot(), false)
+		c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
+		c.settled().stop()
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		c.merge()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("were copied")
+		c.moveStore()
+		c.wantAfterAWhile(deleted, files...)
+	})
+}

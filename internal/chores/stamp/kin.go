@@ -181,3 +181,19 @@ func (r Records) RelatedExports(ctx context.Context, shard uint32) (exports []Ex
 	}
 	return exports, err
 }
+
+// Deleting the backup that a cluster was restored from says that only one of it and its parent can run again.
+// If that backup must stay for an export, a note says so:
+//
+//	ROOT/stamps/CLUSTER/parted
+
+func (r Records) parted() string { return fmt.Sprintf("%s/stamps/%016x/parted", r.Root, r.Cluster) }
+
+// NoteParted leaves that note, for a restored cluster.
+func (r Records) NoteParted(ctx context.Context) error { return putEmpty(ctx, r.Store, r.parted()) }
+
+// HasParted reports whether the store has that note.
+func (r Records) HasParted(ctx context.Context) (bool, error) {
+	page, err := r.Store.List(ctx, r.parted(), "")
+	return len(page) > 0, err
+}

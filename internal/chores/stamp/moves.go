@@ -73,7 +73,11 @@ func (s *Stamper) dropOthersLeaving(ctx context.Context, v view) error {
 //	ROOT/stamps/CLUSTER/moved-STORE_ACCEPTED-HASH   the hash is of the address, so that a move that failed is taken for no later change
 
 func (r Records) moved(storeAccepted uint64, endpoint string) string {
-	return fmt.Sprintf("%s/stamps/%016x/moved-%d-%016x", r.Root, r.Cluster, storeAccepted, xxhash.Sum64String(endpoint))
+	return fmt.Sprintf("%s/stamps/%016x/moved-%s", r.Root, r.Cluster, moveName(storeAccepted, endpoint))
+}
+
+func moveName(storeAccepted uint64, endpoint string) string {
+	return fmt.Sprintf("%d-%016x", storeAccepted, xxhash.Sum64String(endpoint))
 }
 
 // NoteMove says that the change of settings to these values is only a move.
@@ -101,23 +105,54 @@ func (s *Stamper) wasMoved(ctx context.Context, v view) (bool, error) {
 //
 //	ROOT/stamps/CLUSTER/copy
 
-func (r Records) copyNote() string { return fmt.Sprintf("%s/stamps/%016x/copy", r.Root, r.Cluster) }
+// CopyNote returns its path.
+func (r Records) CopyNote() string { return fmt.Sprintf("%s/stamps/%016x/copy", r.Root, r.Cluster) }
 
 // NoteCopy says that the cluster came to this store as a copy.
-func (r Records) NoteCopy(ctx context.Context) error { return putEmpty(ctx, r.Store, r.copyNote()) }
+func (r Records) NoteCopy(ctx context.Context) error { return putEmpty(ctx, r.Store, r.CopyNote()) }
 
 // CameAsCopy reports whether the store has that note.
 func (r Records) CameAsCopy(ctx context.Context) (bool, error) {
-	page, err := r.Store.List(ctx, r.copyNote(), "")
+	page, err := r.Store.List(ctx, r.CopyNote(), "")
 	return len(page) > 0, err
 }
 
 // ForgetCopy removes the note.
 func (r Records) ForgetCopy(ctx context.Context) error {
-	return r.Store.Delete(ctx, []string{r.copyNote()})[r.copyNote()]
+	return r.Store.Delete(ctx, []string{r.CopyNote()})[r.CopyNote()]
 }
 
-// IsAheadOf reports whether this store has a later stamp of shard 0 than another has. It is then no copy of that one's bucket,
+// The store that a copy leaves has a note too, since the one that it goes to may fail. The original pays it no heed.
+//
+//	ROOT/stamps/CLUSTER/departed-STORE_ACCEPTED-HASH   the hash is of the new address
+
+func (r Records) copyLeft() string {
+	return fmt.Sprintf("%s/stamps/%016x/departed-", r.Root, r.Cluster)
+}
+
+// NoteCopyLeft says that a cluster which may be a copy has left this store, in the change of settings to these values.
+func (r Records) NoteCopyLeft(ctx context.Context, storeAccepted uint64, endpoint string) error {
+	return putEmpty(ctx, r.Store, r.copyLeft()+moveName(storeAccepted, endpoint))
+}
+
+// HasCopyLeft reports whether the store has that note.
+func (r Records) HasCopyLeft(ctx context.Context, storeAccepted uint64, endpoint string) (bool, error) {
+	page, err := r.Store.List(ctx, r.copyLeft()+moveName(storeAccepted, endpoint), "")
+	return len(page) > 0, err
+}
+
+// LeftAsCopy is Left, for a catalog that knows that its folders were copied.
+func (r Records) LeftAsCopy(ctx context.Context, storeAccepted uint64) (left bool, err error) {
+	err = r.Store.Walk(ctx, r.copyLeft(), func(object s3store.Entry) {
+		var at uint64
+		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Path, r.copyLeft()), "%d-", &at); err == nil && at > storeAccepted {
+			left = true
+		}
+	})
+	return left, err
+}
+
+// IsAheadOf reports whether this store has a later stamp of shard 0 than any in another. It is then no copy of that one's bucket,
 // but has been in use since.
 func (r Records) IsAheadOf(ctx context.Context, other Records) (bool, error) {
 	own, err := r.list(ctx, catalog.BackupShard)
@@ -125,7 +160,7 @@ func (r Records) IsAheadOf(ctx context.Context, other Records) (bool, error) {
 		return false, err
 	}
 	theirs, err := other.list(ctx, catalog.BackupShard)
-	return len(theirs) > 0 && own[len(own)-1].counter > theirs[len(theirs)-1].counter, err
+	return len(theirs) == 0 || own[len(own)-1].counter > theirs[len(theirs)-1].counter, err
 }
 
 // dropEndedExports removes the records of exports that were ended after the bucket was copied. The catalog must have

@@ -53,6 +53,10 @@ func load(from io.Reader, past bool) (*Catalog, error) {
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
+	// Level 1 does not save whether an acceptance came before the last cold start, so the operator of a shard in trouble is asked again.
+	if !c.AtLevel2() && c.starts.GetPausedUntilMs() != 0 && c.stamps.GetTrouble() != "" {
+		c.acceptedAtColdStart = c.Settings().GetStoreAccepted()
+	}
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}

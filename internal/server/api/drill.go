@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,6 +25,8 @@ func (s *Service) refuseInRehearsal(ctx context.Context, table string) error {
 		return nil
 	}
 	shard := rules.ShardOf(table, genesis.GetShards())
+	// This comes first, since a folder counts as an original again only once its shards have logged their trouble.
+	undecided := s.mayBeFoundCopied(ctx, shard)
 	trouble, err := s.troubleOf(ctx, shard, func(c *catalog.Catalog) string { return stamp.TroubleOf(genesis, c) })
 	if err != nil {
 		return statusOfFault(err)
@@ -31,7 +34,20 @@ func (s *Service) refuseInRehearsal(ctx context.Context, table string) error {
 	if stamp.WasCopied(trouble) || trouble == stamp.ErrOverridden.Error() && !s.overrideIsAccepted(ctx, shard, table) {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble+`. Until the store is accepted no export holds the files, but "tamp export --backup" does`)
 	}
+	if undecided {
+		return status.Error(codes.Unavailable, "a member has started on a copy of its data folder, and the cluster has yet to tell whether it is a copy itself; repeat this in a few seconds")
+	}
 	return nil
+}
+
+// mayBeFoundCopied reports whether a member's folder is a copy, of which the shard may not have heard yet.
+func (s *Service) mayBeFoundCopied(ctx context.Context, shard uint32) bool {
+	if s.CopiedFolder.Load() {
+		return true
+	}
+	var cold bool
+	err := s.node.Inspect(ctx, shard, func(c *catalog.Catalog) { cold = c.AfterColdStart() && !stamp.AcceptedSinceColdStart(c) })
+	return err == nil && cold && slices.ContainsFunc(s.Statuses(ctx), (*tampv1.NodeStatus).GetCopiedFolder)
 }
 
 // overrideIsAccepted looks for the record that a table's shard may not have seen yet.

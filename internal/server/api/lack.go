@@ -174,8 +174,15 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 		return fmt.Sprintf(`%s %s, where a copy of this cluster, or its original, may need the files; `+
 			`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint, doubt)
 	}
+	var used bool
 	if err == nil && mayBeCopied {
 		err = next.NoteCopy(ctx)
+	} else if err == nil {
+		used, err = next.CameAsCopy(ctx)
+	}
+	if used {
+		return fmt.Sprintf("%s was used by a copy of this cluster, whose backups and deletions would pass for this one's; "+
+			"copy the bucket to an empty one, or if that copy is this very cluster, delete %s there", endpoint, next.CopyNote())
 	}
 	if err == nil && !m.oldIsDown {
 		err = old.CarryRelatives(ctx, store)
@@ -189,7 +196,10 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 // doubt says why the new store may be that of another cluster with this one's id, or returns "".
 // A move ends a shard's trouble, so one that may be a copy, or have one, must really leave the store that they share, and stay away.
 func (m *move) doubt(ctx context.Context, old, next stamp.Records, mayBeCopied bool) (string, error) {
-	const same = "may be the same store as now"
+	const same, former = "may be the same store as now", "may be the store that this cluster left when its folders had been copied"
+	if left, err := next.HasCopyLeft(ctx, m.from.GetStoreAccepted(), m.from.GetStore().GetEndpoint()); left || err != nil {
+		return former, err
+	}
 	switch {
 	case m.oldIsDown && mayBeCopied:
 		return same, nil
@@ -197,7 +207,7 @@ func (m *move) doubt(ctx context.Context, old, next stamp.Records, mayBeCopied b
 		return "", nil
 	}
 	if came, err := old.CameAsCopy(ctx); came || err != nil {
-		return "may be the store that this cluster left when its folders had been copied", err
+		return former, err
 	}
 	if !mayBeCopied {
 		return "", nil

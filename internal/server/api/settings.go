@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -66,9 +65,8 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	// The store that a copy leaves is still its original's.
-	if before != nil && !stamp.WasCopied(trouble) {
-		s.noteLeft(ctx, before, decided.GetCluster().GetSettings())
+	if before != nil {
+		s.noteLeft(ctx, before, decided.GetCluster().GetSettings(), trouble)
 	}
 	newest, err := s.CopyClusterRecord(ctx, decided.GetCluster())
 	if err != nil {

@@ -115,15 +115,25 @@ func (s *Service) troubleOf(ctx context.Context, id uint32, ask func(*catalog.Ca
 }
 
 // noteLeft follows a change of settings that may have moved the store. It does its best, since an old store may be gone for good.
-func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings) {
+// The trouble is shard 0's, from before the change.
+func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, trouble string) {
 	if before.GetStore().GetEndpoint() == after.GetStore().GetEndpoint() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), oldStoreTimeout)
 	defer cancel()
-	if old, err := s3store.Open(before.GetStore()); err == nil {
-		defer old.Close()
-		_ = stamp.Records{Store: old, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}.NoteLeft(ctx, after.GetStoreAccepted())
+	store, err := s3store.Open(before.GetStore())
+	if err != nil {
+		return
+	}
+	defer store.Close()
+	old := stamp.Records{Store: store, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	// The store that a copy leaves is still its original's.
+	if !stamp.WasCopied(trouble) {
+		_ = old.NoteLeft(ctx, after.GetStoreAccepted())
+	}
+	if stamp.MeansACopy(trouble) || s.CopiedFolder.Load() {
+		_ = old.NoteCopyLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
 	}
 }
 

@@ -1,0 +1,159 @@
+package backup_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// startCopy returns a cluster of one node that runs on a copy of its folder, and knows it.
+func startCopy(t *testing.T) *rig {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.awaitCopied()
+	return r
+}
+
+func TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown(t *testing.T) {
+	r := startCopy(t)
+	var down atomic.Bool
+	// Only --allow-missing lets a proxy stand for another store. It leaves no note there, and says nothing of a way back.
+	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := down.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	r.await("the copy to go on", func() bool {
+		status, err := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
+		return err == nil && status.GetShards()[0].GetStoreTrouble() == ""
+	})
+	down.Store(true)
+	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
+	r.wantFailure("may be the store that this cluster left", back...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(back...)
+}
+
+func TestACopyDoesNotFollowItsOriginalFromAStoreThatWasEmptied(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.remove(r.store, r.pathsUnder("tamp/")...)
+	r.wantFailure("has later stamps", other.move...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(other.move...)
+}
+
+func TestAClusterDoesNotMoveIntoItsRehearsalsBucket(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("backup", "create")
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	rehearsal := stamp.Records{Store: other.Store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}
+	must(t, rehearsal.NoteCopy(r.ctx))
+	r.wantFailure("was used by a copy", other.move...)
+	must(t, rehearsal.ForgetCopy(r.ctx))
+	r.tamp(other.move...)
+}
+
+func TestACopyThatHasJustStartedExportsNothing(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	table := r.createTables(1)[0]
+	r.tamp("pause", table, "--merging", "--deleting")
+	r.stopForGood(1)
+	must(t, r.Nodes[0].Start(r.ctx))
+	r.wantFailure("no export holds the files", "export", table)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp("export", table)
+}
+
+func TestAnOverrideFromBeforeAMigratedClustersMoveIsRefused(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 1})
+	r.stopForGood(3)
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	r.awaitCopied()
+	must(t, r.Nodes[0].Stop())
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	for _, node := range r.Nodes[1:] {
+		must(t, node.Stop())
+		must(t, os.RemoveAll(node.DataDir))
+	}
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	r.await("the override to be refused", func() bool {
+		_, err := run(r.ctx, "", "node", "override", r.Nodes[1].Address, "--accept-data-loss")
+		if err == nil {
+			t.Fatal("the override went on from before the move")
+		}
+		return strings.Contains(err.Error(), "older than a move of the store")
+	})
+}
+
+func TestAKeptExportDoesNotKeepItsDeadClusterAForebear(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	table := r.createTables(1)[0]
+	r.tamp("backup", "create")
+	id := r.tamp("backup", "create")
+	r.tamp("export", "--backup", id, "--cluster-gone")
+	must(t, r.Nodes[0].Stop())
+	restored, drill := servertest.StartNode(t).Address, servertest.StartNode(t).Address
+	r.tamp("init", restored, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	later := r.tamp("backup", "create", "-c", restored)
+	r.tamp("backup", "delete", id[:16], "--restored", "--yes", "-c", restored)
+	r.tamp("init", drill, "--restore", later, "--store-endpoint", r.Settings.Store.Endpoint)
+	r.tamp("pause", table, "--merging", "--deleting", "-c", drill)
+	r.tamp("export", table, "-c", drill)
+	if kept := r.backups()[0]; kept.ID.String() != id || !kept.Complete() || !kept.Exported {
+		t.Errorf("the backups are %+v", r.backups())
+	}
+}
+
+// An earlierNode answers only for its status.
+type earlierNode struct {
+	tampv1.UnimplementedTampServer
+	status *tampv1.NodeStatus
+}
+
+func (n earlierNode) Status(context.Context, *tampv1.StatusRequest) (*tampv1.NodeStatus, error) {
+	return n.status, nil
+}
+
+func TestAnEarlierReleaseIsNotSaidToHoldAMissingBackupsFiles(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id := r.tamp("backup", "create")
+	r.tamp("export", "--backup", id, "--cluster-gone")
+	status, err := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
+	must(t, err)
+	must(t, r.Nodes[0].Stop())
+	r.remove(r.store, r.pathsUnder("tamp/backups/"+id)...)
+
+	listener, err := new(net.ListenConfig).Listen(r.ctx, "tcp", "127.0.0.1:0")
+	must(t, err)
+	server := grpc.NewServer()
+	tampv1.RegisterTampServer(server, earlierNode{status: status})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	if listed := r.tamp("backup", "list", "-c", listener.Addr().String()); slices.Contains(strings.Fields(listed), id) {
+		t.Errorf("the listing is:\n%s", listed)
+	}
+}
