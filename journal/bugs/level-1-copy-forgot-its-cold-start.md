@@ -10,6 +10,6 @@
 
 **Cost.** At level 1, an operator may be asked again for an acceptance that a restart interrupted.
 
-**Limit.** A copy whose own upgrade is then finished, with no cold start after that, saves snapshots of level 2 that lack the fact too.
+**Still open.** A copy whose own upgrade is then finished, with no cold start after that, saves snapshots of level 2 that lack the fact too. The entry that raises the level cannot save it, since replicas differ in what they know. Ending every waiting acceptance at that entry might do, and was not built. `TestACopyThatFinishesItsUpgradeInheritsNoAcceptance` shows it.
 
 **Test.** `TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance`.

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -69,6 +71,27 @@ func TestAClusterDoesNotMoveIntoItsRehearsalsBucket(t *testing.T) {
 	r.wantFailure("was used by a copy", other.move...)
 	must(t, rehearsal.ForgetCopy(r.ctx))
 	r.tamp(other.move...)
+}
+
+func TestAClusterDoesNotMoveIntoABucketThatItsRehearsalHadAccepted(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(slices.Concat(other.move, []string{"--allow-missing"})...)
+	r.tamp("backup", "create")
+	node := r.Nodes[0]
+	must(t, node.Stop())
+	must(t, os.RemoveAll(node.DataDir))
+	must(t, os.RemoveAll(r.MarkerDir(0)))
+	must(t, os.Mkdir(r.MarkerDir(0), 0o700))
+	must(t, os.Rename(node.DataDir+".original", node.DataDir))
+	must(t, node.Start(r.ctx))
+	other.copyUnder("tamp/")
+	var broken error
+	if _, err := run(r.ctx, "", other.move...); err == nil {
+		broken = errors.New("the original has moved in among its rehearsal's backups")
+	}
+	known.Bug(t, broken)
 }
 
 func TestACopyThatHasJustStartedExportsNothing(t *testing.T) {

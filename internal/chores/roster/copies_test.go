@@ -250,19 +250,25 @@ func TestAClusterThatGoesOnRemovesARehearsalsNoteOfAMove(t *testing.T) {
 	})
 }
 
+// copyAtLevel1 returns a stopped copy, and its files, of a cluster whose upgrade and acceptance were both unfinished.
+func (c *cluster) copyAtLevel1() (copied *cluster, files []string) {
+	c.stop()
+	c.store.mount(disk{})
+	c = start(c.T, chores.Machine{}, c.store, c.genesis, catalog.NewAtLevel(wire.BaseLevel, 0, c.genesis.Incarnation, c.genesis.Settings))
+	c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	time.Sleep(time.Minute)
+	files = c.ingest(2)
+	c.settled().stop()
+	c.acceptStore()
+	c = c.startCold(c.snapshot(), false)
+	c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
+	c.settled().stop()
+	return c, files
+}
+
 func TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		c.stop()
-		c.store.mount(disk{})
-		c = start(c.T, chores.Machine{}, c.store, c.genesis, catalog.NewAtLevel(wire.BaseLevel, 0, c.genesis.Incarnation, c.genesis.Settings))
-		c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-		time.Sleep(time.Minute)
-		files := c.ingest(2)
-		c.settled().stop()
-		c.acceptStore()
-		c = c.startCold(c.snapshot(), false)
-		c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.snapshot().Stamps())))
-		c.settled().stop()
+		c, files := c.copyAtLevel1()
 		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
 		c.merge()
 		c.wantAfterAWhile(kept, files...)
