@@ -116,6 +116,10 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 		defer cancel()
 		settings, err := configure(ctx, change)
 		if c.StoreEndpoint != "" && client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			// Such a refusal names its own way out, and --allow-missing would put the other cluster's files at risk.
+			if strings.Contains(err.Error(), "a copy of this cluster") {
+				return fmt.Errorf("nothing was changed: %w", err)
+			}
 			return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
 		}
 		if err != nil {

@@ -10,6 +10,6 @@
 
 **Cost.** A moved cluster that was never accepted, and that goes on to a copy of its bucket while its store is down, is refused too. The message names the note to delete.
 
-**Still open.** A rehearsal that was given `--accept-store` or `--allow-missing` leaves no such note. Refusing every store with later stamps was weighed, but that is the right move after an override from an old disk, or a rollback. `TestAClusterDoesNotMoveIntoABucketThatItsRehearsalHadAccepted` shows it.
+**A first fix fell short.** A move with `--allow-missing` left no note, and the refusals even advised that flag. It now leaves one, and they do not. Only a later `--accept-store`, which the manual forbids in a rehearsal, removes it. Refusing every store with later stamps was weighed, but that is the right move after an override from an old disk, or a rollback.
 
-**Test.** `TestAClusterDoesNotMoveIntoItsRehearsalsBucket`.
+**Tests.** `TestAClusterDoesNotMoveIntoItsRehearsalsBucket` and `TestAClusterDoesNotMoveIntoABucketThatItsRehearsalWasAllowedInto`.

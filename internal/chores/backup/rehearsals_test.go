@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -32,7 +30,7 @@ func startCopy(t *testing.T) *rig {
 func TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown(t *testing.T) {
 	r := startCopy(t)
 	var down atomic.Bool
-	// Only --allow-missing lets a proxy stand for another store. It leaves no note there, and says nothing of a way back.
+	// Only --allow-missing lets a proxy stand for another store.
 	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
 		refused := down.Load()
 		if refused {
@@ -44,6 +42,8 @@ func TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown(t *testing.T) {
 		status, err := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
 		return err == nil && status.GetShards()[0].GetStoreTrouble() == ""
 	})
+	// Another store would have taken this note with it.
+	must(t, stamp.Records{Store: r.store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}.ForgetCopy(r.ctx))
 	down.Store(true)
 	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
 	r.wantFailure("may be the store that this cluster left", back...)
@@ -73,7 +73,7 @@ func TestAClusterDoesNotMoveIntoItsRehearsalsBucket(t *testing.T) {
 	r.tamp(other.move...)
 }
 
-func TestAClusterDoesNotMoveIntoABucketThatItsRehearsalHadAccepted(t *testing.T) {
+func TestAClusterDoesNotMoveIntoABucketThatItsRehearsalWasAllowedInto(t *testing.T) {
 	r := startCopy(t)
 	other := r.otherStore()
 	other.copyUnder("tamp/")
@@ -87,11 +87,10 @@ func TestAClusterDoesNotMoveIntoABucketThatItsRehearsalHadAccepted(t *testing.T)
 	must(t, os.Rename(node.DataDir+".original", node.DataDir))
 	must(t, node.Start(r.ctx))
 	other.copyUnder("tamp/")
-	var broken error
-	if _, err := run(r.ctx, "", other.move...); err == nil {
-		broken = errors.New("the original has moved in among its rehearsal's backups")
+	_, err := run(r.ctx, "", other.move...)
+	if err == nil || !strings.Contains(err.Error(), "a copy of this cluster") || strings.Contains(err.Error(), "--allow-missing") {
+		t.Errorf("the move gave %v", err)
 	}
-	known.Bug(t, broken)
 }
 
 func TestACopyThatHasJustStartedExportsNothing(t *testing.T) {

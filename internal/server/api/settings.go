@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -83,7 +84,8 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		}
 	}
 	if req.AcceptStore {
-		if err := s.noteAccepted(ctx, newest.GetSettings()); err != nil {
+		arrives := stamp.WasCopied(trouble) && before.GetStore().GetEndpoint() != newest.GetSettings().GetStore().GetEndpoint()
+		if err := s.noteAccepted(ctx, newest.GetSettings(), arrives); err != nil {
 			return nil, err
 		}
 	}

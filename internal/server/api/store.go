@@ -160,7 +160,8 @@ func (s *Service) carryLateExports(ctx context.Context, before, after *tampv1.Se
 }
 
 // noteAccepted tells the shards that an override has left waiting that an operator has accepted the store.
-func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) error {
+// A copy that arrives there in the same change leaves its note all the same: the operator may only have allowed missing files.
+func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings, arrivesAsCopy bool) error {
 	if settings.GetStore().GetEndpoint() == "" {
 		return nil
 	}
@@ -175,7 +176,11 @@ func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings) e
 		// With the store down the note stays, and the next move asks again.
 		brief, cancel := context.WithTimeout(ctx, oldStoreTimeout)
 		defer cancel()
-		_ = records.ForgetCopy(brief)
+		if arrivesAsCopy {
+			_ = records.NoteCopy(brief)
+		} else {
+			_ = records.ForgetCopy(brief)
+		}
 	}
 	for _, shard := range overview.GetShards() {
 		if id := shard.GetShard(); err == nil && shard.GetIncarnation() != rules.FirstIncarnation(s.node.Genesis(), id) {
