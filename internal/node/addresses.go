@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,21 +34,27 @@ func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 		_ = n.saveIdentity(m, m.placement()) // A failure stops the node.
 	}
 	m.addresses = transport.NewAddressBook(identity, n.cfg.PeerAddresses, save)
-	if m.addresses.Settle(n.cfg.Advertise, uint64(max(0, time.Now().UnixMilli()))) {
-		save()
+	// A lone replica is never replaced. A later move of it took its disk along, so this one is a copy.
+	if identity.Genesis.Replicas == 1 {
+		m.addresses.Settle(n.cfg.Advertise, unixMs())
 	}
 }
 
-// reclaimPlace is for a member that starts with --advertise. If it has been replaced, and its replacement has stopped, it
-// takes its place back. It asks only until some peer has answered, so a later restart of the replacement changes nothing.
-func (n *Node) reclaimPlace(m *member) {
-	request := &wire.JoinRequest{Name: m.name(m.id), Process: m.transport.Process(m.id)}
+func unixMs() uint64 { return uint64(max(0, time.Now().UnixMilli())) }
+
+// claimPlace is for a member that starts with --advertise. It announces a new address once no peer reaches another process as this member.
+// If it has been replaced, and its replacement has stopped, it takes its place back. For that it asks only until some peer has
+// answered, so a later restart of the replacement changes nothing.
+func (n *Node) claimPlace(m *member, address string) {
 	for {
-		replies, err := n.askWhetherVacant(m.addresses, m.genesis, m.id, request)
+		replies, err := n.askWhetherVacant(m.addresses, m.genesis, m.id, m.transport.Process(m.id))
+		if err == nil && n.ctx.Err() == nil {
+			m.addresses.Settle(address, unixMs())
+		}
 		for _, reply := range replies {
 			m.addresses.Reclaim(reply.Moves)
 		}
-		if err != nil || len(replies) > 0 || len(m.placement().Current()) < 2 {
+		if m.addresses.HasAnnounced(address) && (err != nil || len(replies) > 0 || len(m.placement().Current()) < 2) {
 			return
 		}
 		select {
@@ -60,13 +67,16 @@ func (n *Node) reclaimPlace(m *member) {
 
 // askWhetherVacant asks all the other members, since a member may run though some cannot reach it. It returns
 // the replies of those that find no other process running as the member, or the refusal of any that does.
-func (n *Node) askWhetherVacant(book *transport.AddressBook, genesis *tampv1.Genesis, id uint64, request *wire.JoinRequest) ([]*wire.JoinResponse, error) {
+func (n *Node) askWhetherVacant(book *transport.AddressBook, genesis *tampv1.Genesis, id, process uint64) ([]*wire.JoinResponse, error) {
+	request := &wire.JoinRequest{Name: book.Placement().Name(id), Process: process, ClusterId: genesis.GetClusterId()}
 	others := slices.DeleteFunc(book.Placement().Current(), func(other *tampv1.Member) bool { return other.Id == id })
 	replies := make([]*wire.JoinResponse, len(others))
 	asking, ctx := errgroup.WithContext(n.ctx)
 	for i, other := range others {
 		asking.Go(func() (err error) {
-			if replies[i], err = transport.Join(ctx, book.Address(other.Id), request, n.cfg.DialOptions); status.Code(err) == codes.AlreadyExists {
+			replies[i], err = transport.Join(ctx, book.Address(other.Id), request, n.cfg.DialOptions)
+			// An earlier release does not know who asks, and may find this very node.
+			if status.Code(err) == codes.AlreadyExists && !strings.Contains(err.Error(), " at "+n.cfg.Advertise+";") {
 				return err
 			}
 			return nil

@@ -153,9 +153,54 @@ func TestAReplacedMachineEvictsNoSuccessorThatOnlyOnePeerCannotReach(t *testing.
 	c.start(original)
 	m := original.Node.member.Load()
 	m.addresses.Settle(original.member.Address, 1)
-	original.reclaimPlace(m)
+	original.claimPlace(m, original.member.Address)
 	if own := m.addresses.Moves()[0]; own.GetNumber() != 1 {
 		t.Errorf("it has claimed its place: %v", own)
+	}
+}
+
+func TestACopiedFolderAnnouncesNoAddressWhileAPeerReachesItsOriginal(t *testing.T) {
+	c := threeNodes(t)
+	c.needMarkers()
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	original := c.nodes[1]
+	twin, log := c.twin(original)
+	c.crash(original)
+	must(t, os.CopyFS(twin.cfg.DataDir, os.DirFS(original.cfg.DataDir)))
+	c.start(original)
+	c.cutOff(c.nodes[0], original)
+	twin.cfg.Advertise = twin.member.Address
+	c.start(twin)
+	announces := func() bool { return twin.AdvertisedAddress(twin.ID()) == twin.cfg.Advertise }
+	c.eventually("the copy is refused or let in", func() bool { return announces() || log.has("member n2 is already running at") })
+	if announces() {
+		t.Fatal("the copy has announced its address")
+	}
+	c.crash(original)
+	c.eventually("the folder's move counts once the original has stopped", announces)
+}
+
+func TestOnlyAnotherProcessOfTheSameClusterKeepsAPlaceTaken(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3)
+	asker := c.nodes[1]
+	asker.cfg.Advertise = asker.member.Address
+	c.found().check(c.nodes...)
+	m := asker.Node.member.Load()
+	stranger := &Node{ctx: asker.ctx, cfg: Config{Advertise: "elsewhere:1", DialOptions: asker.cfg.DialOptions}}
+	for name, ask := range map[string]struct {
+		node    *Node
+		cluster uint64
+		taken   bool
+	}{
+		"another process":                        {stranger, m.genesis.ClusterId, true},
+		"another cluster's":                      {stranger, m.genesis.ClusterId + 1, false},
+		"itself, to a peer that is not told who": {asker.Node, m.genesis.ClusterId, false},
+	} {
+		_, err := ask.node.askWhetherVacant(m.addresses, &tampv1.Genesis{ClusterId: ask.cluster}, m.id, 0)
+		if taken := err != nil; taken != ask.taken {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 

@@ -176,7 +176,7 @@ func (n *Node) join() {
 			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
 			// Only a node that announces an address can take the place of a member that runs.
 			if reply.GetFounded() && n.cfg.Advertise != "" {
-				_, err = n.askWhetherVacant(known, reply.Genesis, reply.Id, request)
+				_, err = n.askWhetherVacant(known, reply.Genesis, reply.Id, 0)
 			}
 			if reply.GetFounded() && err == nil {
 				identity.Founding = reply.GetFounding()
@@ -236,9 +236,8 @@ func (n *Node) start(identity *wire.Identity) {
 	m.placementChanged.Store(new(make(chan struct{})))
 	n.member.Store(m)
 	n.wg.Go(func() { n.gossip(m) })
-	// A lone replica is never replaced. A later move of it took its disk along, so this one is a copy.
 	if n.cfg.Advertise != "" && genesis.Replicas > 1 {
-		n.wg.Go(func() { n.reclaimPlace(m) })
+		n.wg.Go(func() { n.claimPlace(m, n.cfg.Advertise) })
 	}
 	n.wg.Go(func() { n.runMachines(m) })
 	n.wg.Go(func() {

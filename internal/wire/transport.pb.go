@@ -671,7 +671,9 @@ type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// As in the caller's greetings, if it already runs as that member.
-	Process       uint64 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	Process uint64 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	// Set if the caller knows its cluster. Another cluster then has no peer of that name.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +718,13 @@ func (x *JoinRequest) GetName() string {
 func (x *JoinRequest) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -1050,10 +1059,12 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"L\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\";\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tamp.wire.SnapshotR\bsnapshot\"Z\n" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aprocess\x18\x02 \x01(\x06R\aprocess\"\xf0\x01\n" +
+	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf0\x01\n" +
 	"\fJoinResponse\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +

@@ -9,4 +9,8 @@ The question names the asking process. Before, a member that had taken its place
 
 **Test.** `TestANewcomerEvictsNoMemberThatOnlyOnePeerCannotReach`, `TestAReplacedMachineEvictsNoSuccessorThatOnlyOnePeerCannotReach`, `TestAMemberThatTookItsPlaceBackRecoversFromAnOlderDisk`.
 
-**Cost.** A replacement joins up to 3 s later while a member is silent.
+**Cost.** While a member is silent, a move is announced up to 3 s later, and a replacement's 6 s.
+
+**The first fix was incomplete**, as another model found on real processes. A copied folder, or a replaced machine that had never advertised, announced its address before it asked. It now asks first.
+A node of another cluster at a dead member's address could refuse a replacement, so the question names its cluster. A member of the last release could refuse a node its own place, so a refusal that names the asker's address is ignored.
+`TestACopiedFolderAnnouncesNoAddressWhileAPeerReachesItsOriginal` and `TestOnlyAnotherProcessOfTheSameClusterKeepsAPlaceTaken` show these.

@@ -55,18 +55,25 @@ func (b *AddressBook) Moves() []*wire.Move {
 	return slices.SortedFunc(maps.Values(b.moves), func(x, y *wire.Move) int { return cmp.Compare(x.Member, y.Member) })
 }
 
-// Settle records that this member is at an address, and reports whether that is news.
+// Settle records that this member is at an address.
 // The address given at init counts as a move too, so that a member which was replaced by mistake can take its place back.
 // The clock only has to order this move after one that this member has not heard of.
-func (b *AddressBook) Settle(address string, unixMs uint64) (moved bool) {
+func (b *AddressBook) Settle(address string, unixMs uint64) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	last := b.moves[b.self]
-	if address == "" || address == last.GetAddress() {
-		return false
+	moved := address != "" && address != last.GetAddress()
+	if moved {
+		b.moves[b.self] = &wire.Move{Member: b.self, Address: address, Number: max(last.GetNumber()+1, unixMs)}
 	}
-	b.moves[b.self] = &wire.Move{Member: b.self, Address: address, Number: max(last.GetNumber()+1, unixMs)}
-	return true
+	b.mu.Unlock()
+	if moved {
+		b.changed()
+	}
+}
+
+// HasAnnounced reports whether this member's latest move is to an address.
+func (b *AddressBook) HasAnnounced(address string) bool {
+	return b.move(b.self).GetAddress() == address
 }
 
 // Reclaim makes this member's own move the latest again, if a peer knows a later one.

@@ -169,7 +169,7 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		return nil, errNoCluster
 	}
 	for _, m := range t.cfg.Addresses.Placement().Current() {
-		if m.Name != request.Name || m.Id == t.cfg.ID {
+		if m.Name != request.Name || m.Id == t.cfg.ID || request.ClusterId != 0 && request.ClusterId != t.cfg.Genesis.ClusterId {
 			continue
 		}
 		address := t.cfg.Addresses.Address(m.Id)
