@@ -265,18 +265,22 @@ func TestAnotherManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *testing.T) {
 	node := servertest.Start(t, 1, 1, 1, nil)[0]
 	r := importRig{t, node.Address}
 	table, err := node.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}})
-	if err == nil {
-		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: "n", More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.expect("an unfinished import of another manifest", manifestOf("t", 0, 1), "import", "-")
 	var right strings.Builder
 	w := manifest.NewWriter(&right)
 	_ = w.Table(table, []*tampv1.Sequence{{Producer: "p", Last: 3}})
 	_ = w.Run("t", &tampv1.Run{Files: []*tampv1.File{{Path: "old/1", Bytes: 1, Rows: 1}}})
 	_ = w.Finish()
+	read, err := manifest.Read(strings.NewReader(right.String()), "tamp", false)
+	if err == nil {
+		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: nameOfImport(read[0]), More: true, Sequences: read[0].Sequences})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.expect("an unfinished import of another manifest", manifestOf("t", 0, 1), "import", "-")
 	r.expect("Imported 1 file", right.String(), "import", "-")
 }
 

@@ -52,11 +52,8 @@ func nameOfImport(t *manifest.Table) string {
 }
 
 // coversUnfinished reports whether the manifest has all that the unfinished import was to add, given that it names the last run that came.
-// One that was made afresh has all of its source. A folder's must be no smaller than before, or it may be a subfolder's.
+// A folder's must be no smaller than before, or it may be a subfolder's. An export is like any manifest, since nothing in it says how old it is.
 func (t *importing) coversUnfinished() bool {
-	if t.Whole && !t.edited {
-		return true
-	}
 	var (
 		kind        string
 		runs        uint

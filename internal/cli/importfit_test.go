@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -42,6 +43,65 @@ func TestAManifestThatOverlapsAnInterruptedOneDoesNotEndIt(t *testing.T) {
 	r.expect("Imported 2,000 files", mended, "import", "-")
 }
 
+func TestAnExportEndsAnInterruptedImportOnlyIfItHasAllOfIt(t *testing.T) {
+	const batch = importBatchFiles
+	// Each span is of the numbers of the runs, from its first to before its end.
+	export := func(spans ...[2]int) string {
+		var text strings.Builder
+		w := manifest.NewWriter(&text)
+		_ = w.Table(&tampv1.Table{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}, nil) // Finish returns the first error.
+		for _, span := range spans {
+			for n := span[0]; n < span[1]; n++ {
+				_ = w.Run("t", &tampv1.Run{Files: []*tampv1.File{{Path: fmt.Sprint("old/", n), Bytes: 1, Rows: 1}}})
+			}
+		}
+		if err := w.Finish(); err != nil {
+			t.Fatal(err)
+		}
+		return text.String()
+	}
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	r.interrupt(export([2]int{0, 2 * batch}))
+	smaller, beforeAMerge := export([2]int{0, batch + 1}), export([2]int{0, batch}, [2]int{2 * batch, 4 * batch})
+	for _, other := range []string{smaller, beforeAMerge} {
+		r.expect("an unfinished import of another manifest", other, "import", "-")
+		r.expect("unfinished", "", "files", "t")
+	}
+	// The way out that the refusal names needs only the export at hand.
+	r.expect("Dropped 1 table", beforeAMerge, "import", "--undo", "-")
+	r.interrupt(beforeAMerge)
+	r.expect("Imported 4,001 files", export([2]int{0, batch}, [2]int{2 * batch, 4*batch + 1}), "import", "-")
+}
+
+// An import has no name at level 1, so only the sequences show that a manifest is another.
+func TestAtLevel1AManifestWithoutTheSequencesThatCameEndsNoImport(t *testing.T) {
+	sequence := func(last int) string {
+		return fmt.Sprintf(`{"table":"t","sequence":{"producer":"p","last":"%d"}}`, last)
+	}
+	for _, earlierRuns := range []int{0, 2} {
+		r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
+		r.expect("Imported", manifestOf("t", 0, earlierRuns), "import", "-")
+		c, err := client.New(client.Config{Addresses: []string{r.address}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		table, err := c.GetTable(t.Context(), "t")
+		if err == nil {
+			_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, other := range []string{manifestOf("t", 0, 2), manifestOf("t", 0, 2) + sequence(2)} {
+			r.expect(`another manifest, which names "p"`, other, "import", "-")
+			r.expect("unfinished", "", "files", "t")
+		}
+		r.expect("Imported", manifestOf("t", 0, 3)+sequence(3), "import", "-")
+		r.expect("old/2", "", "files", "t")
+	}
+}
+
 func TestOnlyAllOfAFolderOrAnExportTakesOverAnImportOfOtherFiles(t *testing.T) {
 	of := func(folder, whole bool, first, end int) *manifest.Table {
 		read, err := manifest.Read(strings.NewReader(manifestOf("t", first, end)), "tamp", false)
@@ -61,7 +121,8 @@ func TestOnlyAllOfAFolderOrAnExportTakesOverAnImportOfOtherFiles(t *testing.T) {
 		"a subfolder":                  {ofFolder, of(true, false, 2, 4), false, false},
 		"a folder's edited manifest":   {ofFolder, of(true, false, 2, 9), true, false},
 		"a folder after a manifest":    {byHand, of(true, false, 2, 9), false, false},
-		"a fresh export":               {byHand, of(false, true, 0, 3), false, true},
+		"an export of other files":     {byHand, of(false, true, 0, 3), false, false},
+		"an export that has grown":     {byHand, of(false, true, 1, 6), false, true},
 		"an edited export":             {byHand, of(false, true, 1, 3), true, false},
 		"a manifest after a program's": {"nightly", of(false, false, 1, 5), false, false},
 	} {

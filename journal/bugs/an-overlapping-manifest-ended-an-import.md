@@ -6,9 +6,9 @@
 
 **Cause.** A manifest could take an import over if it named the last run that had come. That says nothing of the runs that were yet to come.
 
-**Fix.** An import's name holds the number of its manifest's runs, and a hash of their paths and of its sequences. Another manifest takes it over only if it begins with those. Two kinds need not, since they have all of their source: an unedited export, and a folder that follows a folder and has no fewer files.
+**Fix.** An import's name holds the number of its manifest's runs, and a hash of their paths and of its sequences. Another manifest takes it over only if it begins with those. A folder that follows a folder and has no fewer files need not. Exports were spared too, which [was wrong](an-older-export-ended-an-import.md).
 
-**Cost.** A manifest that has lost or gained a line in its middle no longer finishes an interrupted import, and none but an export finishes a program's. Undo the import or give it up first.
+**Cost.** A manifest that has lost or gained a line in its middle no longer finishes an interrupted import, and none finishes a program's. Undo the import or give it up first.
 
 **Rejected.** Asking that the manifest name every run that has come. A manifest of the first three days does.
 
