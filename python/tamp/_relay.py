@@ -9,6 +9,7 @@ import http.client
 import os
 import pickle
 import secrets
+import socket
 import subprocess
 import sys
 import threading
@@ -29,12 +30,14 @@ _PATIENCE_SECONDS = 3600
 class _Relay:
     def __init__(self, *, apart: bool) -> None:
         self.secret, self._owner = secrets.token_hex(), os.getpid()
+        self._variables, self._has_ended = aws_variables(), False
         self._process, self._port = _start(self.secret) if apart else (None, 0)
         self.server = None if self._process else Server(self.secret)
         if self.server:
             self._port = self.server.server_address[1]
             # pyarrow keeps the GIL while it waits for its last requests.
             before_the_end(self.server.stop)
+        _hold(self._port)
         with metadata_only_if_configured():
             self.filesystem = pa.fs.S3FileSystem(
                 scheme="http",
@@ -46,25 +49,40 @@ class _Relay:
                 retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
             )
 
-    def has_ended(self) -> bool:
-        """A forked process shares its parent's relay, unless that is a thread."""
-        if self._owner == os.getpid():
-            return self._process is not None and self._process.poll() is not None
-        with contextlib.suppress(OSError):
-            if self._process:
-                os.kill(self._process.pid, 0)
-                return False
-        return True
+    def serves(self, variables: dict[str, str]) -> bool:
+        """A forked process shares its parent's relay, unless that is a thread, or it has other keys."""
+        is_shared = self._process is not None and variables == self._variables
+        return not self._has_ended and (self._owner == os.getpid() or is_shared)
+
+    def add(self, origin: Origin, file: Checked, variables: dict[str, str]) -> pa.fs.FileSystem:
+        sent = origin if self.server else pickle.dumps(origin)
+        store = signature(self.secret, repr(id(origin.filesystem) if self.server else (sent, variables)))
+        _stores.setdefault(store, (self, origin))
+        self._variables, ticket = variables, str(file.ticket)
+        self.call("add", store, sent, variables if self._owner == os.getpid() else None, file)
+        return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", self.filesystem)
 
     def call(self, method: str, *arguments: Any) -> Any:
         if self.server:
             return getattr(self.server, method)(*arguments)
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self._port, _PATIENCE_SECONDS)) as connection:
-            connection.request("POST", "/", pickle.dumps((method, arguments)), {"Authorization": self.secret})
-            answer = connection.getresponse()
+            try:
+                connection.request("POST", "/", pickle.dumps((method, arguments)), {"Authorization": self.secret})
+                answer = connection.getresponse()
+            except ConnectionError:
+                self._has_ended = True
+                raise
             if answer.status != 200:
                 raise OSError(answer.read().decode())
             return pickle.loads(answer.read())
+
+
+def _hold(port: int) -> None:
+    """Keeps other users off the port for good, or one could pass for a relay that has died. It refuses connections then."""
+    if hasattr(socket, "SO_REUSEPORT"):
+        _held.append(holder := socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        holder.bind(("127.0.0.1", port))
 
 
 def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
@@ -73,7 +91,7 @@ def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
         return None, 0
     with contextlib.suppress(OSError, RuntimeError, ValueError):
         process = subprocess.Popen(
-            [sys.executable, "-P", "-c", f"import {__package__}._serving as serving; serving.main()"],
+            [sys.executable, "-P", "-c", f"{_DETACH}import {__package__}._serving as serving; serving.main()"],
             env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, [_ROOT, *sys.path]))},
             bufsize=0,
             stdin=subprocess.PIPE,
@@ -84,6 +102,8 @@ def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
         )
         assert process.stdin and process.stdout
         process.stdin.write(f"{secret}\n".encode())
+        if hasattr(os, "fork"):
+            process.wait()
         with process.stdout as lines:
             # A site's own start-up code may print too.
             return process, int(next((line for line in lines if line.strip().isdigit()), b""))
@@ -91,6 +111,9 @@ def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
 
 
 _ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+# A program may wait for all of its children.
+_DETACH = "import os; hasattr(os, 'fork') and os.fork() and os._exit(0); "
+_held: list[socket.socket] = []
 # By process, since a fork may find one held.
 _locks: dict[int, threading.Lock] = {}
 _relays: dict[bool, _Relay] = {}
@@ -99,20 +122,18 @@ _stores: dict[str, tuple[_Relay, Origin]] = {}
 
 def _relay(*, apart: bool) -> _Relay:
     with _locks.setdefault(os.getpid(), threading.Lock()):
-        if apart not in _relays or _relays[apart].has_ended():
+        if apart not in _relays or not _relays[apart].serves(aws_variables()):
             _relays[apart] = _Relay(apart=apart)
         return _relays[apart]
 
 
 def relayed(origin: Origin, file: Checked) -> pa.fs.FileSystem:
     """Returns a filesystem that has only this file. A filesystem of Python's needs the GIL anyway, and gets a thread."""
-    relay, variables = _relay(apart=_is_native(origin.filesystem)), aws_variables()
-    sent = origin if relay.server else pickle.dumps(origin)
-    store = signature(relay.secret, repr(id(origin.filesystem) if relay.server else (sent, variables)))
-    _stores.setdefault(store, (relay, origin))
-    relay.call("add", store, sent, variables, file)
-    ticket = str(file.ticket)
-    return pa.fs.SubTreeFileSystem(f"{signature(relay.secret, store, ticket)}/{store}/{ticket}", relay.filesystem)
+    apart = _is_native(origin.filesystem)
+    with contextlib.suppress(ConnectionError):
+        return _relay(apart=apart).add(origin, file, aws_variables())
+    # That relay has been killed, and is now replaced.
+    return _relay(apart=apart).add(origin, file, aws_variables())
 
 
 def _is_native(filesystem: pa.fs.FileSystem) -> bool:
@@ -126,7 +147,9 @@ def source_of(filesystem: pa.fs.SubTreeFileSystem) -> tuple[Origin, Checked] | N
     match filesystem.base_path.split("/"):
         case [_, store, ticket, ""] if store in _stores:
             relay, origin = _stores[store]
-            return origin, relay.call("find", store, Ticket.parse(ticket))
+            with contextlib.suppress(ConnectionError):
+                return origin, relay.call("find", store, Ticket.parse(ticket))
+            return origin, origin.check_again(Ticket.parse(ticket))
     return None
 
 

@@ -45,6 +45,8 @@ class Server(socketserver.ThreadingTCPServer):
     """Only those who have the secret can name a file, since the machine may have other users."""
 
     daemon_threads = True
+    # Only the same user can then bind the port too, as the program does to hold it.
+    allow_reuse_port = True
     request_queue_size = 1024
 
     def __init__(self, secret: str) -> None:
@@ -74,10 +76,10 @@ class Server(socketserver.ThreadingTCPServer):
         while self._connections and time.monotonic() < deadline:
             time.sleep(0.01)
 
-    def add(self, store: str, origin: Origin | bytes, variables: dict[str, str], file: Checked) -> None:
+    def add(self, store: str, origin: Origin | bytes, variables: dict[str, str] | None, file: Checked) -> None:
         """A pickled origin is from another process, whose variables may have keys that are newer than these."""
         with self._lock:
-            if isinstance(origin, bytes) and variables != (own := aws_variables()):
+            if isinstance(origin, bytes) and variables is not None and variables != (own := aws_variables()):
                 for name in own.keys() - variables.keys():
                     del os.environ[name]
                 os.environ.update(variables)
@@ -90,12 +92,15 @@ class Server(socketserver.ThreadingTCPServer):
             while self._bytes > _REMEMBERED_BYTES and len(self._files) > 1:
                 self._bytes -= _weight(self._files.popitem(last=False)[1])
 
+    def process_id(self) -> int:
+        return os.getpid()
+
     def find(self, store: str, ticket: Ticket) -> Checked:
         with self._lock, contextlib.suppress(KeyError):
             self._files.move_to_end((store, ticket))
             return self._files[store, ticket]
         file = self.origins[store].check_again(ticket)
-        self.add(store, self.origins[store], {}, file)
+        self.add(store, self.origins[store], None, file)
         return file
 
 

@@ -275,6 +275,6 @@ def test_a_count_leaves_out_the_row_groups_that_were_overwritten() -> None:
             made,
             pickle.loads(pickle.dumps(made)),
             made.filter(ds.scalar(True)),
-            made.replace_schema(made.schema),
+            made.replace_schema(pa.schema(reversed(list(made.schema)))),
         ):
             assert dataset.count_rows() == dataset.count_rows(ds.scalar(True)) == dataset.to_table().num_rows == 30

@@ -88,3 +88,21 @@ def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_bot
 )
 def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=True)") == "0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relay hears of new keys only when a file is opened")
+def test_an_open_dataset_reads_with_keys_that_are_renewed_in_the_environment() -> None:
+    assert run_apart("import test_relay; test_relay.sign_with_changed_keys(in_a_fork=False)") == "second\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its relay is a thread, which needs the GIL")
+def test_polars_reads_a_stream_through_a_filesystem_of_pythons() -> None:
+    code = """
+import faulthandler, polars, pyarrow, tamp._relay, test_ranges
+tamp._relay._is_native = lambda _: False
+with test_ranges.serving() as store:
+    scanner = store.open(store.add("k", pyarrow.table({"k": range(1000)}))).scanner()
+    faulthandler.dump_traceback_later(5, exit=True)
+    polars.DataFrame(scanner.to_reader())
+"""
+    run_apart(code)

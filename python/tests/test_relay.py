@@ -1,10 +1,14 @@
 """pyarrow's threads never wait for Python. Whatever could hang runs in a process of its own."""
 
+import contextlib
 import multiprocessing
+import os
 import pickle
 import platform
 import signal
+import socket
 import threading
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -184,14 +188,95 @@ def test_a_file_that_the_relay_has_forgotten_is_checked_again(monkeypatch: pytes
             plain.to_table()
 
 
+def wait_until_closed(port: int) -> None:
+    with contextlib.suppress(ConnectionRefusedError):
+        while True:
+            with contextlib.suppress(ConnectionResetError):
+                socket.create_connection(("127.0.0.1", port)).close()
+            time.sleep(0.01)
+
+
+def kill_the_relay() -> None:
+    relay = _relay._relay(apart=True)
+    os.kill(relay.call("process_id"), signal.SIGKILL)
+    wait_until_closed(relay._port)
+
+
 def test_a_relay_that_is_killed_is_replaced() -> None:
     rows = pa.table({"a": [1]})
     with serving() as store:
         file = store.add("k", rows)
-        process: Any = _relay._relay(apart=True)._process
-        process.send_signal(signal.SIGKILL)
-        process.wait()
+        earlier = dataset_of(store, file, rows.schema)
+        kill_the_relay()
+        assert pickle.loads(pickle.dumps(earlier)).to_table() == rows
         assert dataset_of(store, file, rows.schema).to_table() == rows
+
+
+def test_nobody_else_can_listen_at_a_dead_relays_port() -> None:
+    # One that has answered would keep its port for a minute anyway.
+    relay: Any = _relay._Relay(apart=True)
+    relay._process.stdin.close()
+    wait_until_closed(relay._port)
+    with pytest.raises(OSError, match="in use"):
+        socket.create_server(("127.0.0.1", relay._port))
+
+
+def test_a_forked_process_replaces_a_relay_that_is_killed(start: str) -> None:
+    code = """
+import test_relay
+s.dataset()
+if not (child := os.fork()):
+    signal.alarm(300)
+    test_relay.kill_the_relay()
+    print(s.dataset().to_table().num_rows, flush=True)
+    os._exit(0)
+os.waitpid(child, 0)
+"""
+    assert run_apart(start + code) == "400000\n"
+
+
+def test_the_relay_is_no_child_to_wait_for(start: str) -> None:
+    code = """
+s.dataset()
+try:
+    os.waitpid(-1, os.WNOHANG)
+except ChildProcessError:
+    print("none")
+"""
+    assert run_apart(start + code) == "none\n"
+
+
+def sign_with_changed_keys(*, in_a_fork: bool) -> None:
+    """Prints the key with which an open file is read, after a process has put another in its environment."""
+    answer, keys = Gateway.do_GET, []
+
+    def note_key(gateway: Gateway) -> None:
+        keys.append(gateway.headers["Authorization"].partition("Credential=")[2].partition("/")[0])
+        answer(gateway)
+
+    def change() -> None:
+        os.environ["AWS_ACCESS_KEY_ID"] = "second"
+        if in_a_fork:
+            store.open(file)
+
+    setattr(Gateway, "do_GET", note_key)  # noqa: B010
+    os.environ.update(AWS_ACCESS_KEY_ID="first", AWS_SECRET_ACCESS_KEY="secret")
+    with serving() as store:
+        address = f"127.0.0.1:{store.server_port}"
+        store.filesystem = pa.fs.S3FileSystem(scheme="http", endpoint_override=address, region="us-east-1")
+        fragment = store.open(file := store.add("k", pa.table({"k": [1]})))
+        if in_a_fork:
+            (child := multiprocessing.get_context("fork").Process(target=change)).start()
+            child.join()
+            assert child.exitcode == 0
+        else:
+            change()
+        fragment.to_table()
+        print(keys[-1])
+
+
+def test_a_forks_keys_do_not_become_its_parents() -> None:
+    assert run_apart("import test_relay; test_relay.sign_with_changed_keys(in_a_fork=True)") == "first\n"
 
 
 def test_the_relay_serves_only_those_who_have_its_secret() -> None:
