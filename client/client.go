@@ -219,6 +219,7 @@ func (config Config) dial(address string) (*node, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		grpc.WithChainUnaryInterceptor(boundPlainCalls()),
 		// gRPC's own backoff grows to two minutes, which would hide a node that has come back.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},

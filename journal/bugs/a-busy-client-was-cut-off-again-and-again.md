@@ -1,0 +1,17 @@
+# A busy Go client was cut off again and again
+
+**Found** by a model, testing [the bound on unfinished requests](open-node-held-unfinished-requests.md) on a real node. One client made 600 imports of 1.5 MB at once.
+The node closed its connection over 30 times, and 550 or more of the calls had no answer in 20 s. The second release answered them all.
+
+**Cause.** gRPC interleaves the requests, so the node held 256 MiB before many were whole, and its throttle sees only whole ones.
+The client then sent them all again at once: unlike its session, its plain calls had no bound on bytes in flight.
+
+**Fix.** Plain calls of over 2 KiB wait in the Go client while 64 MiB of them are unanswered on their connection, with or without TLS.
+A node works on no more of one caller's at once. The node's bound is unchanged. The same 600 calls now end in under 2 s, with no closing.
+
+**Cost.** Each plain call's request is sized once more. Not timed.
+
+**Not covered.** Other gRPC clients, and Go clients of earlier releases, must bound such a burst themselves.
+Several clients can still pass the node's limit together: ten with 100 such calls each lost three connections, and all the calls ended within 3 s.
+
+**Test.** `TestLargePlainCallsWaitInTheClient`.
