@@ -11,9 +11,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A backup with only its mark was taken for deleted in a store with room](emptied-backup-taken-for-deleted.md)
 - [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
+- [A bad run was never quarantined if each worker did one job](one-job-workers-never-got-a-run-quarantined.md)
 - [A bit that flipped in a run was served for ever](a-flipped-bit-in-a-run-was-served.md)
 - [A blocked build's result could commit](a-blocked-build-commits.md)
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
+- [A busy Go client was cut off again and again](a-busy-client-was-cut-off-again-and-again.md)
 - [A busy Python client was lost when all members were replaced quickly](python-lost-by-quick-replacement.md)
 - [A cell that merged to nothing gave a false conflict, or hid a true one](an-emptied-cell-loses-its-guard.md)
 - [A census counted a generation that nobody else knew](census-counted-an-unknown-generation.md)
@@ -26,11 +28,15 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A client with no credential could exhaust a secured node's memory](requests-decoded-before-the-check.md)
 - [A client's calls for a lost shard held up its others](calls-for-a-lost-shard-held-up-the-others.md)
 - [A cluster deleted files that a related cluster's backup or export named](related-clusters-backups-and-exports.md)
+- [A cluster moved into the bucket that its rehearsal had used](move-into-a-rehearsals-bucket.md)
+- [A cluster whose folders had been moved left no note of its store's move](migrated-clusters-move-left-no-note.md)
 - [A column from `pandas.cut` was refused with no cause](python-categories-of-intervals.md)
 - [A column named `__filename` made every query fail](parquet-reserved-column-name.md)
 - [A completion that raced with an abort reported success](store-completion-races-abort.md)
 - [A conditional delete in a batch ignored its condition](store-conditional-batch-delete.md)
 - [A copy could not leave a store that was gone](copy-could-not-leave-a-dead-store.md)
+- [A copy exported a table before it knew that it was one](export-in-a-copys-first-second.md)
+- [A copy followed its original from a store that had been emptied](copy-followed-from-an-emptied-store.md)
 - [A copy inherited an unfinished acceptance](copy-inherits-an-acceptance.md)
 - [A copy moved back into its original's store, or followed it to a new one](copy-moved-into-its-originals-store.md)
 - [A copy of a cluster could delete its original's record of an export](copy-ended-its-originals-export.md)
@@ -38,6 +44,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
 - [A copy that was accepted was stopped again by a member that looked late](accepted-copy-stopped-again.md)
+- [A copy went back to its original's store from one that was down](copy-returned-from-a-store-that-was-down.md)
 - [A copy's shard took an old acceptance from shard 0](copy-passes-on-an-acceptance.md)
 - [A credential that an override had lost worked again](lost-credential-worked-again.md)
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
@@ -54,6 +61,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A drill of a drill had its export confirmed by its parent alone](drill-of-a-drill-asked-only-its-parent.md)
 - [A drill that was cleared away in a full store still reached a real restore](drill-cleared-in-a-full-store.md)
 - [A drill's export of many tables ran out of time](drills-export-of-many-tables-timed-out.md)
+- [A drill's export waited for a cluster that was long gone](drill-waited-for-a-dead-grandparent.md)
 - [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
 - [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
 - [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
@@ -180,6 +188,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An append cut the times in a pandas column of objects](python-times-as-objects-cut.md)
 - [An append dropped an index that shared a column's name](python-index-dropped.md)
 - [An append made up values for a required struct or list](python-null-in-a-required-group.md)
+- [An earlier release was said to hold the files of a missing backup](old-cluster-said-to-hold-files.md)
 - [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
 - [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
 - [An expired export that went in part freed its files](expired-export-that-went-in-part.md)
@@ -201,6 +210,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An old Python writer repeated an append for ever](an-old-python-writer-repeated-an-append-for-ever.md)
 - [An old data folder passed for a sound one](old-folder-forgotten.md)
 - [An old drill's missing backup held nothing](old-drills-missing-backup-held-nothing.md)
+- [An older export ended an interrupted import](an-older-export-ended-an-import.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
 - [An override on a copy deleted the original's files](override-on-a-copy.md)
@@ -210,6 +220,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Another address of the same store released a copy of the cluster](move-released-a-copy.md)
 - [Another import ended an interrupted one](another-import-ended-an-interrupted-one.md)
 - [Another manifest ended an import of which only the sequences had come](import-ended-after-its-sequences.md)
+- [At level 1 a copy that loaded a snapshot took its original's acceptance](level-1-copy-forgot-its-cold-start.md)
 - [At level 1, a resent duplicate was late](a-resent-duplicate-was-late-at-level-1.md)
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
@@ -261,7 +272,8 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
 - [Python opened no table once the main thread had ended](python-pool-closed-with-the-main-thread.md)
 - [Python read a sealed file one request at a time](python-sealed-file-one-request-at-a-time.md)
-- [Python's count of a newest-wins table was too high (partly open)](python-count-of-overwritten-rows.md)
+- [Python's count of a newest-wins table was too high](python-count-of-overwritten-rows.md)
+- [Python's relay and its program disturbed each other](python-relay-and-its-program.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
@@ -283,6 +295,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The balancer undid a starved leader's handover](balancer-undid-a-starved-handover.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
+- [The checker missed the removal of a file that had moved](checker-missed-the-removal-of-a-moved-file.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)
 - [The collector deleted on a check that was as old as its longest read](deleting-on-an-old-check.md)
 - [The collector deleted the only copy of rows behind two missing outputs](only-copy-behind-two-missing-outputs.md)

@@ -10,7 +10,7 @@
 Reports of bad files count towards the 20 failures, though not towards the backoff, and one of the two workers that name a file must not be in doubt.
 An attempt that is handed back, or meets an outage, decides nothing: a sound worker's used to confirm the doubted failures before it.
 
-**Cost.** The leader notes each worker's last commit. A bad run that only idle, new workers meet is tried every 4 s until a proven one has it.
+**Cost.** The leader notes each worker's last commit. A bad run that only idle, new workers meet is tried every 4 s until a proven one has it, which [could be never](one-job-workers-never-got-a-run-quarantined.md).
 
 **Tests.** `TestTheFirstFailuresOfBrokenWorkersQuarantineNothing`, `TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures` and `TestWorkersThatCallEveryFileBadAreSoonNotBelieved`. `TestManyBadFilesAreAllQuarantinedBesideSoundJobs` guards against doubting too much.
 

@@ -125,6 +125,16 @@ type lastCommit struct {
 	number uint64
 	at     time.Duration
 	worker string
+	// Since this time commits have kept coming, but each was its worker's first.
+	onlyFirstsSince time.Duration
+}
+
+// noteCommit records a commit, which is its worker's first or not.
+func (c *lastCommit) noteCommit(number uint64, now time.Duration, worker string, first bool) {
+	if !first || c.number == 0 || now-c.at >= failureMemory {
+		c.onlyFirstsSince = now
+	}
+	c.number, c.at, c.worker = number, now, worker
 }
 
 // recentCommit returns the last commit of a worker that could have a job, if that was lately.
@@ -148,10 +158,11 @@ func (d *Dispatcher) doubts(worker string, j *catalog.Job) bool {
 }
 
 // awaitsSoundWorker reports whether a job that has failed too often should be tried by a worker in better standing before it is
-// quarantined. One that has just committed is sound enough. A job that may kill its workers does not wait.
+// quarantined. One that has just committed is sound enough. A job that may kill its workers does not wait. Nor does any
+// job where workers do not come back after a commit, since none in better standing would ever ask for it.
 func (d *Dispatcher) awaitsSoundWorker(j *catalog.Job) bool {
 	last, ok := d.recentCommit(j)
-	if !ok || last.worker == j.Worker() || j.LeaseRanOut() {
+	if !ok || last.worker == j.Worker() || j.LeaseRanOut() || d.now-last.onlyFirstsSince >= failureMemory {
 		return false
 	}
 	_, committed := d.failures.committedAt[j.Worker()]

@@ -346,3 +346,49 @@ func TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit(t *testi
 	}
 	known.Bug(t, wrong)
 }
+
+func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", -1, 1, 1)
+	first := r.start()
+	bad := inputs(first)[0].GetFiles()[0].GetPath()
+	r.fail(first, failed, "")
+	for pod := 0; r.now < failureMemory+2*maxPause; r.pass(time.Second) {
+		r.ingest("t", r.now.Milliseconds(), 1, 1)
+		for range 5 {
+			pod++
+			if job := r.grant(r.plan(fmt.Sprint("pod", pod))); job != nil && inputs(job)[0].GetFiles()[0].GetPath() == bad {
+				r.fail(job, failed, "")
+			} else if job != nil {
+				r.merge(job)
+			}
+		}
+	}
+	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != 1 {
+		t.Errorf("%d runs are quarantined", quarantined)
+	}
+}
+
+func TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", 0, 1, 1)
+	r.drain()
+	r.ingest("t", 1, 1, 1)
+	running := r.start()
+	for pod := 0; r.now < 3*failureMemory; r.pass(time.Second) {
+		r.ingest("t", 2+r.now.Milliseconds(), 1, 1)
+		if r.now%(5*time.Second) == 0 {
+			r.merge(running)
+			running = r.start()
+		}
+		for range 50 {
+			pod++
+			if job := r.grant(r.plan(fmt.Sprint("pod", pod))); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+			t.Fatalf("at %v, %d runs are quarantined", r.now, quarantined)
+		}
+	}
+}
