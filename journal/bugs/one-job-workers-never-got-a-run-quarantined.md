@@ -13,3 +13,4 @@ A plain limit on the wait was considered and not tried: it would let broken work
 So can broken ones in a fleet whose jobs take minutes, from a minute after a new leader's first commit until some worker commits twice.
 
 **Tests.** `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob`. `TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays` guards against ending the wait too readily.
+`TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob` is the expected failure for the cost.

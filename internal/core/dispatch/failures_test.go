@@ -369,6 +369,28 @@ func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob(t *testing.T) {
 	}
 }
 
+func TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	var wrong error
+	for ; r.now < 2*failureMemory && wrong == nil; r.pass(time.Second) {
+		r.ingest("t", 2*r.now.Milliseconds(), 1, 1)
+		r.merge(r.grant(r.plan(fmt.Sprint("sound", r.now))))
+		r.ingest("t", 2*r.now.Milliseconds()+1, 1, 1)
+		for pod := range 50 {
+			if job := r.grant(r.plan(fmt.Sprint("broken", r.now, pod))); job != nil {
+				r.fail(job, failed, "")
+			}
+		}
+		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+			wrong = fmt.Errorf("at %v, %d sound runs are quarantined", r.now, quarantined)
+		}
+	}
+	if r.now < failureMemory {
+		t.Fatalf("this is another bug: %v", wrong)
+	}
+	known.Bug(t, wrong)
+}
+
 func TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
 	r.ingest("t", 0, 1, 1)
