@@ -68,6 +68,52 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(5 * time.Second)
 			s.merge(a, b)
 		}},
+		{"a failover that puts off the quiet time counts once", "late job start", func(s *script, excused bool) {
+			s.spec.Policy.QuietMs, s.spec.Policy.FanIn = 1000, 10
+			a, b := s.ingest(), s.ingest()
+			s.now += 900 * time.Millisecond
+			s.lasting(300*time.Millisecond, func() { s.fault(&Fault{Effect: Effect_EFFECT_FAILOVER}) })
+			s.now -= 100 * time.Millisecond
+			s.alter(&tampv1.AlterTableRequest{MergingPaused: new(false)})
+			s.idleBeside(pick(excused, 2900*time.Millisecond, 3100*time.Millisecond))
+			s.merge(a, b)
+		}},
+		{"a failure excuses no reassignment that was already late", "late reassignment", func(s *script, excused bool) {
+			l := s.poll(s.ingest())
+			s.idle(time.Minute)
+			s.now -= time.Minute - leaseTime - pick(excused, 900*time.Millisecond, 1100*time.Millisecond)
+			s.answer(&tampv1.Call{Request: &tampv1.Call_Release{Release: &tampv1.ReleaseRequest{Token: l.GetToken(), Cause: failed}}}, late)
+		}},
+		{"other rows are no duplicate", "false replay accepted", func(s *script, excused bool) {
+			s.produceRows(s.begin(), 1, 7, committed)
+			s.produceRows(s.begin(), 1, pick[uint64](excused, 7, 8), duplicate)
+		}},
+		{"a replay goes uncompared only once its step is forgotten", "replay not compared", func(s *script, excused bool) {
+			for sequence := range pick[uint64](excused, 34, 33) {
+				s.produceRows(s.begin(), sequence+1, 7, committed)
+			}
+			s.produceRows(s.begin(), 2, 7, sequenceUsed)
+		}},
+		{"other rows go uncompared only after the first step", "replay not compared", func(s *script, excused bool) {
+			for sequence := range uint64(34) {
+				s.produceRows(s.begin(), sequence+1, 7, committed)
+			}
+			s.produceRows(s.begin(), pick[uint64](excused, 2, 1), 8, sequenceUsed)
+		}},
+		{"a job has no sequence", "replay not compared", func(s *script, excused bool) {
+			old := s.poll(s.ingest())
+			s.now += time.Minute
+			l := s.retry(old)
+			s.commit(l, committed, s.output(l))
+			s.commit(old, pick(excused, duplicate, sequenceUsed), s.output(old))
+		}},
+		{"a duplicate makes only another result late", "lease ended early", func(s *script, excused bool) {
+			s.produceRows(s.begin(), 1, 7, committed)
+			l := s.begin()
+			s.produceRows(l, 1, 7, duplicate)
+			s.renew(l, duplicate)
+			s.produceRows(l, pick[uint64](excused, 2, 1), 7, late)
+		}},
 		{"a move of the store ends no later lease", "lease ended early", func(s *script, excused bool) {
 			a, b := s.ingest(), s.ingest()
 			if !excused {

@@ -111,6 +111,11 @@ func (u use) saysCommitted() bool { return u.verdict == committed || u.verdict =
 func (u use) saysLost() bool      { return u.verdict == late || u.saysBeaten() }
 func (u use) saysBeaten() bool    { return u.verdict == duplicate || u.verdict == sequenceUsed }
 
+// followsOtherRepeat reports whether another result, which was sent before a use's answer, repeated a sequence.
+func (u use) followsOtherRepeat(o use) bool {
+	return o.saysBeaten() && o.result != nil && o.result != u.result && o.sent < u.received
+}
+
 func (c *Checker) lease(t *tampv1.Token) *lease {
 	key := token{t.GetIncarnation(), t.GetShard(), t.GetCounter()}
 	l := c.leases[key]
@@ -337,10 +342,12 @@ func (c *Checker) checkLost(l *lease, u use) {
 		c.violate(6, "false duplicate", by(u.stamp), "%v is called a duplicate, but no rival had sent a result", l.token)
 	case u.verdict == duplicate && l.kind == ingest && l.answersOnlyFalseReplays(u):
 		c.violate(6, "false replay accepted", by(u.stamp), "%v is called a duplicate, but its step was committed with other rows", l.token)
+	case u.verdict == sequenceUsed && (l.kind != ingest || c.answersOnlyComparable(l, u)):
+		c.violate(6, "replay not compared", by(u.stamp), "%v got %v, but repeats no step that it cannot be compared with", l.token, u.verdict)
 	case u.verdict == late && l.kind == attempt && winner != nil && winner.acknowledged.received < u.sent && u.received < l.table.dropSent:
 		c.violate(6, "missed duplicate", by(winner.acknowledged, u.stamp), "%v is called late, but %v committed its job", l.token, winner.token)
 	case l.givenUp <= u.received || u.saysBeaten() && l.kind == ingest:
-	case l.kind == ingest && slices.ContainsFunc(l.uses, func(o use) bool { return o.saysBeaten() && o.result != u.result && o.sent < u.received }):
+	case l.kind == ingest && u.result != nil && slices.ContainsFunc(l.uses, u.followsOtherRepeat):
 		// A duplicate ended the ingest, so any other result is late.
 	case u.verdict == late && l.kind == ingest && l.table.importBegan <= u.received &&
 		slices.ContainsFunc(l.uses, func(o use) bool { return o.result != nil && o.sent < min(u.received, l.table.importEnded) }):

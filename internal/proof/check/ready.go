@@ -66,9 +66,10 @@ func (c *Checker) readySince(l *lease) moment {
 		ready.advanceTo(answerOf(call))
 	}
 	// Runs do not age while their shard is down, so a wait that seems to have ended before the last change may not have.
+	// The faults from that change on are left to checkStart, so that none counts twice.
 	for _, wait := range waits {
 		if wait.at != 0 && wait.at < ready.at {
-			ready.at = max(ready.at, c.putOff(l, wait.cause.sent, wait.at, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE))
+			ready.at = max(ready.at, c.putOff(l, wait.cause.sent, wait.at, ready.cause.sent-1, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE))
 		}
 	}
 	return ready

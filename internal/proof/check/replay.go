@@ -5,11 +5,35 @@ import (
 	"slices"
 )
 
+// A repeat of a producer's first step, or of one of so many of its latest, is compared with the original.
+const rememberedSteps = 32
+
 // A result that repeats a producer's step with other rows, or in other cells, is no replay. However old the step is, it must
 // not be called a duplicate, which would tell its writer that those rows are saved.
 func (r *result) differsFrom(other *result) bool {
 	a, b := totalOf(r.files), totalOf(other.files)
 	return a.rows != b.rows || a.digest.contradicts(b.digest) || !maps.Equal(r.rowsByCell(), other.rowsByCell()) || (r.swap == nil) != (other.swap == nil)
+}
+
+// isSameAs reports whether two results surely add the same rows, run by run, and replace nothing.
+func (r *result) isSameAs(other *result) bool {
+	return r.swap == nil && other.swap == nil && slices.Equal(r.cells, other.cells) && slices.EqualFunc(r.runs, other.runs, func(x, y *run) bool {
+		a, b := totalOf(x.files), totalOf(y.files)
+		return (a.digest.set || a.columnDigest.set) && a.rows == b.rows && a.digest == b.digest && a.columnDigest == b.columnDigest
+	})
+}
+
+// answersOnlyComparable reports whether every result that a use's answer may speak of was surely a duplicate or invalid.
+func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
+	t := l.table
+	sentBefore := func(rival *lease) bool { return rival.result.first.sent < answered.received }
+	return !c.MayBeginAtLevel1 && !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
+		original := certainOf(t.sequences[r.step])
+		if original == nil || r.step.sequence > 1 && slices.ContainsFunc(t.sequences[step{r.step.producer, r.step.sequence + rememberedSteps}], sentBefore) {
+			return true
+		}
+		return !r.isSameAs(original.result) && (!r.differsFrom(original.result) || t.mayHaveExpired(r, answered.received))
+	})
 }
 
 func (r *result) rowsByCell() map[cellKey]uint64 {

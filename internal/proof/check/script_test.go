@@ -185,6 +185,13 @@ func (s *script) produce(sequence uint64, kind tampv1.VerdictKind) {
 	s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: []*tampv1.Run{s.file(l, 1)}, Producer: "p", Sequence: sequence}), kind)
 }
 
+// produceRows sends a step whose one file has a digest. The same arguments make the same result.
+func (s *script) produceRows(l *tampv1.Lease, sequence, digest uint64, kind tampv1.VerdictKind) {
+	r := s.file(l, 1)
+	r.Files[0].Path, r.Files[0].Digest = l.GetPrefix()+"a", &digest
+	s.answer(commitCall(&tampv1.CommitRequest{Token: l.GetToken(), Runs: []*tampv1.Run{r}, Producer: "p", Sequence: sequence}), kind)
+}
+
 // file makes a run of one file, at the place that a sound cluster would give it.
 func (s *script) file(l *tampv1.Lease, rows uint64) *tampv1.Run {
 	s.position++

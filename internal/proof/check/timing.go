@@ -75,13 +75,13 @@ func (c *Checker) during(l *lease, from, to time.Duration, effects ...Effect) bo
 	return slices.ContainsFunc(c.faults, func(f fault) bool { return f.touches(l, from, to, effects...) })
 }
 
-// delayBy returns how long the faults with some effects between two times may delay a lease's shard. A failover takes its
-// allowance from its own time and what directly follows, so those that come together share one.
-func (c *Checker) delayBy(l *lease, from, to time.Duration, effects ...Effect) time.Duration {
+// delayBy returns how long the faults with some effects between two times may delay a lease's shard, if they ended by overBy.
+// A failover takes its allowance from its own time and what directly follows, so those that come together share one.
+func (c *Checker) delayBy(l *lease, from, to, overBy time.Duration, effects ...Effect) time.Duration {
 	var spans []stamp
 	var sum time.Duration
 	for _, f := range c.faults {
-		if !f.touches(l, from, to, effects...) {
+		if !f.touches(l, from, to, effects...) || f.received > overBy {
 			continue
 		}
 		span := stamp{sent: f.sent, received: min(f.received, to)}
@@ -102,17 +102,11 @@ func (c *Checker) delayBy(l *lease, from, to time.Duration, effects ...Effect) t
 }
 
 // putOff returns when a wait that began at from and was to end at end does so, if it stands still beside some faults.
-func (c *Checker) putOff(l *lease, from, end time.Duration, effects ...Effect) time.Duration {
+func (c *Checker) putOff(l *lease, from, end, overBy time.Duration, effects ...Effect) time.Duration {
 	for until := end; ; {
-		longer := end + c.delayBy(l, from, until, effects...)
+		longer := end + c.delayBy(l, from, until, overBy, effects...)
 		if longer <= until {
 			return until
-		}
-		endless := func(f fault) bool {
-			return f.received == never && f.effect == Effect_EFFECT_OUTAGE && f.touches(l, from, until, effects...)
-		}
-		if slices.ContainsFunc(c.faults, endless) {
-			return never
 		}
 		until = longer
 	}
@@ -205,9 +199,6 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 	heard := l.lastHeard()
 	cause, due := heard, heard.received+l.duration
 	for _, u := range l.uses {
-		if u.failed {
-			return // Its worker, or its whole table, may be backing off.
-		}
 		if u.release && u.saysLost() && u.received < due {
 			cause, due = u.stamp, u.received
 		}
@@ -219,6 +210,11 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 	if l.attempt == 1 || c.quarantineFrom(l) > due+startBound {
 		c.checkStart(7, room, l, cause, due, l.successor())
 	}
+}
+
+// failedBefore reports whether a failure was reported before a time. Its worker, or its whole table, may then be backing off.
+func (l *lease) failedBefore(t time.Duration) bool {
+	return slices.ContainsFunc(l.uses, func(u use) bool { return u.failed && u.sent < t })
 }
 
 // lastHeard returns the last sign of life that a lease's holder can have given.
@@ -249,9 +245,9 @@ func (l *lease) successor() *lease {
 // slot was idle all along.
 func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stamp, due time.Duration, next *lease) {
 	// Failovers stop the lease clock, so they count from the start of the wait.
-	bound := c.putOff(l, cause.sent, due+startBound, Effect_EFFECT_FAILOVER)
+	bound := c.putOff(l, cause.sent, due+startBound, never, Effect_EFFECT_FAILOVER)
 	kind := map[int]string{7: "reassignment", 9: "job start"}[promise]
-	if promise == 7 && (l.taken < bound || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
+	if promise == 7 && (l.taken < bound || l.failedBefore(bound) || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
 		return
 	}
 	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) {

@@ -105,6 +105,9 @@ func (o *operator) acceptOverrides() {
 	records := stamp.Records{Store: bucket{w: o.world, operator: true}, Root: root, Cluster: o.plan.genesis.GetClusterId()}
 	for _, g := range o.groups {
 		if h := o.leaderOf(g); h != nil && h.shard.Catalog().Stamps().GetTrouble() == stamp.ErrOverridden.Error() {
+			if !o.plan.overrides {
+				o.fail("shard %d waits for an override to be accepted, and there was none", g.id)
+			}
 			o.reach("store accepted after an override")
 			if err := records.NoteAccepted(context.Background(), g.id, h.shard.Catalog().Incarnation()); err != nil {
 				o.fail("accepting the store: %v", err)

@@ -175,14 +175,17 @@ func (w *world) unrested() string {
 	}
 	for _, spec := range w.plan.tables {
 		policy := spec.GetPolicy()
-		// Without cuts, no purge takes an island of 40 times the full size.
-		if full := policy.GetFullRunBytes(); policy.GetPurgeMs() == 0 || full != 0 && !w.plan.cutting && w.peekBytes(spec) >= 40*full {
+		if policy.GetPurgeMs() == 0 {
 			continue
 		}
 		w.reach("checked: purges")
 		runs := w.peekRuns(spec)
 		for i, run := range runs {
-			oldest := i == 0 || run.GetPartition() != runs[i-1].GetPartition() || run.GetWindow() != runs[i-1].GetWindow()
+			// Without cuts, no purge takes an island of 40 times the full size.
+			if full := policy.GetFullRunBytes(); full != 0 && !w.plan.cutting && bytesOfCell(runs, run) >= 40*full {
+				continue
+			}
+			oldest := i == 0 || !shareCell(run, runs[i-1])
 			for _, f := range run.GetFiles() {
 				// Tombstones in a cell's oldest run hide nothing, so they must go only if they are declared.
 				if o := w.store.objects[f.GetPath()]; o != nil && (!oldest || f.Tombstones != nil) && slices.ContainsFunc(o.rows, (*check.Row).GetTombstone) {
@@ -194,8 +197,15 @@ func (w *world) unrested() string {
 	return ""
 }
 
-func (w *world) peekBytes(spec *tampv1.TableSpec) (bytes uint64) {
-	for _, run := range w.peekRuns(spec) {
+func shareCell(a, b *tampv1.Run) bool {
+	return a.GetPartition() == b.GetPartition() && a.GetWindow() == b.GetWindow()
+}
+
+func bytesOfCell(runs []*tampv1.Run, one *tampv1.Run) (bytes uint64) {
+	for _, run := range runs {
+		if !shareCell(run, one) {
+			continue
+		}
 		for _, f := range run.GetFiles() {
 			bytes += f.GetBytes()
 		}
