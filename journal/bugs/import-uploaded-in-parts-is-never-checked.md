@@ -1,4 +1,4 @@
-# Damage to an imported file that was uploaded in parts went unseen (partly open)
+# Damage to an imported file that was uploaded in parts went unseen
 
 **Found** by a model, in a test of the real programs. One flipped bit gave 222223 for 222222 in `tamp scan` and Python. `tamp verify --contents` passed the file, and a merge sealed the value.
 
@@ -15,7 +15,6 @@
 (`test_damage_to_a_file_with_only_a_checksum_of_its_parts_is_an_error`, `test_python_compares_a_manifests_file_that_was_uploaded_in_parts`).
 That costs a request for each file and part. A CRC-64 is summed in Python, at about 170 MB/s for a process: the library that has one, awscrt, would be a compiled dependency for this alone.
 
-**Still open.** botocore has no keys of a filesystem that assumes a role, or that is not pyarrow's S3 client. If it is shut out, the file is read twice, and only pyarrow's comparison of a whole answer is left (`test_damage_is_an_error_though_python_cannot_use_the_stores_checksum`).
-Refusing would take sound tables from those users. A cut answer used to pass for that whole read (`test_a_cut_answer_does_not_pass_for_the_check_of_a_whole_file`).
+Where botocore could not get in, Python [at first read on](python-stores-checksum-out-of-reach.md).
 
 **Not chosen.** Adding a checksum to a manifest's run as it is sent. The cluster knows a repeat by all of a run's details, so the manifest could not be run again once its objects are gone.

@@ -8,6 +8,6 @@
 
 **Cost.** The whole read remains. Windows cannot give pages back, and holds the file in memory.
 
-**Tests.** `test_the_check_of_an_imported_file_needs_no_disk`, `test_the_check_of_an_imported_file_keeps_none_of_it_in_memory`.
+**Test.** `test_the_check_of_an_imported_file_needs_no_disk`.
 
-**Not chosen.** Reading in ranges needs the store's checksum, which pyarrow does not show, and often a CRC-64.
+**Since then** the package asks for the store's checksum itself, and sums the file in ranges. [That whole read is gone](python-stores-checksum-out-of-reach.md).

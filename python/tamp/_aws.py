@@ -42,9 +42,10 @@ def retries() -> "pa.fs.S3RetryStrategy":
     return pa.fs.AwsStandardS3RetryStrategy(max_attempts=5)
 
 
-def s3_client(config: dict[str, Any], **arguments: Any) -> Any:
+def aws_client(service: str, config: dict[str, Any], **arguments: Any) -> Any:
     """botocore is slow to load, so it does only what pyarrow cannot."""
     import botocore.config
+    import botocore.exceptions
     import botocore.session
 
     settings = botocore.config.Config(
@@ -54,5 +55,12 @@ def s3_client(config: dict[str, Any], **arguments: Any) -> Any:
         max_pool_connections=_CONNECTIONS,
         **config,
     )
+    session = botocore.session.get_session()
+    try:
+        session.get_scoped_config()
+    except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError):
+        # pyarrow goes on without them, with the keys that it was given or finds in the environment.
+        ignored = {"profile": None, "config_file": os.devnull, "credentials_file": os.devnull}
+        session = botocore.session.Session({name: (None, None, value, None) for name, value in ignored.items()})
     with metadata_only_if_configured():
-        return botocore.session.get_session().create_client("s3", config=settings, **arguments)
+        return session.create_client(service, config=settings, **arguments)

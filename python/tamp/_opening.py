@@ -18,8 +18,8 @@ from ._checked import Checked, Ticket
 from ._errors import Error
 from ._exit import note_use
 from ._known import Known
-from ._ranges import read_range, read_whole
-from ._recorded import Recorded, Records, ShutOutError, of_crc32c
+from ._ranges import read_range
+from ._recorded import Recorded, Records, of_crc32c
 from ._relay import relayed, source_of
 from ._serving import Origin
 
@@ -47,15 +47,19 @@ class File:
 class Opener:
     """Opens the files of one store. Threads may share it."""
 
-    def __init__(self, filesystem: "pa.fs.FileSystem", is_users: bool = False) -> None:
+    def __init__(
+        self, filesystem: "pa.fs.FileSystem", is_users: bool = False, store: dict[str, str] | None = None
+    ) -> None:
+        """store says where to ask for checksums, if the filesystem is not pyarrow's S3 client."""
         note_use()
         self.filesystem, self._is_users = filesystem, is_users
-        self._records = Records(filesystem) if isinstance(filesystem, pa.fs.S3FileSystem) else None
+        self._store = filesystem.__reduce__()[1][0] if isinstance(filesystem, pa.fs.S3FileSystem) else store
+        self._records = Records(self._store) if self._store else None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        if not self._records:
-            return Opener, (self.filesystem, self._is_users)
-        return _of_s3, (self.filesystem.__reduce__()[1][0], self._is_users)
+        if isinstance(self.filesystem, pa.fs.S3FileSystem):
+            return _of_s3, (self._store, self._is_users)
+        return Opener, (self.filesystem, self._is_users, self._store)
 
     def check_again(self, ticket: Ticket) -> Checked:
         file = File(ticket.path, ticket.bytes, 0, "", 0, checksum=ticket.checksum)
@@ -128,27 +132,19 @@ class Opener:
         else:
             # The end that is held is the one that is summed.
             pieces = itertools.chain(_pieces(file, source, file.bytes - len(end)), [end])
-            try:
-                if recorded := declared or (self._records and self._records.of(file.path, file.bytes)):
-                    return end, start is not None, _summed(file, pieces, recorded)
-            except ShutOutError:
-                # pyarrow's comparison comes last, so that it sees any damage that was summed.
-                known = _summed(file, pieces, None)
-                if len(end) < file.bytes:
-                    read_whole(source, file.bytes)
-                return end, False, known
+            if recorded := declared or (self._records and self._records.of(file.path, file.bytes)):
+                return end, start is not None, _summed(file, pieces, recorded)
         known = Known(file.bytes - len(end), headers)
         known.add(end)
         return end, start is not None, known
 
 
-def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded | None) -> Known:
+def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded) -> Known:
     known = Known(0)
     for piece in pieces:
         known.add(piece)
-        if recorded:
-            recorded.add(piece)
-    if recorded and not recorded.agrees():
+        recorded.add(piece)
+    if not recorded.agrees():
         raise _damaged(file, "its bytes differ from its checksum")
     return known
 

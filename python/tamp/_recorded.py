@@ -8,24 +8,21 @@ import hashlib
 import itertools
 import ssl
 import threading
-import time
 import zlib
 from collections.abc import Callable
 from typing import Any, Protocol
 from urllib.parse import quote
 
 import google_crc32c
-import pyarrow as pa
-import pyarrow.fs
 
-from ._aws import s3_client
+from ._aws import aws_client
 from ._crc64 import Crc64
+from ._errors import Error
 from ._pool import Pool
 
 # S3 allows no more in an object.
 _MAX_PARTS = 10_000
 _PARTS_AT_ONCE = 8
-_SHUT_OUT_SECONDS = 60
 
 
 class _Hash(Protocol):
@@ -85,30 +82,33 @@ def of_crc32c(checksum: int) -> Recorded:
     return Recorded(google_crc32c.Checksum, checksum.to_bytes(4))
 
 
-class ShutOutError(Exception):
-    """botocore cannot get into the store as the filesystem does."""
+class _ShutOutError(Exception):
+    """botocore cannot get into the store."""
 
 
 class Records:
-    """Asks the store of one of pyarrow's filesystems, with the same settings."""
+    """Asks a store, with the arguments of pyarrow's S3FileSystem."""
 
-    def __init__(self, filesystem: "pa.fs.S3FileSystem") -> None:
-        self._filesystem = filesystem
+    def __init__(self, settings: dict[str, Any]) -> None:
+        self._settings = settings
         self._connecting = threading.Lock()
         self._client: Any = None
-        self._shut_until = 0.0
 
     def of(self, path: str, size: int) -> Recorded | None:
-        """An ETag does not count, since it is not always an MD5 of the bytes."""
-        if time.monotonic() < self._shut_until:
-            raise ShutOutError
+        """Returns None only if the store has none. An ETag does not count, since it is not always an MD5 of the bytes."""
+        if earlier := self._client:
+            with contextlib.suppress(_ShutOutError):
+                return self._ask(path, size)
+            # A new client may find new keys.
+            with self._connecting:
+                self._client = None if self._client is earlier else self._client
         try:
             return self._ask(path, size)
-        except ShutOutError:
-            # A failure can take seconds, and a new client may find new keys.
-            with self._connecting:
-                self._client, self._shut_until = None, time.monotonic() + _SHUT_OUT_SECONDS
-            raise
+        except _ShutOutError as error:
+            raise Error(
+                f"{path} cannot be checked for damage: it declares no checksum, and the store's is out of reach: "
+                f'{error.__cause__}. Put keys that can read it in the AWS_ variables, or run "tamp table merge"'
+            ) from error
 
     def _ask(self, path: str, size: int) -> Recorded | None:
         from botocore import exceptions
@@ -116,24 +116,37 @@ class Records:
         bucket, _, key = path.partition("/")
         try:
             with self._connecting:
-                client = self._client = self._client or _connect(**self._filesystem.__reduce__()[1][0])
-            return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), size)
+                client = self._client = self._client or _connect(self._settings)
+            return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), path, size)
         except exceptions.SSLError as error:
-            raise ShutOutError from error
+            raise _ShutOutError from error
         except (exceptions.ClientError, exceptions.ConnectionError, exceptions.HTTPClientError) as error:
-            if _status(error) in (400, 401, 403, 501):
-                raise ShutOutError from error
+            if _status(error) in (400, 401, 403):
+                raise _ShutOutError from error
             raise OSError(f"the store did not tell the checksum of {path}: {error}") from error
         except (exceptions.BotoCoreError, ValueError) as error:
-            raise ShutOutError from error
+            raise _ShutOutError from error
 
 
 def _status(error: Exception) -> int:
     return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
 
 
-def _recorded(head: Callable[..., dict[str, Any]], size: int) -> Recorded | None:
-    answer = head(ChecksumMode="ENABLED")["ResponseMetadata"]["HTTPHeaders"]
+def _headers(head: Callable[..., dict[str, Any]]) -> dict[str, str]:
+    """A store that keeps no checksums may refuse the question."""
+    from botocore.exceptions import ClientError
+
+    try:
+        answer = head(ChecksumMode="ENABLED")
+    except ClientError as error:
+        if _status(error) not in (400, 501):
+            raise
+        answer = head()
+    return dict(answer["ResponseMetadata"]["HTTPHeaders"])
+
+
+def _recorded(head: Callable[..., dict[str, Any]], path: str, size: int) -> Recorded | None:
+    answer = _headers(head)
     for name, new in _HASHES.items():
         text, _, parts = answer.get(f"x-amz-checksum-{name}", "").partition("-")
         digest = b""
@@ -147,6 +160,11 @@ def _recorded(head: Callable[..., dict[str, Any]], size: int) -> Recorded | None
             ends = _ends_of_parts(head, int(parts))
             # A server that ignores the part's number gives the whole size for each.
             return Recorded(new, digest, ends) if ends[-1:] == [size] else None
+    if any(name.startswith("x-amz-checksum-xxhash") and value for name, value in answer.items()):
+        raise Error(
+            f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash, "
+            'which this package cannot compute. Run "tamp table merge"'
+        )
     return None
 
 
@@ -164,30 +182,41 @@ def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]
         raise
 
 
-def _connect(**settings: Any) -> Any:
-    """Takes the arguments of pyarrow's S3FileSystem."""
+def _connect(settings: dict[str, Any]) -> Any:
     from botocore import UNSIGNED
 
-    if settings["role_arn"]:
-        raise ShutOutError
-    endpoint, proxy, proxies = settings["endpoint_override"], settings["proxy_options"], {}
-    if proxy["host"]:
+    endpoint, proxy, proxies = settings["endpoint_override"], settings.get("proxy_options"), {}
+    if proxy and proxy["host"]:
         user = f"{quote(proxy['username'], '')}:{quote(proxy['password'], '')}@" if proxy["username"] else ""
         proxies = dict.fromkeys(("http", "https"), f"{proxy['scheme']}://{user}{proxy['host']}:{proxy['port']}")
     if endpoint and "://" not in endpoint:
         endpoint = f"{settings['scheme']}://{endpoint}"
     config = {
         "proxies": proxies,
-        "signature_version": UNSIGNED if settings["anonymous"] else None,
-        "s3": {"addressing_style": "virtual" if settings["force_virtual_addressing"] else "path"},
+        "signature_version": UNSIGNED if settings.get("anonymous") else None,
+        "s3": {"addressing_style": "virtual" if settings.get("force_virtual_addressing") else "path"},
         "ignore_configured_endpoint_urls": True,
     }
-    return s3_client(
+    keys = _keys_of_role(settings) if settings.get("role_arn") else settings
+    return aws_client(
+        "s3",
         config,
         region_name=settings["region"] or None,
         endpoint_url=endpoint or None,
-        verify=settings["tls_ca_file_path"] or ssl.get_default_verify_paths().cafile,
-        aws_access_key_id=settings["access_key"],
-        aws_secret_access_key=settings["secret_key"],
-        aws_session_token=settings["session_token"] or None,
+        verify=settings.get("tls_ca_file_path") or ssl.get_default_verify_paths().cafile,
+        aws_access_key_id=keys.get("access_key"),
+        aws_secret_access_key=keys.get("secret_key"),
+        aws_session_token=keys.get("session_token") or None,
     )
+
+
+def _keys_of_role(settings: dict[str, Any]) -> dict[str, Any]:
+    role = {"RoleArn": settings["role_arn"], "RoleSessionName": settings["session_name"] or "tamp"}
+    if settings["external_id"]:
+        role["ExternalId"] = settings["external_id"]
+    keys = aws_client("sts", {}, region_name=settings["region"] or None).assume_role(**role)["Credentials"]
+    return {
+        "access_key": keys["AccessKeyId"],
+        "secret_key": keys["SecretAccessKey"],
+        "session_token": keys["SessionToken"],
+    }

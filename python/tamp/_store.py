@@ -10,7 +10,7 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import metadata_only_if_configured, retries, s3_client
+from ._aws import aws_client, metadata_only_if_configured, retries
 from ._errors import Error
 from ._nodes import Message
 from ._opening import Opener
@@ -51,7 +51,8 @@ class Store:
     @property
     def opener(self) -> Opener:
         if os.getpid() not in self._openers:
-            self._openers.setdefault(os.getpid(), Opener(self._connect(), self._given is not None))
+            store = {"endpoint_override": self._settings["endpoint"], "region": self._region}
+            self._openers.setdefault(os.getpid(), Opener(self._connect(), self._given is not None, store))
         return self._openers[os.getpid()]
 
     def _connect(self) -> pa.fs.FileSystem:
@@ -139,7 +140,7 @@ class Store:
 
     def _connect_botocore(self) -> Any:
         config = {"request_checksum_calculation": "when_required", "s3": {"addressing_style": "path"}}
-        return s3_client(config, region_name=self._region, endpoint_url=self._settings["endpoint"])
+        return aws_client("s3", config, region_name=self._region, endpoint_url=self._settings["endpoint"])
 
 
 class Stores:

@@ -10,8 +10,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from test_checked import flipped, record
-from test_ranges import run_apart, serving
+from test_ranges import run_apart
 from test_readable import stored
 from test_types import merged
 from test_values import create
@@ -66,21 +65,6 @@ def test_a_union_that_is_made_by_hand_keeps_a_range_of_keys(client: tamp.Client,
     client.append(table, pa.table({"k": [1, 2]}))
     with client.snapshot(table, key=1) as snapshot:
         assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows() == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="botocore is shut out, or no library has the algorithm")
-@pytest.mark.parametrize(("for_botocore", "algorithm"), [(403, "crc32"), (200, "xxhash64")])
-def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(for_botocore: int, algorithm: str) -> None:
-    rows = pa.table({"k": pa.repeat(-1, 200_000)})
-    with serving() as store:
-        file, store.for_botocore = store.add("k", rows, has_checksum=False), for_botocore
-        record(store, "crc32", [1000])
-        if algorithm == "xxhash64":
-            store.checksums["/b/k"] = "AAAAAAAAAAA=-2"  # It has that algorithm's length, and fits no bytes.
-        store.algorithm = algorithm
-        store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
-        with contextlib.suppress(tamp.Error, OSError):
-            assert store.open(file).to_table() == rows
 
 
 @pytest.mark.xfail(

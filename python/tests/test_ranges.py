@@ -10,7 +10,6 @@ import resource
 import subprocess
 import sys
 import threading
-import time
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -167,11 +166,9 @@ def test_a_pickled_dataset_takes_no_other_footer() -> None:
 
 
 @pytest.mark.parametrize("count", [200_000, 5_000_000])
-@pytest.mark.parametrize("for_botocore", [200, 403])
-def test_an_imported_file_is_compared_with_the_stores_checksum(count: int, for_botocore: int) -> None:
+def test_an_imported_file_is_compared_with_the_stores_checksum(count: int) -> None:
     rows = pa.table({"k": pa.repeat(-1, count)})
     with serving() as store:
-        store.for_botocore = for_botocore
         file = store.add("k", rows, has_checksum=False)
         sound = store.objects["/b/k"]
         store.checksums["/b/k"] = base64.b64encode(zlib.crc32(sound).to_bytes(4)).decode()
@@ -179,7 +176,7 @@ def test_an_imported_file_is_compared_with_the_stores_checksum(count: int, for_b
         earlier = opener.open(file, ds.ParquetFileFormat())
         assert earlier.to_table() == rows
         store.objects["/b/k"] = sound[:5000] + b"\xfe" + sound[5001:]
-        with pytest.raises(tamp.Error if for_botocore == 200 else OSError, match="(?i)checksum"):
+        with pytest.raises(tamp.Error, match="(?i)checksum"):
             opener.open(file, ds.ParquetFileFormat()).to_table()
         with pytest.raises((tamp.Error, OSError), match="checksum"):
             earlier.to_table()
@@ -226,36 +223,11 @@ def open_with_no_room_for_files() -> None:
         file = store.add("k", pa.table({"k": pa.repeat(-1, 5_000_000)}), has_checksum=False)
         store.checksums["/b/k"] = base64.b64encode(zlib.crc32(store.objects["/b/k"]).to_bytes(4)).decode()
         resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
-        for store.for_botocore in 200, 403:
-            assert store.open(file).count_rows() == file.rows
+        assert store.open(file).count_rows() == file.rows
 
 
 def test_the_check_of_an_imported_file_needs_no_disk() -> None:
     run_apart("import test_ranges; test_ranges.open_with_no_room_for_files()")
-
-
-@pytest.mark.skipif(sys.platform != "linux", reason="only Linux clears pages as it takes them back")
-def test_the_check_of_an_imported_file_keeps_none_of_it_in_memory() -> None:
-    class Source(io.BytesIO):
-        def readinto(self, buffer: Any) -> int:
-            for at in range(0, len(buffer), len(buffer) // 4):
-                buffer[at], deadline = 1, time.monotonic() + 60
-                while buffer[at]:
-                    assert time.monotonic() < deadline, "what was read is still held"
-                    time.sleep(0.001)
-            buffer[-1] = 0
-            return len(buffer)
-
-    _ranges.read_whole(Source(), 64 << 20)
-
-
-@pytest.mark.parametrize("size", [2 << 20, 20 << 20])
-def test_a_cut_answer_does_not_pass_for_the_check_of_a_whole_file(size: int) -> None:
-    with serving() as store:
-        store.objects["/b/k"], store.checksums["/b/k"] = bytes(size), "AAAAAA=="
-        store.cuts = 1
-        with store.filesystem.open_input_file("b/k") as source, pytest.raises(OSError, match="(?i)checksum"):
-            _ranges.read_whole(source, size)
 
 
 def sealed_file(store: Store, rows: pa.Table) -> tamp.File:

@@ -1,0 +1,15 @@
+# Python missed damage when it could not use the store's checksum
+
+**Found** by a model, in a test of the real programs. A flipped bit in an imported file that declares no `checksum` gave a wrong value if `AWS_PROFILE` named a missing profile,
+if the filesystem assumed a role or was not pyarrow's S3 client, or if the store's checksum was an xxhash.
+
+**Cause.** When botocore could not ask the store, the package read on. Only pyarrow's comparison of a whole answer was left, which covers no upload in parts and does not say whether it took place.
+
+**Fix.** botocore passes over settings that it cannot load, as pyarrow does, assumes the filesystem's role, and tries again with new keys. For another kind of filesystem it asks the cluster's store, with the environment's keys.
+If it is still shut out, or the checksum is an xxhash, the file is refused. The whole read through pyarrow is gone, and its two tests with it.
+
+**Cost.** Those readers are refused a sound file of this kind until they have keys in the environment, or it is merged. Sealed files, and those that declare a checksum, are not affected.
+
+**Tests.** `test_damage_is_an_error_though_python_cannot_use_the_stores_checksum`, and the rest of `test_recorded.py`. The role's test uses a fake token service, and only botocore assumes the role there.
+
+**Not chosen.** Computing the xxhash. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.

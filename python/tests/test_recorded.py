@@ -1,0 +1,127 @@
+"""A file that declares no checksum is compared with the store's, or refused."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pytest
+from test_checked import flipped, record
+from test_ranges import Gateway, Store, serving
+
+import tamp
+from tamp import _store
+from tamp._opening import Opener
+from tamp._recorded import Records
+
+ROWS = pa.table({"k": pa.repeat(-1, 200_000)})
+
+
+@pytest.fixture
+def store(monkeypatch: pytest.MonkeyPatch) -> Iterator[Store]:
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "first")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    with serving() as store:
+        yield store
+
+
+def imported(store: Store) -> tamp.File:
+    file = store.add("k", ROWS, has_checksum=False)
+    record(store, "crc32", [1000])
+    return file
+
+
+def reads_only_what_is_sound(store: Store, opener: Opener) -> None:
+    file = imported(store)
+    assert opener.open(file, ds.ParquetFileFormat()).to_table() == ROWS
+    store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
+    with pytest.raises(tamp.Error, match="differ from its checksum"):
+        opener.open(file, ds.ParquetFileFormat())
+
+
+def answer_only(monkeypatch: pytest.MonkeyPatch, key: str) -> None:
+    answer = Gateway.do_HEAD
+
+    def check(gateway: Gateway) -> None:
+        gateway.server.for_botocore = 200 if f"={key}/" in gateway.headers.get("Authorization", "") else 403
+        answer(gateway)
+
+    monkeypatch.setattr(Gateway, "do_HEAD", check)
+
+
+@pytest.mark.parametrize(("for_botocore", "algorithm"), [(403, "crc32"), (400, "crc32"), (200, "xxhash64")])
+def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(
+    store: Store, for_botocore: int, algorithm: str
+) -> None:
+    file, store.for_botocore = imported(store), for_botocore
+    store.objects["/b"] = b""  # After a 400, botocore asks for the bucket's region.
+    if algorithm == "xxhash64":
+        store.algorithm, store.checksums["/b/k"] = algorithm, "AAAAAAAAAAA=-2"
+    store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
+    with pytest.raises(tamp.Error, match="cannot be checked.*tamp table merge"):
+        store.open(file)
+
+
+@pytest.mark.parametrize("settings", ["[profile other]", "not settings"])
+def test_the_stores_checksum_is_used_though_botocore_cannot_load_the_profile(
+    store: Store, settings: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "config").write_text(settings)
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_PROFILE", "missing")
+    reads_only_what_is_sound(store, Opener(store.filesystem))
+
+
+def test_the_stores_checksum_is_used_with_a_filesystem_of_another_kind(store: Store) -> None:
+    class Wrapped(pa.fs.FSSpecHandler):  # type: ignore[misc]
+        def open_input_file(self, path: str) -> pa.NativeFile:
+            return store.filesystem.open_input_file(path)
+
+        def get_type_name(self) -> str:
+            return "wrapped"
+
+    settings = {"endpoint": f"http://127.0.0.1:{store.server_port}", "bucket": "b", "region": ""}
+    reads_only_what_is_sound(store, _store.Store(settings, pa.fs.PyFileSystem(Wrapped(None))).opener)
+
+
+def test_the_stores_checksum_is_asked_for_in_the_filesystems_role(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def assume(gateway: Gateway) -> None:
+        asked.append(gateway.rfile.read(int(gateway.headers["Content-Length"])))
+        keys = "<AccessKeyId>role</AccessKeyId><SecretAccessKey>s</SecretAccessKey><SessionToken>t</SessionToken>"
+        gateway.send_response(200)
+        gateway.end_headers()
+        gateway.wfile.write(f"<R><AssumeRoleResult><Credentials>{keys}</Credentials></AssumeRoleResult></R>".encode())
+
+    asked: list[bytes] = []
+    monkeypatch.setattr(Gateway, "do_POST", assume, raising=False)
+    monkeypatch.setenv("AWS_ENDPOINT_URL_STS", f"http://127.0.0.1:{store.server_port}")
+    answer_only(monkeypatch, "role")
+    # pyarrow cannot be told where to assume a role, so it gets none.
+    role = {"anonymous": False, "role_arn": "arn:aws:iam::123456789012:role/reader", "external_id": "outer"}
+    opener = Opener(store.filesystem)
+    opener._records = Records(store.filesystem.__reduce__()[1][0] | role)
+    reads_only_what_is_sound(store, opener)
+    assert [b"reader" in body and b"ExternalId=outer" in body for body in asked] == [True]
+
+
+def test_the_stores_checksum_is_asked_for_with_renewed_keys(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    records = Records({"endpoint_override": f"http://127.0.0.1:{store.server_port}", "region": "us-east-1"})
+    file = imported(store)
+    assert records.of(file.path, file.bytes)
+    os.environ["AWS_ACCESS_KEY_ID"] = "second"
+    answer_only(monkeypatch, "second")
+    assert records.of(file.path, file.bytes)
+
+
+def test_a_store_that_refuses_to_be_asked_for_checksums_is_read(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    answer = Gateway.do_HEAD
+
+    def refuse(gateway: Gateway) -> None:
+        store.for_botocore = 501 if gateway.headers["x-amz-checksum-mode"] else 200
+        answer(gateway)
+
+    monkeypatch.setattr(Gateway, "do_HEAD", refuse)
+    assert store.open(store.add("k", ROWS, has_checksum=False)).to_table() == ROWS
