@@ -8,7 +8,13 @@
 
 **Test.** `TestScripts/lost-credential`.
 
-**Still open.** A shard that is down from before the override until shard 0 fails again has heard nothing, and still vouches. `TestScripts/known-bug-lost-credential` is the expected failure.
+**A shard that comes back late.** One that was down from before the override until shard 0 failed again had heard nothing, and still vouched. Now a node that turns to the copies asks every member for the last list that it had from shard 0, and suspends what those lack.
+That alone would lock out a credential that is newer than the lists. So at level 2 each copy names the incarnation of shard 0 that made it, and a list speaks only of incarnations that had ended.
+The tests are `TestScripts/lost-credential-late-shard`, `TestScripts/lost-credential-restarted-witness` and `TestOnlyACopyOfAnEndedIncarnationThatShard0LacksIsLost`.
+
+**Cost.** A new field in each copy. While shard 0 is down, each read of the copies makes a call to every member, and waits up to 1 s for one that hangs.
+
+**Still open.** That shard vouches if no member that still knows of the override answers, or at level 1. A member without a replica of shard 0 forgets when it restarts. `TestScripts/known-bug-lost-credential` is the expected failure.
 The credential is one that an admin made, and whose revocation was never acknowledged.
 
 **A failed attempt.** A node was made to trust the copies only once it had heard shard 0 since its own start. The script's lost credential then never got in, and the script waited at that step until it was stopped after 110 s.
@@ -18,5 +24,5 @@ But a node that restarts while shard 0 is down would serve no credential but the
 Shard 1's disks and messages are the same in both, so it answers alike. It must vouch in the second, since [other shards go on](../../docs/limits.md#a-shard-without-a-quorum) without shard 0. So it vouches in the first.
 The override cannot wait for shard 1, since one accident may have taken both. The argument is a model's, and holds for a cluster without a store, or one whose store is down.
 
-**Not built.** Two things would narrow it. A note in the store could tell the shard, but to rely on it every credential would need the store whenever shard 0 is down.
-And a member that saw the override and is still up, as two are in the script, could pass on shard 0's incarnation. Each copy would have to store the one with which it was last compared.
+**Not built.** A note in the store could tell the shard, but to rely on it every credential would need the store whenever shard 0 is down.
+Members without a replica of shard 0 could keep its last list on disk, which would need a new file in the data folder.

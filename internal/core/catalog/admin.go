@@ -97,6 +97,26 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 		"table %q has no job %d: it may have ended", req.GetTable(), req.GetJob())
 }
 
+// createCredential answers with what the other shards are to copy.
+func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
+	outcome := c.credentials.Create(req, c.LostHistory())
+	if outcome.Credential != nil && c.AtLevel2() {
+		outcome.Credential = clone(outcome.Credential)
+		outcome.Credential.Incarnation = c.Incarnation()
+	}
+	return outcome
+}
+
+// EndedIncarnations returns the values of Credential.Incarnation with which no more credentials will be made.
+// It has none until history is lost.
+func (c *Catalog) EndedIncarnations() []uint32 {
+	ended := slices.Clone(c.incarnations[:len(c.incarnations)-1])
+	if len(ended) > 0 && c.AtLevel2() {
+		ended = append(ended, 0)
+	}
+	return ended
+}
+
 // reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and
 // files that look like garbage may be all that is left of acknowledged rows.
 func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {

@@ -149,7 +149,7 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 	case *wire.Command_Reincarnate:
 		return c.reincarnate(op.Reincarnate)
 	case *wire.Command_CreateCredential:
-		return c.credentials.Create(op.CreateCredential, c.LostHistory())
+		return c.createCredential(op.CreateCredential)
 	case *wire.Command_CopyCredential:
 		return c.credentials.Copy(op.CopyCredential)
 	case *wire.Command_RevokeCredential:

@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -54,5 +55,23 @@ func TestARevocationOutlastsASnapshotAndALateRetry(t *testing.T) {
 	late := loaded.Apply(&wire.Entry{Commands: []*wire.Command{create}})[0]
 	if late.Refusal == nil || !proto.Equal(loaded.Credentials(), c.Credentials()) || !loaded.Credentials().Credentials[0].Revoked {
 		t.Errorf("got %v and %v", late, loaded.Credentials())
+	}
+}
+
+func TestACredentialIsCopiedWithAnIncarnationThatHasNotEnded(t *testing.T) {
+	request := &tampv1.CreateCredentialRequest{Name: "a", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}
+	entry := &wire.Entry{Commands: []*wire.Command{
+		{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 8}}},
+		{Op: &wire.Command_CreateCredential{CreateCredential: request}},
+	}}
+	for level, want := range map[uint32]struct {
+		copied uint32
+		ended  []uint32
+	}{1: {0, []uint32{7}}, 2: {8, []uint32{7, 0}}} {
+		c := catalog.NewAtLevel(level, 0, 7, nil)
+		copied := c.Apply(entry)[1].Credential
+		if copied.Incarnation != want.copied || !slices.Equal(c.EndedIncarnations(), want.ended) || c.Credentials().Credentials[0].Incarnation != 0 {
+			t.Errorf("level %d copies %v, keeps %v and has ended %v", level, copied, c.Credentials(), c.EndedIncarnations())
+		}
 	}
 }

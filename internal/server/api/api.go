@@ -52,6 +52,8 @@ type Service struct {
 	backups      backupCache
 	watch        watch
 	parent       backup.ParentWatch
+	// originals is the last list of credentials that shard 0 gave.
+	originals atomic.Pointer[tampv1.CredentialList]
 }
 
 // New returns the service of a node, which need not be in a cluster yet.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,7 +23,7 @@ const (
 	// This node's own replica has this long a start on the others.
 	ownReplicaPatience = 200 * time.Millisecond
 	// Shard 0 has this long a start on the copies, which outlasts an election. Once one copy has answered,
-	// the others have as long again.
+	// the others, and the members' memories of shard 0, have as long again.
 	shardPatience = time.Second
 	// copyLimit bounds the writing of copies, which goes on without its caller.
 	copyLimit = 10 * time.Second
@@ -108,6 +107,8 @@ func (s *Service) ListCredentials(ctx context.Context, req *tampv1.ListCredentia
 	var list *tampv1.CredentialList
 	if only := relayed(ctx); only == "" {
 		list = s.newestCredentials(ctx, genesis, req)
+	} else if only == lastHeard {
+		list = s.lastOriginals(ctx)
 	} else if id, err := strconv.ParseUint(only, 10, 32); err == nil && id < uint64(genesis.Shards) {
 		list = s.ownCredentials(ctx, uint32(id), req)
 	}
@@ -117,36 +118,59 @@ func (s *Service) ListCredentials(ctx context.Context, req *tampv1.ListCredentia
 	return list, nil
 }
 
+// A credentialCopy is one shard's list, which is nil if it did not answer.
+type credentialCopy struct {
+	shard uint32
+	list  *tampv1.CredentialList
+}
+
 // newestCredentials returns nil if no shard answers.
 func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis, req *tampv1.ListCredentialsRequest) *tampv1.CredentialList {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	original, copies := make(chan *tampv1.CredentialList, 1), make(chan *tampv1.CredentialList, genesis.Shards)
+	original, copies := make(chan *tampv1.CredentialList, 1), make(chan credentialCopy, genesis.Shards)
 	go func() { original <- s.credentialsOf(ctx, catalog.CredentialShard, req) }()
 	askCopies := time.After(shardPatience)
-	var joined *tampv1.CredentialList
+	members := s.node.Placement().Current()
+	heard := make(chan *tampv1.CredentialList, len(members))
+	var answered []credentialCopy
+	var witnesses []*tampv1.CredentialList
 	var enough <-chan time.Time
-	for waiting := genesis.Shards; waiting > 0; {
+	for waiting := int(genesis.Shards); waiting > 0; {
 		select {
 		case list := <-original:
 			waiting--
 			if list != nil {
+				s.rememberOriginals(list, req)
 				return list
 			}
 		case <-askCopies:
 			for id := uint32(1); id < genesis.Shards; id++ {
-				go func() { copies <- s.credentialsOf(ctx, id, &tampv1.ListCredentialsRequest{}) }()
+				go func() { copies <- credentialCopy{id, s.credentialsOf(ctx, id, &tampv1.ListCredentialsRequest{})} }()
 			}
-		case list := <-copies:
+		case copied := <-copies:
 			waiting--
-			if list != nil {
-				joined, enough = join(joined, list), cmp.Or(enough, time.After(shardPatience))
+			if copied.list != nil {
+				answered = append(answered, copied)
 			}
+		case list := <-heard:
+			waiting--
+			witnesses = append(witnesses, list)
 		case <-enough:
-			return joined
+			waiting = 0
 		case <-ctx.Done():
-			return joined
+			waiting = 0
 		}
+		if len(answered) > 0 && enough == nil {
+			enough, waiting = time.After(shardPatience), waiting+len(members)
+			for _, member := range members {
+				go func() { heard <- s.lastOriginalsOf(ctx, member.Id) }()
+			}
+		}
+	}
+	var joined *tampv1.CredentialList
+	for _, copied := range answered {
+		joined = join(joined, s.withLostSuspended(ctx, copied, witnesses))
 	}
 	return joined
 }
@@ -204,12 +228,16 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 		if s.awaitsRevocations(c) {
 			return
 		}
-		list = c.Credentials()
-		if list == nil || list.Stamp == req.KnownStamp {
-			list = &tampv1.CredentialList{Stamp: list.GetStamp()}
+		if list = credentialsIn(c); list.Stamp == req.KnownStamp {
+			list.Credentials = nil
 		}
 	})
 	return list
+}
+
+func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
+	list := c.Credentials()
+	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), EndedIncarnations: c.EndedIncarnations()}
 }
 
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.
@@ -217,7 +245,7 @@ func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.Credential
 	// Without a replica, or before it has loaded, there is no list.
 	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) {
 		if !s.awaitsRevocations(c) {
-			list = c.Credentials()
+			list = credentialsIn(c)
 		}
 	})
 	return list

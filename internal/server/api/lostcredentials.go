@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -14,7 +17,11 @@ import (
 // An override or a restore can take a credential from shard 0 and leave its copies. No list would show it, so nobody
 // could revoke it, and it would work again whenever the copies stand in for shard 0.
 
-const lostCredentialsEvery = 250 * time.Millisecond
+const (
+	lostCredentialsEvery = 250 * time.Millisecond
+	// lastHeard, in place of a shard's number, asks a member for the last list that it had from shard 0.
+	lastHeard = "last-heard"
+)
 
 // EndLostCredentials suspends such copies while this node leads shard 0, until ctx ends. A revocation would outlast
 // the making of the same credential again.
@@ -55,20 +62,101 @@ func (s *Service) endLostCopies(ctx context.Context, id uint32, log *slog.Logger
 	if originals == nil {
 		return false
 	}
-	known := map[string]bool{}
-	for _, c := range originals.GetCredentials() {
-		known[string(c.Digest)] = true
-	}
+	known := digestsIn(originals)
 	for _, c := range copies.GetCredentials() {
 		if c.Revoked || c.Suspended || known[string(c.Digest)] {
 			continue
 		}
-		lost := &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Suspended: true}
-		call := door.Call{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: lost}}}
-		if _, err := s.exchange(ctx, 0, []door.Call{call}); err != nil {
+		if s.copyTo(ctx, id, suspended(c)) != nil {
 			return false
 		}
 		log.Warn("suspended the copy of a credential that shard 0 has lost", "name", c.Name, "shard", id)
 	}
 	return true
+}
+
+func digestsIn(list *tampv1.CredentialList) map[string]bool {
+	digests := map[string]bool{}
+	for _, c := range list.GetCredentials() {
+		digests[string(c.Digest)] = true
+	}
+	return digests
+}
+
+func suspended(c *tampv1.Credential) *tampv1.Credential {
+	return &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Suspended: true}
+}
+
+func (s *Service) copyTo(ctx context.Context, id uint32, c *tampv1.Credential) error {
+	_, err := s.exchange(ctx, 0, []door.Call{{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: c}}}})
+	return err
+}
+
+// withLostSuspended stands in for shard 0's leader, for a shard that has come back while there is none. It tells the shard
+// too, since the witnesses may stop.
+func (s *Service) withLostSuspended(ctx context.Context, copied credentialCopy, witnesses []*tampv1.CredentialList) *tampv1.CredentialList {
+	list := slices.Clone(copied.list.Credentials)
+	for _, i := range lostAmong(list, witnesses) {
+		lost := suspended(list[i])
+		list[i] = lost
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyLimit)
+			defer cancel()
+			_ = s.copyTo(ctx, copied.shard, lost) // The next read of the copies tries again.
+		}()
+	}
+	return &tampv1.CredentialList{Credentials: list}
+}
+
+// lostAmong returns the places of the working copies that shard 0 has lost. A witness is one of its lists, of any age. It can
+// speak only of incarnations that had ended by then, since any other credential may be newer than it is.
+func lostAmong(copies []*tampv1.Credential, witnesses []*tampv1.CredentialList) (places []int) {
+	missed, held := make([]bool, len(copies)), make([]bool, len(copies))
+	for _, witness := range witnesses {
+		known := digestsIn(witness)
+		for i, c := range copies {
+			if slices.Contains(witness.GetEndedIncarnations(), c.Incarnation) {
+				missed[i], held[i] = missed[i] || !known[string(c.Digest)], held[i] || known[string(c.Digest)]
+			}
+		}
+	}
+	for i, c := range copies {
+		// If one witness has it, the same secret has been made again.
+		if missed[i] && !held[i] && !c.Revoked && !c.Suspended {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// rememberOriginals keeps shard 0's answer to a request.
+func (s *Service) rememberOriginals(list *tampv1.CredentialList, req *tampv1.ListCredentialsRequest) {
+	whole := list
+	if list.Stamp != 0 && list.Stamp == req.KnownStamp {
+		if whole = s.originals.Load(); whole.GetStamp() != list.Stamp {
+			return
+		}
+	}
+	s.originals.Store(&tampv1.CredentialList{Credentials: whole.Credentials, Stamp: list.Stamp, EndedIncarnations: list.EndedIncarnations})
+}
+
+// lastOriginals returns this node's witness, or nil if it knows of no lost history. Its own replica outlasts a restart.
+func (s *Service) lastOriginals(ctx context.Context) *tampv1.CredentialList {
+	list := s.originals.Load()
+	if list == nil {
+		list = s.LocalCredentials(ctx)
+	}
+	if len(list.GetEndedIncarnations()) == 0 {
+		return nil
+	}
+	return list
+}
+
+func (s *Service) lastOriginalsOf(ctx context.Context, member uint64) *tampv1.CredentialList {
+	if member == s.node.ID() {
+		return s.lastOriginals(ctx)
+	}
+	ctx = metadata.AppendToOutgoingContext(ctx, shardHeader, lastHeard)
+	list, _ := tampv1.NewTampClient(s.node.Conn(member)).ListCredentials(ctx, &tampv1.ListCredentialsRequest{}) // It is nil after any error.
+	return list
 }

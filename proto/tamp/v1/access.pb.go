@@ -91,6 +91,8 @@ type Credential struct {
 	Revoked bool   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// An override may have lost its revocation, so it opens nothing until it is created again. Never set with revoked.
 	Suspended bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// For the members' own use: shard 0's incarnation when it had this copy made. 0 before level 2.
+	Incarnation uint32 `protobuf:"fixed32,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// If set, it opens only the tables whose names start with this.
 	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -160,6 +162,13 @@ func (x *Credential) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *Credential) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *Credential) GetTables() string {
@@ -336,9 +345,12 @@ type CredentialList struct {
 	Stamp uint64 `protobuf:"fixed64,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Shard 0 did not answer, so this joins the other shards' copies, and has no stamp. It has every revocation
 	// that was acknowledged, but may lack a credential that was made while those shards were down.
-	FromCopies    bool `protobuf:"varint,3,opt,name=from_copies,json=fromCopies,proto3" json:"from_copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromCopies bool `protobuf:"varint,3,opt,name=from_copies,json=fromCopies,proto3" json:"from_copies,omitempty"`
+	// For the members' own use: the incarnations of shard 0 that an override or a restore has ended. A credential
+	// of one of these that the list lacks is lost.
+	EndedIncarnations []uint32 `protobuf:"fixed32,4,rep,packed,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CredentialList) Reset() {
@@ -392,18 +404,26 @@ func (x *CredentialList) GetFromCopies() bool {
 	return false
 }
 
+func (x *CredentialList) GetEndedIncarnations() []uint32 {
+	if x != nil {
+		return x.EndedIncarnations
+	}
+	return nil
+}
+
 var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\xab\x01\n" +
+	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\xcd\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tamp.v1.RoleR\x04role\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12\x16\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\aR\vincarnation\x12\x16\n" +
 	"\x06tables\x18x \x01(\tR\x06tables\"\x80\x01\n" +
 	"\x17CreateCredentialRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
@@ -414,12 +434,13 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +
 	"\vknown_stamp\x18\x01 \x01(\x06R\n" +
-	"knownStamp\"~\n" +
+	"knownStamp\"\xad\x01\n" +
 	"\x0eCredentialList\x125\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x13.tamp.v1.CredentialR\vcredentials\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x1f\n" +
 	"\vfrom_copies\x18\x03 \x01(\bR\n" +
-	"fromCopies*_\n" +
+	"fromCopies\x12-\n" +
+	"\x12ended_incarnations\x18\x04 \x03(\aR\x11endedIncarnations*_\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0f\n" +

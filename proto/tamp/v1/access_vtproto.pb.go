@@ -58,6 +58,12 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.Incarnation != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Incarnation))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.Suspended {
 		i--
 		if m.Suspended {
@@ -270,6 +276,15 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EndedIncarnations) > 0 {
+		for iNdEx := len(m.EndedIncarnations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.EndedIncarnations[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndedIncarnations)*4))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.FromCopies {
 		i--
 		if m.FromCopies {
@@ -323,6 +338,9 @@ func (m *Credential) SizeVT() (n int) {
 	}
 	if m.Suspended {
 		n += 2
+	}
+	if m.Incarnation != 0 {
+		n += 5
 	}
 	l = len(m.Tables)
 	if l > 0 {
@@ -401,6 +419,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if m.FromCopies {
 		n += 2
+	}
+	if len(m.EndedIncarnations) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EndedIncarnations)*4)) + len(m.EndedIncarnations)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -560,6 +581,16 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Suspended = bool(v != 0)
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tables", wireType)
@@ -1019,6 +1050,58 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromCopies = bool(v != 0)
+		case 4:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.EndedIncarnations = append(m.EndedIncarnations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.EndedIncarnations) == 0 {
+					m.EndedIncarnations = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.EndedIncarnations = append(m.EndedIncarnations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedIncarnations", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
