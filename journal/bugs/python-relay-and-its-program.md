@@ -9,5 +9,4 @@ By reading, another user could also have listened at a dead relay's port, been s
 
 **Test.** `test_a_forks_keys_do_not_become_its_parents`, `test_a_forked_process_replaces_a_relay_that_is_killed`, `test_a_relay_that_is_killed_is_replaced`, `test_the_relay_is_no_child_to_wait_for`, `test_nobody_else_can_listen_at_a_dead_relays_port`. The last has no second user, and tries an ordinary listener.
 
-**Still open.** Keys that are renewed in the environment reach the relay only when a file is next opened: `test_an_open_dataset_reads_with_keys_that_are_renewed_in_the_environment`.
-A relay that is a thread needs the GIL, which polars keeps while it waits for a stream: `test_polars_reads_a_stream_through_a_filesystem_of_pythons`. No fix was tried for either. Both worked in the last release, which could give damaged rows.
+[The relay's keys](python-relay-read-with-other-keys.md) needed more.

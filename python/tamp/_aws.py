@@ -10,6 +10,8 @@ import pyarrow as pa
 import pyarrow.fs
 
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
+# pyarrow's client reads these for each request, and the other variables when it is made.
+_KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN")
 # A flush uploads from many threads.
 _CONNECTIONS = 64
 _environment = threading.Lock()
@@ -38,12 +40,23 @@ def metadata_only_if_configured() -> Iterator[None]:
                 os.environ[_DISABLED] = before
 
 
+def aws_keys() -> dict[str, str]:
+    return {name: value for name in _KEYS if (value := os.environ.get(name)) is not None}
+
+
+def aws_variables() -> dict[str, str]:
+    """Leaves out the keys."""
+    with _environment:
+        names = [name for name in list(os.environ) if name.startswith("AWS_") and name not in _KEYS]
+        return {name: os.environ.get(name, "") for name in names}
+
+
 def retries() -> "pa.fs.S3RetryStrategy":
     return pa.fs.AwsStandardS3RetryStrategy(max_attempts=5)
 
 
-def aws_client(service: str, config: dict[str, Any], **arguments: Any) -> Any:
-    """botocore is slow to load, so it does only what pyarrow cannot."""
+def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
+    """botocore is slow to load, so it does only what pyarrow cannot. The variables choose the profile."""
     import botocore.config
     import botocore.exceptions
     import botocore.session
@@ -55,12 +68,19 @@ def aws_client(service: str, config: dict[str, Any], **arguments: Any) -> Any:
         max_pool_connections=_CONNECTIONS,
         **config,
     )
-    session = botocore.session.get_session()
+
+    def session_of(**chosen: str | None) -> Any:
+        return botocore.session.Session({name: (None, None, value, None) for name, value in chosen.items()})
+
+    session = session_of(
+        profile=variables.get("AWS_DEFAULT_PROFILE") or variables.get("AWS_PROFILE") or None,
+        config_file=variables.get("AWS_CONFIG_FILE", "~/.aws/config"),
+        credentials_file=variables.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+    )
     try:
         session.get_scoped_config()
     except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError):
         # pyarrow goes on without them, with the keys that it was given or finds in the environment.
-        ignored = {"profile": None, "config_file": os.devnull, "credentials_file": os.devnull}
-        session = botocore.session.Session({name: (None, None, value, None) for name, value in ignored.items()})
+        session = session_of(profile=None, config_file=os.devnull, credentials_file=os.devnull)
     with metadata_only_if_configured():
         return session.create_client(service, config=settings, **arguments)

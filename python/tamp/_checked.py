@@ -49,6 +49,10 @@ class Checked:
     def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
         return type(self), (self.ticket, self.known, self.stored, self.ending)
 
+    def disconnect(self) -> None:
+        """An open object keeps its filesystem's connections."""
+        self._source = None
+
     @property
     def size(self) -> int:
         return self.stored + len(self.ending)

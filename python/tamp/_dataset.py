@@ -24,7 +24,7 @@ from ._newest import without_overwritten
 from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import Pool
-from ._relay import source_of
+from ._relay import renew_keys, source_of
 from ._run import sort_types
 from ._seek import LEAST_BYTES, narrowed
 from ._serving import Origin
@@ -114,6 +114,7 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
     ) -> ds.Scanner:
         if self.process != os.getpid():
             raise Error("a dataset cannot be read across a fork. Call the snapshot's dataset() in this process")
+        renew_keys()
         if isinstance(given := options.get("fragment_scan_options"), ds.ParquetFragmentScanOptions):
             options["fragment_scan_options"] = checking = copy.copy(given)
             checking.page_checksum_verification = True

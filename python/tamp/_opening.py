@@ -13,7 +13,7 @@ import pyarrow.fs
 import pyarrow.parquet as pq
 
 from . import _deltas, _mending, _seal
-from ._aws import metadata_only_if_configured, retries
+from ._aws import aws_variables, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
 from ._errors import Error
 from ._exit import note_use
@@ -48,13 +48,18 @@ class Opener:
     """Opens the files of one store. Threads may share it."""
 
     def __init__(
-        self, filesystem: "pa.fs.FileSystem", is_users: bool = False, store: dict[str, str] | None = None
+        self,
+        filesystem: "pa.fs.FileSystem",
+        is_users: bool = False,
+        store: dict[str, str] | None = None,
+        variables: dict[str, str] | None = None,
     ) -> None:
         """store says where to ask for checksums, if the filesystem is not pyarrow's S3 client."""
         note_use()
         self.filesystem, self._is_users = filesystem, is_users
+        self.variables = aws_variables() if variables is None else variables
         self._store = filesystem.__reduce__()[1][0] if isinstance(filesystem, pa.fs.S3FileSystem) else store
-        self._records = Records(self._store) if self._store else None
+        self._records = Records(self._store, self.variables) if self._store else None
 
     def __reduce__(self) -> tuple[Any, ...]:
         if isinstance(self.filesystem, pa.fs.S3FileSystem):
@@ -152,7 +157,8 @@ def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded) -> Known:
 def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener:
     """A filesystem that is pickled loses its way of trying again."""
     with contextlib.nullcontext() if is_users else metadata_only_if_configured():
-        return Opener(pa.fs.S3FileSystem(**settings, retry_strategy=retries()), is_users)
+        filesystem = pa.fs.S3FileSystem(**settings, retry_strategy=retries())
+    return Opener(filesystem, is_users)
 
 
 def fragment_of(origin: Origin, file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:

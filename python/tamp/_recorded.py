@@ -89,8 +89,8 @@ class _ShutOutError(Exception):
 class Records:
     """Asks a store, with the arguments of pyarrow's S3FileSystem."""
 
-    def __init__(self, settings: dict[str, Any]) -> None:
-        self._settings = settings
+    def __init__(self, settings: dict[str, Any], variables: dict[str, str]) -> None:
+        self._settings, self._variables = settings, variables
         self._connecting = threading.Lock()
         self._client: Any = None
 
@@ -116,7 +116,7 @@ class Records:
         bucket, _, key = path.partition("/")
         try:
             with self._connecting:
-                client = self._client = self._client or _connect(self._settings)
+                client = self._client = self._client or _connect(self._settings, self._variables)
             return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), path, size)
         except exceptions.SSLError as error:
             raise _ShutOutError from error
@@ -182,7 +182,7 @@ def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]
         raise
 
 
-def _connect(settings: dict[str, Any]) -> Any:
+def _connect(settings: dict[str, Any], variables: dict[str, str]) -> Any:
     from botocore import UNSIGNED
 
     endpoint, proxy, proxies = settings["endpoint_override"], settings.get("proxy_options"), {}
@@ -197,10 +197,11 @@ def _connect(settings: dict[str, Any]) -> Any:
         "s3": {"addressing_style": "virtual" if settings.get("force_virtual_addressing") else "path"},
         "ignore_configured_endpoint_urls": True,
     }
-    keys = _keys_of_role(settings) if settings.get("role_arn") else settings
+    keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
     return aws_client(
         "s3",
         config,
+        variables,
         region_name=settings["region"] or None,
         endpoint_url=endpoint or None,
         verify=settings.get("tls_ca_file_path") or ssl.get_default_verify_paths().cafile,
@@ -210,11 +211,11 @@ def _connect(settings: dict[str, Any]) -> Any:
     )
 
 
-def _keys_of_role(settings: dict[str, Any]) -> dict[str, Any]:
+def _keys_of_role(settings: dict[str, Any], variables: dict[str, str]) -> dict[str, Any]:
     role = {"RoleArn": settings["role_arn"], "RoleSessionName": settings["session_name"] or "tamp"}
     if settings["external_id"]:
         role["ExternalId"] = settings["external_id"]
-    keys = aws_client("sts", {}, region_name=settings["region"] or None).assume_role(**role)["Credentials"]
+    keys = aws_client("sts", {}, variables, region_name=settings["region"] or None).assume_role(**role)["Credentials"]
     return {
         "access_key": keys["AccessKeyId"],
         "secret_key": keys["SecretAccessKey"],

@@ -5,6 +5,7 @@ If pyarrow's threads called Python, they would wait for ever for a reader that k
 
 import contextlib
 import copyreg
+import functools
 import http.client
 import os
 import pickle
@@ -13,24 +14,28 @@ import socket
 import subprocess
 import sys
 import threading
+import time
+import weakref
+from collections.abc import Callable
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import metadata_only_if_configured, retries
+from ._aws import aws_keys, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
 from ._exit import before_the_end
-from ._serving import Origin, Server, aws_variables, signature
+from ._serving import Origin, Pickled, Server, signature
 
 # The relay's own requests to the store have their limits.
 _PATIENCE_SECONDS = 3600
+_WATCH_SECONDS = 0.25
 
 
 class _Relay:
     def __init__(self, *, apart: bool) -> None:
         self.secret, self._owner = secrets.token_hex(), os.getpid()
-        self._variables, self._has_ended = aws_variables(), False
+        self._keys, self._renewing, self._has_ended = aws_keys(), threading.Lock(), False
         self._process, self._port = _start(self.secret) if apart else (None, 0)
         self.server = None if self._process else Server(self.secret)
         if self.server:
@@ -48,18 +53,45 @@ class _Relay:
                 request_timeout=_PATIENCE_SECONDS,
                 retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
             )
+        if self._process:
+            with contextlib.suppress(RuntimeError):  # Python is ending.
+                threading.Thread(target=self._watch_keys, name="tamp-keys", daemon=True).start()
 
-    def serves(self, variables: dict[str, str]) -> bool:
+    def serves(self) -> bool:
         """A forked process shares its parent's relay, unless that is a thread, or it has other keys."""
-        is_shared = self._process is not None and variables == self._variables
+        is_shared = self._process is not None and aws_keys() == self._keys
         return not self._has_ended and (self._owner == os.getpid() or is_shared)
 
-    def add(self, origin: Origin, file: Checked, variables: dict[str, str]) -> pa.fs.FileSystem:
-        sent = origin if self.server else pickle.dumps(origin)
-        store = signature(self.secret, repr(id(origin.filesystem) if self.server else (sent, variables)))
-        _stores.setdefault(store, (self, origin))
-        self._variables, ticket = variables, str(file.ticket)
-        self.call("add", store, sent, variables if self._owner == os.getpid() else None, file)
+    def renew_keys(self) -> None:
+        if self._process and self._owner == os.getpid():
+            with self._renewing:
+                if (keys := aws_keys()) != self._keys:
+                    self.call("use_keys", keys)
+                    self._keys = keys
+
+    def _watch_keys(self) -> None:
+        """Fragments, unions and scans that are under way call nothing of ours."""
+        while not self._has_ended:
+            keys = aws_keys()
+            time.sleep(_WATCH_SECONDS)
+            # Keys that are changing may not belong together.
+            if keys == aws_keys():
+                with contextlib.suppress(OSError):
+                    self.renew_keys()
+
+    def add(self, origin: Origin, file: Checked) -> pa.fs.FileSystem:
+        ticket = str(file.ticket)
+        if self.server:
+            store = signature(self.secret, str(id(origin.filesystem)))
+            _stores.setdefault(store, (self, lambda: origin))
+            self.server.add(store, origin, file)
+        else:
+            data, held = pickle.dumps(origin), weakref.ref(origin)
+            store = signature(self.secret, repr((data, origin.variables)))
+            # A client that has gone must not keep its connections.
+            _stores[store] = self, lambda: held() or _unpickled(data)
+            self.renew_keys()
+            self.call("add", store, Pickled(data, origin.variables), file)
         return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", self.filesystem)
 
     def call(self, method: str, *arguments: Any) -> Any:
@@ -117,12 +149,18 @@ _held: list[socket.socket] = []
 # By process, since a fork may find one held.
 _locks: dict[int, threading.Lock] = {}
 _relays: dict[bool, _Relay] = {}
-_stores: dict[str, tuple[_Relay, Origin]] = {}
+_stores: dict[str, tuple[_Relay, Callable[[], Origin]]] = {}
+
+
+@functools.lru_cache(1)
+def _unpickled(data: bytes) -> Origin:
+    origin: Origin = pickle.loads(data)
+    return origin
 
 
 def _relay(*, apart: bool) -> _Relay:
     with _locks.setdefault(os.getpid(), threading.Lock()):
-        if apart not in _relays or not _relays[apart].serves(aws_variables()):
+        if apart not in _relays or not _relays[apart].serves():
             _relays[apart] = _Relay(apart=apart)
         return _relays[apart]
 
@@ -131,9 +169,16 @@ def relayed(origin: Origin, file: Checked) -> pa.fs.FileSystem:
     """Returns a filesystem that has only this file. A filesystem of Python's needs the GIL anyway, and gets a thread."""
     apart = _is_native(origin.filesystem)
     with contextlib.suppress(ConnectionError):
-        return _relay(apart=apart).add(origin, file, aws_variables())
+        return _relay(apart=apart).add(origin, file)
     # That relay has been killed, and is now replaced.
-    return _relay(apart=apart).add(origin, file, aws_variables())
+    return _relay(apart=apart).add(origin, file)
+
+
+def renew_keys() -> None:
+    """Gives the relay the keys that the environment has now."""
+    if relay := _relays.get(True):
+        with contextlib.suppress(ConnectionError):
+            relay.renew_keys()
 
 
 def _is_native(filesystem: pa.fs.FileSystem) -> bool:
@@ -146,7 +191,8 @@ def source_of(filesystem: pa.fs.SubTreeFileSystem) -> tuple[Origin, Checked] | N
     """Returns what relayed was given, if the filesystem is from it."""
     match filesystem.base_path.split("/"):
         case [_, store, ticket, ""] if store in _stores:
-            relay, origin = _stores[store]
+            relay, find_origin = _stores[store]
+            origin = find_origin()
             with contextlib.suppress(ConnectionError):
                 return origin, relay.call("find", store, Ticket.parse(ticket))
             return origin, origin.check_again(Ticket.parse(ticket))

@@ -12,33 +12,47 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 from urllib.parse import unquote
 from xml.sax.saxutils import escape
 
 import pyarrow as pa
 import pyarrow.fs
 
+from ._aws import aws_keys, aws_variables
 from ._checked import Checked, Ticket
 
 # Nothing tells when pyarrow has done with a file. One that has been forgotten is checked again.
 _REMEMBERED_BYTES = 128 << 20
 _BYTES_PER_FILE = 4 << 10
 _STOP_SECONDS = 5
+# Nor does anything tell when it has done with a filesystem, which keeps up to 25 sockets. It too can be made again.
+_CONNECTED_STORES = 16
 
 
 class Origin(Protocol):
     filesystem: pa.fs.FileSystem
+    # The AWS variables that it was made under.
+    variables: dict[str, str]
 
     def check_again(self, ticket: Ticket) -> Checked: ...
+
+
+class Pickled(NamedTuple):
+    """An origin of another process."""
+
+    data: bytes
+    variables: dict[str, str]
 
 
 def signature(secret: str, *parts: str) -> str:
     return hmac.new(secret.encode(), "/".join(parts).encode(), "sha256").hexdigest()[:32]
 
 
-def aws_variables() -> dict[str, str]:
-    return {name: os.environ.get(name, "") for name in list(os.environ) if name.startswith("AWS_")}
+def _change_environment(old: dict[str, str], new: dict[str, str]) -> None:
+    for name in old.keys() - new.keys():
+        del os.environ[name]
+    os.environ.update(new.items() - old.items())
 
 
 class Server(socketserver.ThreadingTCPServer):
@@ -52,7 +66,8 @@ class Server(socketserver.ThreadingTCPServer):
     def __init__(self, secret: str) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
         self.secret, self._lock, self._bytes = secret, threading.Lock(), 0
-        self.origins: dict[str, Origin] = {}
+        self._origins: OrderedDict[str, Origin] = OrderedDict()
+        self._pickled: dict[str, Pickled] = {}
         self._files: OrderedDict[tuple[str, Ticket], Checked] = OrderedDict()
         self._connections: set[socket.socket] = set()
         threading.Thread(target=self.serve_forever, name="tamp-relay", daemon=True).start()
@@ -76,15 +91,37 @@ class Server(socketserver.ThreadingTCPServer):
         while self._connections and time.monotonic() < deadline:
             time.sleep(0.01)
 
-    def add(self, store: str, origin: Origin | bytes, variables: dict[str, str] | None, file: Checked) -> None:
-        """A pickled origin is from another process, whose variables may have keys that are newer than these."""
+    def use_keys(self, keys: dict[str, str]) -> None:
         with self._lock:
-            if isinstance(origin, bytes) and variables is not None and variables != (own := aws_variables()):
-                for name in own.keys() - variables.keys():
-                    del os.environ[name]
-                os.environ.update(variables)
-            if store not in self.origins:
-                self.origins[store] = pickle.loads(origin) if isinstance(origin, bytes) else origin
+            _change_environment(aws_keys(), keys)
+
+    def add(self, store: str, origin: Origin | Pickled, file: Checked) -> None:
+        with self._lock:
+            if isinstance(origin, Pickled):
+                self._pickled[store] = origin
+            else:
+                self._origins.setdefault(store, origin)
+        self.origin(store)
+        self._remember(store, file)
+
+    def origin(self, store: str) -> Origin:
+        with self._lock:
+            if store not in self._origins:
+                _change_environment(aws_variables(), self._pickled[store].variables)
+                self._origins[store] = pickle.loads(self._pickled[store].data)
+                if len(self._origins) > _CONNECTED_STORES:
+                    self._disconnect(next(iter(self._origins)))
+            self._origins.move_to_end(store)
+            return self._origins[store]
+
+    def _disconnect(self, store: str) -> None:
+        self._origins.pop(store, None)
+        for (its_store, _), file in self._files.items():
+            if its_store == store:
+                file.disconnect()
+
+    def _remember(self, store: str, file: Checked) -> None:
+        with self._lock:
             if earlier := self._files.pop((store, file.ticket), None):
                 self._bytes -= _weight(earlier)
             self._files[store, file.ticket] = file
@@ -99,8 +136,8 @@ class Server(socketserver.ThreadingTCPServer):
         with self._lock, contextlib.suppress(KeyError):
             self._files.move_to_end((store, ticket))
             return self._files[store, ticket]
-        file = self.origins[store].check_again(ticket)
-        self.add(store, self.origins[store], None, file)
+        file = self.origin(store).check_again(ticket)
+        self._remember(store, file)
         return file
 
 
@@ -146,7 +183,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             file = self.server.find(store, Ticket.parse(ticket))
             if self.command == "HEAD":
                 return self._answer(200, [], file.size)
-            body = file.read(self.server.origins[store].filesystem, first, last + 1)
+            body = file.read(self.server.origin(store).filesystem, first, last + 1)
         except Exception as error:  # noqa: BLE001 - pyarrow raises it, and does not try again.
             return self._answer(400, [_refusal(str(error), path, last + 1 - first)])
         return self._answer(206, body)

@@ -10,7 +10,7 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client, metadata_only_if_configured, retries
+from ._aws import aws_client, aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
 from ._nodes import Message
 from ._opening import Opener
@@ -27,8 +27,14 @@ def _region_of(host: str) -> str:
 class Store:
     """The cluster's bucket."""
 
-    def __init__(self, settings: Message, filesystem: pa.fs.FileSystem | None = None, given_in: int = 0) -> None:
-        """given_in is the process that made the filesystem, if that may not be this one."""
+    def __init__(
+        self,
+        settings: Message,
+        filesystem: pa.fs.FileSystem | None = None,
+        given_in: int = 0,
+        given_with: dict[str, str] | None = None,
+    ) -> None:
+        """given_in is the process that made the filesystem, and given_with its AWS variables, if those may differ."""
         if not settings.get("endpoint"):
             raise Error('the cluster has no object store. See "tamp config"')
         self.bucket: str = settings["bucket"]
@@ -37,11 +43,12 @@ class Store:
         self._region = settings["region"] or _region_of(endpoint.hostname or "")
         self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
         self._given, self._given_in = filesystem, given_in or os.getpid()
+        self._given_with = None if filesystem is None else given_with
         # These are by process: one that shared a connection with its parent could read the answer to another's request.
         self._openers: dict[int, Opener] = {}
         self._encrypting: dict[int, Any] = {}
         # A process that is forked during a request waits for ever if it makes an S3 client. It takes this unused one.
-        self._spare: pa.fs.FileSystem | None = None
+        self._spare: Opener | None = None
         self._spare_from = 0
 
     @property
@@ -51,19 +58,22 @@ class Store:
     @property
     def opener(self) -> Opener:
         if os.getpid() not in self._openers:
-            store = {"endpoint_override": self._settings["endpoint"], "region": self._region}
-            self._openers.setdefault(os.getpid(), Opener(self._connect(), self._given is not None, store))
+            self._openers.setdefault(os.getpid(), self._connect())
         return self._openers[os.getpid()]
 
-    def _connect(self) -> pa.fs.FileSystem:
+    def _connect(self) -> Opener:
         if (spare := self._spare) is not None and self._spare_from != os.getpid():
             self._spare = None
             return spare
         is_given_here = self._given is not None and os.getpid() == self._given_in
         made = self._given if is_given_here else self._new_filesystem()
         if isinstance(made, pa.fs.S3FileSystem) and not self._openers:
-            self._spare_from, self._spare = os.getpid(), self._new_filesystem()
-        return made
+            self._spare_from, self._spare = os.getpid(), self._opener_of(self._new_filesystem())
+        return self._opener_of(made)
+
+    def _opener_of(self, filesystem: pa.fs.FileSystem) -> Opener:
+        store = {"endpoint_override": self._settings["endpoint"], "region": self._region}
+        return Opener(filesystem, self._given is not None, store, self._given_with)
 
     def _new_filesystem(self) -> pa.fs.FileSystem:
         if self._given is not None:
@@ -140,14 +150,16 @@ class Store:
 
     def _connect_botocore(self) -> Any:
         config = {"request_checksum_calculation": "when_required", "s3": {"addressing_style": "path"}}
-        return aws_client("s3", config, region_name=self._region, endpoint_url=self._settings["endpoint"])
+        return aws_client(
+            "s3", config, aws_variables(), region_name=self._region, endpoint_url=self._settings["endpoint"]
+        )
 
 
 class Stores:
     """Opens the store that each lease names, so that a client follows a store that has moved."""
 
     def __init__(self, filesystem: pa.fs.FileSystem | None) -> None:
-        self._filesystem, self._process = filesystem, os.getpid()
+        self._filesystem, self._process, self._variables = filesystem, os.getpid(), aws_variables()
         self._opened: tuple[Message, Store] | None = None
 
     def of(self, lease: Message) -> Store:
@@ -156,7 +168,7 @@ class Stores:
             return opened[1]
         if opened and self._filesystem is not None and opened[0]["endpoint"] != location["endpoint"]:
             raise Error(f"the store has moved to {location['endpoint']}. Make a new Client, with a filesystem for it")
-        store = Store(location, self._filesystem, self._process)
+        store = Store(location, self._filesystem, self._process, self._variables)
         self._opened = location, store
         return store
 

@@ -74,9 +74,9 @@ def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=True)") == "0\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relay hears of new keys only when a file is opened")
-def test_an_open_dataset_reads_with_keys_that_are_renewed_in_the_environment() -> None:
-    assert run_apart("import test_relay; test_relay.sign_with_changed_keys(in_a_fork=False)") == "second\n"
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares its parent's relay, and so its keys")
+def test_a_forks_open_dataset_reads_with_keys_that_it_renews() -> None:
+    assert run_apart("import test_renewal; test_renewal.renew(in_a_fork=True)") == "second\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its relay is a thread, which needs the GIL")

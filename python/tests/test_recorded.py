@@ -102,13 +102,13 @@ def test_the_stores_checksum_is_asked_for_in_the_filesystems_role(
     # pyarrow cannot be told where to assume a role, so it gets none.
     role = {"anonymous": False, "role_arn": "arn:aws:iam::123456789012:role/reader", "external_id": "outer"}
     opener = Opener(store.filesystem)
-    opener._records = Records(store.filesystem.__reduce__()[1][0] | role)
+    opener._records = Records(store.filesystem.__reduce__()[1][0] | role, {})
     reads_only_what_is_sound(store, opener)
     assert [b"reader" in body and b"ExternalId=outer" in body for body in asked] == [True]
 
 
 def test_the_stores_checksum_is_asked_for_with_renewed_keys(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
-    records = Records({"endpoint_override": f"http://127.0.0.1:{store.server_port}", "region": "us-east-1"})
+    records = Records({"endpoint_override": f"http://127.0.0.1:{store.server_port}", "region": "us-east-1"}, {})
     file = imported(store)
     assert records.of(file.path, file.bytes)
     os.environ["AWS_ACCESS_KEY_ID"] = "second"

@@ -246,8 +246,8 @@ except ChildProcessError:
     assert run_apart(start + code) == "none\n"
 
 
-def sign_with_changed_keys(*, in_a_fork: bool) -> None:
-    """Prints the key with which an open file is read, after a process has put another in its environment."""
+def sign_with_changed_keys() -> None:
+    """Prints the key with which an open file is read, after a fork has put another in its environment."""
     answer, keys = Gateway.do_GET, []
 
     def note_key(gateway: Gateway) -> None:
@@ -256,8 +256,7 @@ def sign_with_changed_keys(*, in_a_fork: bool) -> None:
 
     def change() -> None:
         os.environ["AWS_ACCESS_KEY_ID"] = "second"
-        if in_a_fork:
-            store.open(file)
+        store.open(file)
 
     setattr(Gateway, "do_GET", note_key)  # noqa: B010
     os.environ.update(AWS_ACCESS_KEY_ID="first", AWS_SECRET_ACCESS_KEY="secret")
@@ -265,18 +264,15 @@ def sign_with_changed_keys(*, in_a_fork: bool) -> None:
         address = f"127.0.0.1:{store.server_port}"
         store.filesystem = pa.fs.S3FileSystem(scheme="http", endpoint_override=address, region="us-east-1")
         fragment = store.open(file := store.add("k", pa.table({"k": [1]})))
-        if in_a_fork:
-            (child := multiprocessing.get_context("fork").Process(target=change)).start()
-            child.join()
-            assert child.exitcode == 0
-        else:
-            change()
+        (child := multiprocessing.get_context("fork").Process(target=change)).start()
+        child.join()
+        assert child.exitcode == 0
         fragment.to_table()
         print(keys[-1])
 
 
 def test_a_forks_keys_do_not_become_its_parents() -> None:
-    assert run_apart("import test_relay; test_relay.sign_with_changed_keys(in_a_fork=True)") == "first\n"
+    assert run_apart("import test_relay; test_relay.sign_with_changed_keys()") == "first\n"
 
 
 def test_the_relay_serves_only_those_who_have_its_secret() -> None:
