@@ -144,7 +144,7 @@ func TestAnExportedBackupThatLosesItsMarkDoesNotExpire(t *testing.T) {
 		c.fill()
 		c.remove(mark)
 		c.wantAfterAWhile(kept, files...)
-		c.deleteBackup(id)
+		c.deleteBackupInAFullStore(id)
 		c.wantAfterAWhile(deleted, files...)
 	})
 }

@@ -32,7 +32,7 @@ func TestAFullStoreIsFreedByDeletingOrExpiringABackup(t *testing.T) {
 				if how == "deleting" {
 					c.must(c.vault().ClaimForExport(c.Context(), id))
 					c.fill()
-					c.deleteBackup(id)
+					c.deleteBackupInAFullStore(id)
 				} else {
 					c.fill()
 					c.keepBackups(1)
@@ -121,7 +121,7 @@ func TestAnExpiryThatIsInterruptedInAFullStoreIsFinished(t *testing.T) {
 		c.remove("backups/" + id.String() + "/complete")
 		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
 		known.Bug(c.T, c.unlessAfterAWhile(deleted, files[0]))
-		c.deleteBackup(id)
+		c.deleteBackupInAFullStore(id)
 		c.wantAfterAWhile(deleted, files...)
 	})
 }

@@ -353,10 +353,17 @@ func (c *cluster) wantBackup(id backup.ID) {
 func (c *cluster) deleteBackup(id backup.ID) {
 	in, err := c.vault().Find(c.Context(), id)
 	c.must(err)
-	if err = c.vault().Delete(c.Context(), in); errors.Is(err, backup.ErrUnrecorded) {
-		err = c.vault().GiveUp(c.Context(), c.genesis.ClusterId, backup.Held(c.genesis, c.snapshot().Backups()), id, c.Step)
-	}
+	c.must(c.vault().Delete(c.Context(), in))
+}
+
+// deleteBackupInAFullStore tells the cluster, since the store takes no record.
+func (c *cluster) deleteBackupInAFullStore(id backup.ID) {
+	in, err := c.vault().Find(c.Context(), id)
 	c.must(err)
+	if err := c.vault().Delete(c.Context(), in); !errors.Is(err, backup.ErrUnrecorded) {
+		c.Fatalf("the deletion gave %v", err)
+	}
+	c.must(c.vault().GiveUp(c.Context(), c.genesis.ClusterId, backup.Held(c.genesis, c.snapshot().Backups()), id, c.Step))
 }
 
 // wantAfterAWhile checks that the store then has all of these, or none.
