@@ -123,7 +123,7 @@ func TestADrillThatWasClearedAwayInAFullStoreIsLeftOutOfARestore(t *testing.T) {
 		c.fill()
 		c.deleteBackupInAFullStore(its)
 		c.store.with(func() { c.store.afterPut = nil })
-		c.deleteBackupInAFullStore(id)
+		c.deleteBackup(id)
 		time.Sleep(time.Minute)
 		later := c.backUp()
 		c.stop()
