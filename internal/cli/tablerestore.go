@@ -9,13 +9,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -32,6 +35,7 @@ const (
 	restoreBatchBytes    = 8 << 30
 	restoreBatchMetadata = 512 << 10
 	parallelCopies       = 16
+	fenceRest            = 200 * time.Millisecond
 	// A run is copied as several if its new paths could take it past what one commit holds.
 	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
 )
@@ -52,6 +56,8 @@ func (*tableRestoreCmd) Help() string {
 type tableRestore struct {
 	conn  *connection
 	vault backups
+	// store is where the vault is. It follows a move.
+	store *tampv1.Store
 	from  backup.Info
 	// name and table are the new table's. table is nil until that exists.
 	name  string
@@ -64,11 +70,11 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		defer vault.Close()
+		r := &tableRestore{conn: conn, vault: vault, store: conn.node.GetSettings().GetStore(), name: cmp.Or(c.As, c.Table)}
+		defer func() { r.vault.Close() }()
 		if err := needAdmin(vault.caller); err != nil {
 			return err
 		}
-		r := &tableRestore{conn: conn, vault: vault, name: cmp.Or(c.As, c.Table)}
 		if err := r.find(ctx, c.Backup); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
@@ -129,8 +135,8 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 	if err := r.vault.ClaimForCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name); err != nil {
 		return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
 	}
-	var err error
-	if committed == 0 {
+	err := r.outlastMove(ctx)
+	if err == nil && committed == 0 {
 		err = r.create(ctx, image, producer)
 	}
 	if err == nil {
@@ -299,6 +305,9 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 		return fmt.Errorf("table %q was dropped meanwhile", r.name)
 	}
 	objects, err := store.At(ingest.Location())
+	if err == nil {
+		err = r.follow(ctx, ingest.Location())
+	}
 	if err != nil {
 		return err
 	}
@@ -328,6 +337,38 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	defer cancel()
 	_, err = ingest.CommitSequence(committing, producer, sequence, runs...)
 	return err
+}
+
+// outlastMove follows the claim, which a move that is in its last look may have missed. Any later move sees it.
+func (r *tableRestore) outlastMove(ctx context.Context) error {
+	ctx, cancel := r.conn.bound(ctx)
+	defer cancel()
+	for {
+		settings, err := r.conn.Configure(ctx, nil)
+		if err != nil {
+			return err
+		}
+		if !cluster.Fenced(settings) {
+			return r.follow(ctx, settings.GetStore())
+		}
+		chores.Machine{}.Sleep(ctx, fenceRest)
+	}
+}
+
+// follow claims the backup in a store that the cluster has moved to, so that the claim ends there too.
+func (r *tableRestore) follow(ctx context.Context, store *tampv1.Store) error {
+	if store.GetEndpoint() == "" || store.GetEndpoint() == r.store.GetEndpoint() {
+		return nil
+	}
+	node := proto.CloneOf(r.conn.node)
+	node.Settings.Store = store
+	vault, err := vaultFlags{}.openBeside(node)
+	if err != nil {
+		return err
+	}
+	r.vault.Close()
+	r.vault, r.store = vault, store
+	return vault.ClaimForCopy(ctx, r.from.ID, node.Genesis.ClusterId, r.name)
 }
 
 // release ends every claim under the new table's name, which is no longer being restored. One may be left from a run

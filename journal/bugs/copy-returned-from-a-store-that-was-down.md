@@ -10,6 +10,6 @@
 
 **Cost.** One write after a copy's move, and one listing in each look of a move.
 
-**Limit.** The note is written just after the move is decided, so a crash or a fault of the old store between the two leaves none. It guards the way straight back, not one through a third store.
+**Limit.** The note is written just after the move is decided, so a crash or a fault of the old store between the two leaves none. At level 2 [the settings record it too](copys-move-was-known-only-to-stores.md).
 
 **Test.** `TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown`.

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
@@ -18,34 +21,47 @@ var ErrUnconfirmed = errors.New("the backup's cluster, or one that it was restor
 // ConfirmExport follows ClaimForExport. It succeeds only once every cluster that could delete the backup's files would notice
 // a rollback that took the claim: its own, and those that that was restored from.
 func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) error {
-	return v.confirmExport(ctx, env, id, false)
-}
-
-// ConfirmExportBesideAGoneCluster is ConfirmExport on an operator's word that a silent cluster can never run again.
-// If there are several, that may be any of them, so each is given a short time.
-func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.Env, id ID) error {
-	return v.confirmExport(ctx, env, id, true)
-}
-
-func (v *Vault) confirmExport(ctx context.Context, env chores.Env, id ID, gone bool) error {
 	clusters, err := v.withForebears(ctx, id.Cluster)
 	if err != nil {
 		return err
 	}
-	patience := stamp.LongestSilence
-	if gone {
-		if patience = stamp.UsualSilence; len(clusters) == 1 {
-			return nil
-		}
-	}
 	for _, cluster := range clusters {
-		switch stamped, err := v.records(cluster).AwaitStamp(ctx, env, patience); {
-		case err != nil:
-			return err
-		case !stamped && !gone:
-			return ErrUnconfirmed
+		if stamped, err := v.records(cluster).AwaitStamp(ctx, env, stamp.LongestSilence); !stamped {
+			return cmp.Or(err, ErrUnconfirmed)
 		}
 	}
+	return v.checkExported(ctx, id)
+}
+
+// ConfirmExportBesideAGoneCluster is ConfirmExport on an operator's word that a silent cluster can never run again.
+// If there are several, that may be any of them, so each is given a short time. So is every other relative, such as the cluster
+// that has taken its place: nothing tells one that is stopped from a drill that was cleared away.
+func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.Env, id ID) error {
+	forebears, err := v.withForebears(ctx, id.Cluster)
+	if err != nil {
+		return err
+	}
+	awaited, err := v.records(id.Cluster).Kin(ctx)
+	if err != nil {
+		return err
+	}
+	if len(forebears) > 1 {
+		awaited = append(awaited, v.records(id.Cluster))
+	}
+	waits, waiting := errgroup.WithContext(ctx)
+	for _, cluster := range awaited {
+		waits.Go(func() error {
+			_, err := cluster.AwaitStamp(waiting, env, stamp.UsualSilence)
+			return err
+		})
+	}
+	if err := waits.Wait(); err != nil {
+		return err
+	}
+	return v.checkExported(ctx, id)
+}
+
+func (v *Vault) checkExported(ctx context.Context, id ID) error {
 	in, err := v.Find(ctx, id)
 	if err == nil && !in.Exported {
 		err = fmt.Errorf("the store has lost the mark on backup %s, or the backup was deleted", id)

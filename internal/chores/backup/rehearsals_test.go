@@ -179,3 +179,86 @@ func TestAnEarlierReleaseIsNotSaidToHoldAMissingBackupsFiles(t *testing.T) {
 		t.Errorf("the listing is:\n%s", listed)
 	}
 }
+
+func TestARehearsalsRepeatedMoveIsNoAcceptance(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	for range 2 {
+		r.tamp(slices.Concat(other.move, []string{"--allow-missing"})...)
+	}
+	note := stamp.Records{Root: "tamp", Cluster: r.backups()[0].ID.Cluster}.CopyNote()
+	if !other.has(note) {
+		t.Error("nothing keeps the original out of the rehearsal's bucket")
+	}
+	third := r.otherStore()
+	third.copyUnder("tamp/")
+	r.wantFailure("a copy of this cluster", third.move...)
+	r.tamp("config", "set", "--accept-store")
+	if other.has(note) {
+		t.Error("the note outlasts an acceptance")
+	}
+}
+
+func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 1})
+	r.stopForGood(1)
+	for _, node := range r.Nodes {
+		must(t, node.Start(r.ctx))
+	}
+	r.await("the override", func() bool {
+		_, err := run(r.ctx, "", "node", "override", r.Nodes[0].Address, "--accept-data-loss")
+		return err == nil
+	})
+	r.awaitSettled()
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(slices.Concat(other.move, []string{"--allow-missing"})...)
+	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
+	r.wantFailure("may be the store that this cluster left", back...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(back...)
+}
+
+func TestAMigratedClusterDoesNotMoveIntoItsRehearsalsBucket(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	rehearsal := stamp.Records{Store: other.Store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}
+	must(t, rehearsal.NoteCopy(r.ctx))
+	r.wantFailure("was used by a copy", other.move...)
+	must(t, rehearsal.ForgetCopy(r.ctx))
+	r.tamp(other.move...)
+	if !other.has(rehearsal.CopyNote()) {
+		t.Error("the move left no note")
+	}
+}
+
+func TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	wantNoAdvice := func(move ...string) {
+		t.Helper()
+		if _, err := run(r.ctx, "", move...); err == nil || !strings.Contains(err.Error(), "a copy of this cluster") || strings.Contains(err.Error(), "--allow-missing") {
+			t.Errorf("%v gave %v", move, err)
+		}
+	}
+	wantNoAdvice(other.move...)
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	r.tamp("backup", "create")
+	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
+	wantNoAdvice(back...)
+	wantNoAdvice(append(back, "--allow-missing")...)
+	wantNoAdvice("config", "set", "--allow-missing", "--store-endpoint", r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
+}
+
+func TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("backup", "create")
+	other := r.otherStore()
+	must(t, stamp.Records{Store: r.store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}.NoteCopyLeft(r.ctx, 2, other.move[3]))
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	r.tamp("config", "set", "--store-endpoint", r.Settings.Store.Endpoint)
+}

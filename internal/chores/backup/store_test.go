@@ -22,7 +22,11 @@ import (
 
 // front returns another address of the store. A request goes on unless answer reports that it has answered.
 func (r *rig) front(answer func(http.ResponseWriter, *http.Request) bool) string {
-	target, err := url.Parse(r.Settings.Store.Endpoint)
+	return r.frontOf(r.Settings.Store.Endpoint, answer)
+}
+
+func (r *rig) frontOf(endpoint string, answer func(http.ResponseWriter, *http.Request) bool) string {
+	target, err := url.Parse(endpoint)
 	must(r.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {

@@ -8,6 +8,9 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func (c *cluster) confirmExport(watch *backup.ParentWatch) error {
@@ -135,5 +138,47 @@ func TestADrillsExportsDoNotQueueForTheirParentsStamps(t *testing.T) {
 			})
 		}
 		exports.Wait()
+	})
+}
+
+func TestNoExportIsConfirmedDuringAMovesLastLook(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		id := c.backUp()
+		stepFence := func(count uint64) {
+			c.apply(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
+			c.apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: &tampv1.Settings{StoreFence: count}}}})
+		}
+		stepFence(1)
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		if err := c.vault().ConfirmExport(c.Context(), chores.Machine{}, id); !errors.Is(err, backup.ErrUnconfirmed) {
+			t.Errorf("the export gave %v", err)
+		}
+		records := stamp.Records{Store: c.store, Root: "tamp", Cluster: id.Cluster}
+		if runs, err := records.StillRuns(c.Context(), chores.Machine{}, nil); !runs || err != nil {
+			t.Errorf("the cluster passes for stopped: %v", err)
+		}
+		stepFence(2)
+		c.must(c.vault().ConfirmExport(c.Context(), chores.Machine{}, id))
+	})
+}
+
+func TestARestoredClusterNoticesARollbackThatTakesAnExportOfItsGoneParentsBackup(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		files, id, source := c.ingest(2), c.backUp(), c.backUp()
+		c.stop()
+		c = c.restore(source).settled()
+		c.resumeDeleting()
+		c.merge()
+		time.Sleep(time.Minute + 100*time.Millisecond)
+		before := c.store.copyOfDisk()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.must(c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id))
+		c.store.mount(before)
+		// Neither is exported now, so clearing away the old cluster's backups takes both.
+		c.deleteBackup(id)
+		c.deleteBackup(source)
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("rolled back")
 	})
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -202,15 +203,20 @@ const (
 // AwaitStamp waits until the cluster's shard 0 would notice a rollback of the store to before the call. It reports false
 // if no stamp comes in time, as when the cluster is not running.
 func (r Records) AwaitStamp(ctx context.Context, env chores.Env, patience time.Duration) (bool, error) {
+	// The older ones go only once the log has the new one, and no move is in its last look.
+	return r.await(ctx, env, patience, func(found []stamp) stamp { return found[0] })
+}
+
+// await waits until the stamp that it picks from a listing is later than all that there were at first.
+func (r Records) await(ctx context.Context, env chores.Env, patience time.Duration, pick func([]stamp) stamp) (bool, error) {
 	var before []stamp
 	for start := env.Now(); ; {
-		// The older ones go only once the log has the new one.
 		switch found, err := r.list(ctx, catalog.BackupShard); {
 		case err != nil:
 			return false, err
 		case len(before) == 0:
 			before = found
-		case len(found) > 0 && found[0].counter > before[len(before)-1].counter:
+		case len(found) > 0 && pick(found).counter > before[len(before)-1].counter:
 			return true, nil
 		}
 		if env.Now().Sub(start) >= patience || !env.Sleep(ctx, idleRest) {
@@ -231,7 +237,7 @@ func (r Records) StillRuns(ctx context.Context, env chores.Env, known *wire.Stam
 	if err != nil || len(found) == 0 || found[len(found)-1].counter <= max(known.GetWritten().GetCounter(), known.GetNamed().GetCounter()) {
 		return false, err
 	}
-	return r.AwaitStamp(ctx, env, UsualSilence)
+	return r.await(ctx, env, UsualSilence, func(found []stamp) stamp { return found[len(found)-1] })
 }
 
 // judge compares a listing with what the log says. It returns nil if the store is the shard's own.
@@ -494,6 +500,13 @@ func (s *Stamper) write(ctx context.Context, v view) error {
 	s.stampedAt = s.env.Now()
 	if v.stamps.GetTrouble() != "" {
 		s.log.Info("the store is this cluster's own again, and deleting goes on")
+	}
+	// Removing the older ones confirms the exports that were made meanwhile, which a move's last look may have missed.
+	if s.id == catalog.BackupShard {
+		var now view
+		if err := s.shard.Read(ctx, s.into(&now)); err != nil || cluster.Fenced(now.settings) || now.settings.GetStoreAccepted() != v.settings.GetStoreAccepted() {
+			return err
+		}
 	}
 	var older []string
 	for _, old := range found {

@@ -27,15 +27,24 @@ func (r Records) WatchEverywhere(ctx context.Context, backup string) error {
 	if err := r.Watch(ctx, backup); err != nil {
 		return err
 	}
+	kin, err := r.Kin(ctx)
+	for _, other := range kin {
+		err = errors.Join(err, other.Watch(ctx, backup))
+	}
+	return err
+}
+
+// Kin returns the other clusters that may be related, whether or not they can ever run again.
+func (r Records) Kin(ctx context.Context) (kin []Records, err error) {
 	others, err := r.othersWith(ctx, stampsFolder)
 	for _, other := range others {
 		stranger, otherErr := r.OriginsDiffer(ctx, other.Cluster)
 		if otherErr == nil && !stranger {
-			otherErr = other.Watch(ctx, backup)
+			kin = append(kin, other)
 		}
 		err = errors.Join(err, otherErr)
 	}
-	return err
+	return kin, err
 }
 
 // UnwatchEverywhere removes every cluster's note of a backup.

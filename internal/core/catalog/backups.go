@@ -224,6 +224,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	// Stamps are kept under the id of the cluster, which is a new one.
 	c.cluster.Settings, c.stamps = settings, nil
+	settings.StoreMove = nil // It was the old cluster's.
 	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
 	c.placement = nil // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})

@@ -40,6 +40,22 @@ func (s *Service) refuseInRehearsal(ctx context.Context, table string) error {
 	return nil
 }
 
+// mayBeRehearsal reports whether the cluster may be a copy, or have one, or was overridden, and the store was not accepted since.
+// A shard that cannot say counts as such.
+func (s *Service) mayBeRehearsal(ctx context.Context) bool {
+	genesis := s.node.Genesis()
+	if s.mayBeFoundCopied(ctx, catalog.BackupShard) {
+		return true
+	}
+	for shard := range genesis.GetShards() {
+		trouble, err := s.troubleOf(ctx, shard, func(c *catalog.Catalog) string { return stamp.TroubleOf(genesis, c) })
+		if err != nil || stamp.MeansACopy(trouble) || trouble == stamp.ErrOverridden.Error() {
+			return true
+		}
+	}
+	return false
+}
+
 // mayBeFoundCopied reports whether a member's folder is a copy, of which the shard may not have heard yet.
 func (s *Service) mayBeFoundCopied(ctx context.Context, shard uint32) bool {
 	if s.CopiedFolder.Load() {

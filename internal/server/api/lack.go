@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -22,7 +25,9 @@ import (
 type move struct {
 	from, to *tampv1.Settings
 	checked  map[uint64]tableVersion
-	again    bool
+	// The records of related clusters' exports whose files were found.
+	checkedExports     map[string]bool
+	again, mayBeCopied bool
 	// The old store has not answered, which may be the reason for the move.
 	oldIsDown bool
 }
@@ -73,13 +78,61 @@ func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
 	if lack == "" && err == nil && !m.again {
 		lack, err = vault.LackOfFiles(ctx, s.node.Genesis(), stored)
 	}
+	if lack == "" && err == nil && !m.oldIsDown {
+		lack, err = s.lackOfExports(ctx, m, store, overview.GetShards())
+	}
 	switch {
 	case err != nil:
 		return cannot(err)
 	case lack != "":
 		return endpoint + " lacks " + lack, nil
 	}
-	return s.prepareStore(ctx, m, store, s.mayBeCopied(ctx, overview)), statusOfFault(ctx.Err())
+	m.mayBeCopied = s.mayBeCopied(ctx, overview)
+	return s.prepareStore(ctx, m, store), statusOfFault(ctx.Err())
+}
+
+// lackOfExports looks for the files of the tables that related clusters have exported. Only those clusters know which they are,
+// so it takes all that the old store has in such a table's folders, but for what this cluster wrote after the two parted.
+func (s *Service) lackOfExports(ctx context.Context, m *move, store *s3store.Store, shards []*tampv1.ShardStatus) (string, error) {
+	old, err := s.OpenStore(m.from.GetStore())
+	if err != nil {
+		return "", err
+	}
+	records := stamp.Records{Store: old, Root: m.from.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	through, own := map[catalog.TableID]uint64{}, map[uint32]bool{}
+	for _, shard := range shards {
+		own[shard.GetIncarnation()] = true
+		exports, err := records.RelatedExports(ctx, shard.GetShard())
+		if err != nil {
+			return "", err
+		}
+		for _, e := range exports {
+			if !m.checkedExports[e.Path] {
+				m.checkedExports[e.Path], through[e.Table] = true, max(through[e.Table], e.Through)
+			}
+		}
+	}
+	if len(through) == 0 {
+		return "", nil
+	}
+	sizes := map[string]uint64{}
+	err = old.Walk(ctx, records.Root+"/", func(object s3store.Entry) {
+		name, named := rules.ParsePath(records.Root, object.Path)
+		if last, exported := through[name.Table]; named && exported && (!own[name.Incarnation] || name.Counter <= last) {
+			sizes[object.Path] = uint64(object.Bytes)
+		}
+	})
+	if err != nil {
+		return "", err
+	}
+	missing, err := collector.Missing(ctx, chores.Machine{}, store, sizes)
+	for _, path := range missing {
+		// The two may be one store, from which garbage goes.
+		if _, err := old.Stat(ctx, path); !errors.Is(err, fs.ErrNotExist) {
+			return "files of a table that a related cluster has exported, such as " + path, err
+		}
+	}
+	return "", err
 }
 
 // mayBeCopied reports whether the cluster may be a copy, or have one, and no operator has accepted the store since.
@@ -157,7 +210,7 @@ func (s *Service) presentBackups(ctx context.Context, m *move) (needed []backup.
 }
 
 // prepareStore gives the new store the note of the move, and related clusters' records. It says why the move must not happen, or returns "".
-func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Store, mayBeCopied bool) string {
+func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Store) string {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	endpoint := m.to.Store.Endpoint
@@ -168,16 +221,13 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 	}
 	doubt := ""
 	if err == nil {
-		doubt, err = m.doubt(ctx, old, next, mayBeCopied)
+		doubt, err = m.doubt(ctx, old, next)
 	}
 	if err == nil && doubt != "" {
-		return fmt.Sprintf(`%s %s, where a copy of this cluster, or its original, may need the files; `+
-			`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint, doubt)
+		return neededByAnother(endpoint, doubt)
 	}
 	var used bool
-	if err == nil && mayBeCopied {
-		err = next.NoteCopy(ctx)
-	} else if err == nil {
+	if err == nil {
 		used, err = next.CameAsCopy(ctx)
 	}
 	if used {
@@ -187,33 +237,50 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 	if err == nil && !m.oldIsDown {
 		err = old.CarryRelatives(ctx, store)
 	}
+	// It comes last, since another try would take it for a rehearsal's.
+	if err == nil && m.mayBeCopied && m.again {
+		err = next.NoteCopy(ctx)
+	}
 	if err != nil {
 		return fmt.Sprintf("cannot give %s the records that a move needs: %v", endpoint, err)
 	}
 	return ""
 }
 
+const (
+	ofACopy     = "a copy of this cluster"
+	sameStore   = "may be the same store as now"
+	formerStore = "may be the store that this cluster left after its folders were copied, or an override"
+)
+
+func neededByAnother(endpoint, doubt string) string {
+	return fmt.Sprintf(`%s %s, where %s, or its original, may need the files; `+
+		`if that one can never run again, first say so with "tamp config set --accept-store"`, endpoint, doubt, ofACopy)
+}
+
 // doubt says why the new store may be that of another cluster with this one's id, or returns "".
 // A move ends a shard's trouble, so one that may be a copy, or have one, must really leave the store that they share, and stay away.
-func (m *move) doubt(ctx context.Context, old, next stamp.Records, mayBeCopied bool) (string, error) {
-	const same, former = "may be the same store as now", "may be the store that this cluster left when its folders had been copied"
-	if left, err := next.HasCopyLeft(ctx, m.from.GetStoreAccepted(), m.from.GetStore().GetEndpoint()); left || err != nil {
-		return former, err
+func (m *move) doubt(ctx context.Context, old, next stamp.Records) (string, error) {
+	// The settings know better of a move that they describe: a rehearsal of it leaves the same note.
+	if accepted := m.from.GetStoreAccepted(); m.from.GetStoreMove().GetRevision() != accepted {
+		if left, err := next.HasCopyLeft(ctx, accepted, m.from.GetStore().GetEndpoint()); left || err != nil {
+			return formerStore, err
+		}
 	}
 	switch {
-	case m.oldIsDown && mayBeCopied:
-		return same, nil
+	case m.oldIsDown && m.mayBeCopied:
+		return sameStore, nil
 	case m.oldIsDown:
 		return "", nil
 	}
 	if came, err := old.CameAsCopy(ctx); came || err != nil {
-		return former, err
+		return formerStore, err
 	}
-	if !mayBeCopied {
+	if !m.mayBeCopied {
 		return "", nil
 	}
 	if has, err := old.HasMove(ctx, m.to.StoreAccepted, m.to.Store.Endpoint); has || err != nil {
-		return same, err
+		return sameStore, err
 	}
 	if ahead, err := next.IsAheadOf(ctx, old); ahead || err != nil {
 		return "has later stamps of this cluster than the present store", err

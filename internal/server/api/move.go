@@ -5,47 +5,120 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // vetMove refuses a move to a store that lacks a file. Files go on arriving while it looks, so it then raises the fence,
 // and looks again in the tables that have changed. The change that it prepares holds only if that fence still stands.
-func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) error {
+// It reports whether the cluster may be a copy, or have one.
+func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) (mayBeCopied bool, err error) {
 	moved := proto.CloneOf(seen)
 	proto.Merge(moved.Store, change.Store)
 	moved.StoreAccepted = change.Revision + 1
-	m := &move{from: seen, to: moved, checked: map[uint64]tableVersion{}}
+	m := &move{from: seen, to: moved, checked: map[uint64]tableVersion{}, checkedExports: map[string]bool{}}
 	if err := s.refuseLack(ctx, m); err != nil {
-		return err
+		return false, err
 	}
-	now, err := s.command(ctx, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{}}})
+	now, err := s.clusterRecord(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if now.GetCluster().GetLevel() >= wire.Level2 {
-		change.StoreFence = cluster.RaisedFence(now.GetCluster().GetSettings())
+	if now.GetLevel() >= wire.Level2 {
+		change.StoreFence = cluster.RaisedFence(now.GetSettings())
 		if err := s.stepFence(ctx, change.StoreFence); err != nil {
-			return err
+			return false, err
 		}
 	}
 	m.again = true
-	return s.refuseLack(ctx, m)
+	err = s.refuseLack(ctx, m)
+	return m.mayBeCopied, err
+}
+
+func (s *Service) clusterRecord(ctx context.Context) (*wire.ClusterRecord, error) {
+	now, err := s.command(ctx, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{}}})
+	return now.GetCluster(), err
+}
+
+// describeMove adds to a change what must be decided along with it, since the node may die, or either store fail, before any note is written.
+func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Settings, moves, asCopy bool) error {
+	if !moves && !asCopy {
+		return nil
+	}
+	if now, err := s.clusterRecord(ctx); err != nil || now.GetLevel() < wire.Level2 {
+		return err
+	}
+	change.StoreMove = &tampv1.StoreMove{}
+	if moves {
+		change.StoreMove.Revision, change.StoreMove.From = change.StoreAccepted, seen.GetStore()
+	}
+	if asCopy {
+		change.StoreMove.AsCopy = change.StoreAccepted
+	}
+	return nil
+}
+
+// refuseReturn keeps a cluster that has moved as a copy where it is. With missing files allowed it may go on, as from a mistyped address, but not back.
+func (s *Service) refuseReturn(ctx context.Context, seen *tampv1.Settings, req *tampv1.ConfigureRequest) error {
+	to := proto.CloneOf(seen.GetStore())
+	proto.Merge(to, req.GetSettings().GetStore())
+	if req.AcceptStore && to.Endpoint != seen.GetStoreMove().GetFrom().GetEndpoint() && !s.wasLeftAsCopy(ctx, seen, to) {
+		return nil
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(to.Endpoint, formerStore))
+}
+
+// wasLeftAsCopy reports whether a store answers, and has the note of the cluster's latest move.
+func (s *Service) wasLeftAsCopy(ctx context.Context, seen *tampv1.Settings, config *tampv1.Store) bool {
+	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	store, err := s3store.Open(config)
+	if err != nil {
+		return false
+	}
+	defer store.Close()
+	records := stamp.Records{Store: store, Root: seen.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	left, _ := records.HasCopyLeft(ctx, seen.GetStoreMove().GetRevision(), seen.GetStore().GetEndpoint())
+	return left
+}
+
+func movedAsCopy(settings *tampv1.Settings) bool {
+	return settings.GetStoreAccepted() != 0 && settings.GetStoreMove().GetAsCopy() == settings.GetStoreAccepted()
+}
+
+// beforeMove returns the settings from before the move that a request has made or repeats, or nil. An earlier try may have ended
+// just after the move was decided. A client's retry names the revision from before that, and an operator's repeat the one after.
+func beforeMove(req *tampv1.ConfigureRequest, now *tampv1.Settings) *tampv1.Settings {
+	move, seen := now.GetStoreMove(), req.GetSettings().GetRevision()
+	if req.GetSettings().GetStore().GetEndpoint() == "" || move.GetFrom() == nil || move.GetRevision() != now.GetStoreAccepted() ||
+		move.GetRevision() != seen+1 && move.GetRevision() != seen {
+		return nil
+	}
+	before := proto.CloneOf(now)
+	before.Store = move.GetFrom()
+	return before
 }
 
 func (s *Service) refuseLack(ctx context.Context, m *move) error {
 	lacks, err := s.findLack(ctx, m)
-	if err == nil && lacks != "" {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, lacks)
+	if err != nil || lacks == "" {
+		return err
 	}
-	return err
+	// The command line advises no --allow-missing after these words.
+	if !strings.Contains(lacks, ofACopy) && s.mayBeRehearsal(ctx) {
+		lacks += "; check the address, and that " + ofACopy + ", or its original, does not use that store"
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, lacks)
 }
 
 // stepFence returns once every shard's count of the fence has reached this one.

@@ -44,6 +44,9 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if req.GetSettings().GetStoreMove() != nil {
+		change.Level = wire.Level2
+	}
 	if cluster.ChangesSettings(req.Settings) && (req.Settings.Revision == 0 || req.Settings.DeleteDelayMs != 0) {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {
@@ -66,8 +69,12 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
+	endpoint, repeat := req.GetSettings().GetStore().GetEndpoint(), false
+	if earlier := beforeMove(req, decided.GetCluster().GetSettings()); earlier != nil && (before == nil || before.GetStore().GetEndpoint() == endpoint) {
+		before, repeat = earlier, true
+	}
 	if before != nil {
-		s.noteLeft(ctx, before, decided.GetCluster().GetSettings(), trouble)
+		s.noteLeft(ctx, before, decided.GetCluster().GetSettings(), trouble, repeat)
 	}
 	newest, err := s.CopyClusterRecord(ctx, decided.GetCluster())
 	if err != nil {
@@ -78,14 +85,14 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 			return nil, status.Errorf(codes.DataLoss, "the store has moved, but may lack an export that was made meanwhile; repeat any such export: %v", err)
 		}
 	}
-	if req.GetSettings().GetStore().GetEndpoint() != "" {
+	if endpoint != "" {
 		if err := s.carryRecords(ctx, newest.GetSettings()); err != nil {
 			return nil, err
 		}
 	}
 	if req.AcceptStore {
 		arrives := stamp.WasCopied(trouble) && before.GetStore().GetEndpoint() != newest.GetSettings().GetStore().GetEndpoint()
-		if err := s.noteAccepted(ctx, newest.GetSettings(), arrives); err != nil {
+		if err := s.noteAccepted(ctx, newest.GetSettings(), endpoint != "", arrives || movedAsCopy(newest.GetSettings())); err != nil {
 			return nil, err
 		}
 	}

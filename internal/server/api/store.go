@@ -115,8 +115,8 @@ func (s *Service) troubleOf(ctx context.Context, id uint32, ask func(*catalog.Ca
 }
 
 // noteLeft follows a change of settings that may have moved the store. It does its best, since an old store may be gone for good.
-// The trouble is shard 0's, from before the change.
-func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, trouble string) {
+// The trouble is shard 0's, from before the change. A repeat no longer has that, and goes by the settings.
+func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, trouble string, repeat bool) {
 	if before.GetStore().GetEndpoint() == after.GetStore().GetEndpoint() {
 		return
 	}
@@ -129,10 +129,10 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, 
 	defer store.Close()
 	old := stamp.Records{Store: store, Root: before.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
 	// The store that a copy leaves is still its original's.
-	if !stamp.WasCopied(trouble) {
+	if !stamp.WasCopied(trouble) && (!repeat || !movedAsCopy(after)) {
 		_ = old.NoteLeft(ctx, after.GetStoreAccepted())
 	}
-	if stamp.MeansACopy(trouble) || s.CopiedFolder.Load() {
+	if stamp.MeansACopy(trouble) || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
 		_ = old.NoteCopyLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
 	}
 }
@@ -160,8 +160,8 @@ func (s *Service) carryLateExports(ctx context.Context, before, after *tampv1.Se
 }
 
 // noteAccepted tells the shards that an override has left waiting that an operator has accepted the store.
-// A copy that arrives there in the same change leaves its note all the same: the operator may only have allowed missing files.
-func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings, arrivesAsCopy bool) error {
+// If the change names an endpoint, the operator may only have allowed missing files, so a copy leaves its note there, or keeps it.
+func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings, namesEndpoint, arrivesAsCopy bool) error {
 	if settings.GetStore().GetEndpoint() == "" {
 		return nil
 	}
@@ -178,7 +178,7 @@ func (s *Service) noteAccepted(ctx context.Context, settings *tampv1.Settings, a
 		defer cancel()
 		if arrivesAsCopy {
 			_ = records.NoteCopy(brief)
-		} else {
+		} else if !namesEndpoint {
 			_ = records.ForgetCopy(brief)
 		}
 	}
@@ -231,7 +231,7 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) error {
 	endpoint := req.GetSettings().GetStore().GetEndpoint()
 	if req.Settings != nil {
-		req.Settings.StoreAccepted, req.Settings.StoreFence = 0, 0
+		req.Settings.StoreAccepted, req.Settings.StoreFence, req.Settings.StoreMove = 0, 0, nil
 	}
 	if endpoint == "" && !req.AcceptStore {
 		return nil
@@ -247,15 +247,25 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 		req.Settings.Revision = seen.Revision
 	}
 	moves := endpoint != "" && endpoint != seen.GetStore().GetEndpoint() && seen.GetStore().GetEndpoint() != ""
-	if moves && !req.AcceptStore {
-		if err := s.vetMove(ctx, seen, req.Settings); err != nil {
+	if !moves && !req.AcceptStore {
+		return nil
+	}
+	// A request that names an endpoint may only allow missing files, so a copy stays one.
+	asCopy := endpoint != "" && movedAsCopy(seen)
+	if moves && asCopy {
+		if err := s.refuseReturn(ctx, seen, req); err != nil {
 			return err
 		}
 	}
-	if moves || req.AcceptStore {
-		req.Settings.StoreAccepted = req.Settings.Revision + 1
+	if !req.AcceptStore {
+		if asCopy, err = s.vetMove(ctx, seen, req.Settings); err != nil {
+			return err
+		}
+	} else if moves {
+		asCopy = asCopy || s.mayBeRehearsal(ctx)
 	}
-	return nil
+	req.Settings.StoreAccepted = req.Settings.Revision + 1
+	return s.describeMove(ctx, seen, req.Settings, moves, asCopy)
 }
 
 type tableVersion struct {

@@ -281,6 +281,8 @@ type Settings struct {
 	StoreAccepted uint64 `protobuf:"varint,100,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
 	// While it is odd, a move of the store is being checked, and results with files are late. Configure ignores any that is given.
 	StoreFence uint64 `protobuf:"varint,101,opt,name=store_fence,json=storeFence,proto3" json:"store_fence,omitempty"`
+	// Configure sets it, and ignores any that is given.
+	StoreMove *StoreMove `protobuf:"bytes,102,opt,name=store_move,json=storeMove,proto3" json:"store_move,omitempty"`
 	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -408,11 +410,81 @@ func (x *Settings) GetStoreFence() uint64 {
 	return 0
 }
 
+func (x *Settings) GetStoreMove() *StoreMove {
+	if x != nil {
+		return x.StoreMove
+	}
+	return nil
+}
+
 func (x *Settings) GetBalancerPaused() bool {
 	if x != nil && x.BalancerPaused != nil {
 		return *x.BalancerPaused
 	}
 	return false
+}
+
+// The latest change of the store's endpoint.
+type StoreMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the settings that it made.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	From     *Store `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// While this equals store_accepted, the cluster has moved when it may have been a copy, and no operator has accepted the store since.
+	AsCopy        uint64 `protobuf:"varint,3,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMove) Reset() {
+	*x = StoreMove{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMove) ProtoMessage() {}
+
+func (x *StoreMove) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMove.ProtoReflect.Descriptor instead.
+func (*StoreMove) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreMove) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StoreMove) GetFrom() *Store {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *StoreMove) GetAsCopy() uint64 {
+	if x != nil {
+		return x.AsCopy
+	}
+	return 0
 }
 
 type BuildList struct {
@@ -424,7 +496,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +508,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +521,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildList) GetBuilds() []string {
@@ -487,7 +559,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +571,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +584,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -682,7 +754,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +766,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +779,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1134,7 +1206,7 @@ type ReadyWork struct {
 
 func (x *ReadyWork) Reset() {
 	*x = ReadyWork{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1218,7 @@ func (x *ReadyWork) String() string {
 func (*ReadyWork) ProtoMessage() {}
 
 func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1231,7 @@ func (x *ReadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
 func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadyWork) GetFormat() string {
@@ -1194,7 +1266,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1278,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1291,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetNumber() uint64 {
@@ -1304,7 +1376,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1388,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1401,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1584,7 +1656,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1668,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1681,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resource) GetName() string {
@@ -1655,7 +1727,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1739,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1752,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1738,7 +1810,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1822,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1835,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1811,7 +1883,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1895,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1908,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Worker) GetName() string {
@@ -1922,7 +1994,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2006,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2019,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -1975,7 +2047,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2059,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2072,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2060,7 +2132,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2144,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2157,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2239,7 +2311,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2323,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2336,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2321,7 +2393,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\x97\x04\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xca\x04\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2337,9 +2409,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
 	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\x12\x1f\n" +
 	"\vstore_fence\x18e \x01(\x04R\n" +
-	"storeFence\x12-\n" +
+	"storeFence\x121\n" +
+	"\n" +
+	"store_move\x18f \x01(\v2\x12.tamp.v1.StoreMoveR\tstoreMove\x12-\n" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
-	"\x10_balancer_paused\"#\n" +
+	"\x10_balancer_paused\"d\n" +
+	"\tStoreMove\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
+	"\x04from\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x04from\x12\x17\n" +
+	"\aas_copy\x18\x03 \x01(\x04R\x06asCopy\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xf2\x02\n" +
 	"\aGenesis\x12\x1d\n" +
@@ -2574,76 +2652,79 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
 	(*Store)(nil),          // 2: tamp.v1.Store
 	(*Settings)(nil),       // 3: tamp.v1.Settings
-	(*BuildList)(nil),      // 4: tamp.v1.BuildList
-	(*Genesis)(nil),        // 5: tamp.v1.Genesis
-	(*ShardStatus)(nil),    // 6: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),      // 7: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),     // 8: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 10: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
-	(*Histogram)(nil),      // 12: tamp.v1.Histogram
-	(*Worker)(nil),         // 13: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 14: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 15: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 16: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 17: tamp.v1.MemberStatus
-	(*Member)(nil),         // 18: tamp.v1.Member
-	(*Credential)(nil),     // 19: tamp.v1.Credential
-	(*History)(nil),        // 20: tamp.v1.History
-	(*BalancerStatus)(nil), // 21: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 22: tamp.v1.Placement
-	(*Table)(nil),          // 23: tamp.v1.Table
+	(*StoreMove)(nil),      // 4: tamp.v1.StoreMove
+	(*BuildList)(nil),      // 5: tamp.v1.BuildList
+	(*Genesis)(nil),        // 6: tamp.v1.Genesis
+	(*ShardStatus)(nil),    // 7: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),      // 8: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),     // 9: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 11: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
+	(*Histogram)(nil),      // 13: tamp.v1.Histogram
+	(*Worker)(nil),         // 14: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 16: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
+	(*Member)(nil),         // 19: tamp.v1.Member
+	(*Credential)(nil),     // 20: tamp.v1.Credential
+	(*History)(nil),        // 21: tamp.v1.History
+	(*BalancerStatus)(nil), // 22: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 23: tamp.v1.Placement
+	(*Table)(nil),          // 24: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
-	4,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
-	18, // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	7,  // 5: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	8,  // 6: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	5,  // 7: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 8: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 9: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	6,  // 10: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	20, // 11: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	11, // 12: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 13: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	21, // 14: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	22, // 15: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 16: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	13, // 17: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	23, // 18: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	12, // 19: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	12, // 20: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	12, // 21: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	14, // 22: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	23, // 23: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	15, // 24: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 25: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 26: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	17, // 27: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	22, // 28: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 29: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 30: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	13, // 31: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	23, // 32: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	20, // 33: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	14, // 34: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	21, // 35: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	9,  // 36: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
+	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
+	2,  // 3: tamp.v1.StoreMove.from:type_name -> tamp.v1.Store
+	19, // 4: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 5: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	9,  // 8: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	6,  // 9: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	20, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 11: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 12: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	21, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 14: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 15: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	22, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	23, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 18: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	14, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	24, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	13, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	13, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	13, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	15, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	24, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	23, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	24, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	21, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	22, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2663,7 +2744,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
