@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -61,13 +62,12 @@ func TestUnfinishedRequestsCostTheirConnectionOnANodeWithoutSecrets(t *testing.T
 	check(t, err)
 }
 
-func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
+// startHTTP2 also returns the headers of a plain call.
+func startHTTP2(t *testing.T, conn net.Conn, secret string) (*http2.Framer, []byte) {
 	t.Helper()
-	defer conn.Close()
-	go func() { _, _ = io.Copy(io.Discard, conn) }()
 	_, err := io.WriteString(conn, http2.ClientPreface)
 	check(t, err)
-	frames := http2.NewFramer(conn, nil)
+	frames := http2.NewFramer(conn, conn)
 	check(t, frames.WriteSettings())
 	var headers bytes.Buffer
 	encoder := hpack.NewEncoder(&headers)
@@ -77,6 +77,15 @@ func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
 	} {
 		check(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1], Sensitive: true}))
 	}
+	return frames, headers.Bytes()
+}
+
+func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
+	t.Helper()
+	defer conn.Close()
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	frames, headers := startHTTP2(t, conn, secret)
+	var err error
 	// Each call announces 8 MiB, and sends half.
 	piece := make([]byte, 16<<10)
 	piece[2] = 0x80
@@ -84,10 +93,71 @@ func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
 		if sent > intake.BudgetBytes*3/2 {
 			t.Fatalf("the node holds %d MiB of unfinished requests", sent>>20)
 		}
-		err = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})
+		err = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers, EndHeaders: true})
 		for i := 0; i < 256 && err == nil; i++ {
 			err, sent = frames.WriteData(id, false, piece), sent+len(piece)
 		}
+	}
+}
+
+// The second release's Go client sends a burst so: a piece of each call in turn.
+func TestKnownBugABurstOfLargeCallsCostsItsConnection(t *testing.T) {
+	const calls, pieces, pieceBytes = 300, 64, 16 << 10
+	conn, err := net.Dial("tcp", servertest.Start(t, 1, 1, 1, nil)[0].Address)
+	check(t, err)
+	defer conn.Close()
+	frames, headers := startHTTP2(t, conn, "")
+	go func() {
+		first := make([]byte, pieceBytes)
+		binary.BigEndian.PutUint32(first[1:], pieces*pieceBytes-5)
+		// The reader meets any error too.
+		for call := range uint32(calls) {
+			_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*call + 1, BlockFragment: headers, EndHeaders: true})
+			_ = frames.WriteData(2*call+1, false, first)
+		}
+		for i := range uint32(calls * (pieces - 1)) {
+			_ = frames.WriteData(2*(i%calls)+1, i/calls == pieces-2, make([]byte, pieceBytes))
+		}
+	}()
+	for answered := 0; answered < calls && err == nil; {
+		var frame http2.Frame
+		frame, err = frames.ReadFrame()
+		if trailers, ok := frame.(*http2.HeadersFrame); ok && trailers.StreamEnded() {
+			answered++
+		}
+	}
+	known.Bug(t, err)
+}
+
+func TestCallsThatHaveEndedDoNotCountAgainstAConnectionWithASession(t *testing.T) {
+	const requestBytes = 8 << 20
+	s := startSecured(t, 1, client.InitOptions{})
+	conn := s.dial(0, withTLS(s.tls))
+	session, err := tampv1.NewTampClient(conn).Session(s.as("root"))
+	check(t, err)
+	large, request := make([]byte, requestBytes), &tampv1.SessionRequest{Session: 1}
+	check(t, session.Send(request))
+	for sent := 0; sent < 2*intake.BudgetBytes; sent += requestBytes {
+		// The node waits for the list before it refuses a stranger, so the request has arrived, and is never read.
+		err := conn.Invoke(s.as("stranger"), tampv1.Tamp_Renew_FullMethodName, codec.Encoded(large), &tampv1.Verdict{}, grpc.ForceCodecV2(codec.Codec{}))
+		if status.Code(err) != codes.Unauthenticated && !strings.Contains(status.Convert(err).Message(), "cannot check") {
+			t.Fatalf("after %d MiB: %v", sent>>20, err)
+		}
+	}
+	check(t, session.Send(request))
+}
+
+func TestWhatASessionHasHandedOverDoesNotCountAgainstItsConnection(t *testing.T) {
+	const requestBytes = 1 << 20
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	expect(t, n, 200, "", "POST", "/v1/tables", `{"name": "t", "format": "f"}`)
+	session, err := n.Session(t.Context())
+	check(t, err)
+	for id := uint64(1); id <= 2*intake.BudgetBytes/requestBytes; id++ {
+		begin := &tampv1.BeginIngestRequest{Table: strings.Repeat("t", requestBytes)}
+		check(t, session.Send(&tampv1.SessionRequest{Session: 1, Calls: []*tampv1.Call{{Id: id, Request: &tampv1.Call_BeginIngest{BeginIngest: begin}}}}))
+		_, err = session.Recv()
+		check(t, err)
 	}
 }
 

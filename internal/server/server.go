@@ -164,8 +164,8 @@ func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 }
 
 func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Server {
-	counting := []grpc.ServerOption{grpc.ChainStreamInterceptor(intake.CountCalls)}
-	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), counting, service.CheckCluster(), extra),
+	exempting := []grpc.ServerOption{grpc.ChainStreamInterceptor(intake.ExemptMembers)}
+	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), exempting, service.CheckCluster(), extra),
 		grpc.MaxConcurrentStreams(maxStreamsPerConn),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetingLimit),

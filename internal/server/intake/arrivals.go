@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,11 +16,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	frameHeaderBytes = 9
-	// gRPC puts these before each message.
-	messageHeaderBytes = 5
-)
+// gRPC puts these before each message.
+const messageHeaderBytes = 5
 
 var clientsMethods = "/" + tampv1.Tamp_ServiceDesc.ServiceName + "/"
 
@@ -37,7 +35,7 @@ type Arrivals struct {
 
 // Watch counts what arrives on a connection, of which nothing must have been read.
 func (a *Arrivals) Watch(c net.Conn) net.Conn {
-	watched := &conn{Conn: c, arrivals: a, skip: len(http2.ClientPreface)}
+	watched := &conn{Conn: c, arrivals: a, read: frames{skip: len(http2.ClientPreface)}, streams: map[uint32]int64{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.conns == nil {
@@ -70,24 +68,20 @@ type conn struct {
 	net.Conn
 	arrivals *Arrivals
 
-	// Only the reader uses these: the part of a frame's header that has come, or what remains of the frame.
-	header []byte
-	skip   int
-	isData bool
-
-	mu                sync.Mutex
-	calls             int
+	mu            sync.Mutex
+	read, written frames
+	// streams has what each open stream holds, and held is the sum.
+	streams           map[uint32]int64
+	lastStream        uint32
+	held              atomic.Int64
 	forgotten, closed bool
-	// What an abandoned call had sent cannot be told from the rest, so it counts until the connection has no calls.
-	held atomic.Int64
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	data := c.dataIn(p[:n])
 	c.mu.Lock()
-	if c.calls > 0 {
-		c.add(int64(data))
+	if !c.forgotten {
+		c.read.scan(p[:n], c.arrived)
 	}
 	closed := c.closed
 	c.mu.Unlock()
@@ -100,32 +94,46 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// dataIn returns how many of the next bytes are of messages.
-func (c *conn) dataIn(p []byte) (data int) {
-	for len(p) > 0 {
-		if c.skip > 0 {
-			n := min(c.skip, len(p))
-			if c.isData {
-				data += n
-			}
-			c.skip, p = c.skip-n, p[n:]
-			continue
-		}
-		n := min(frameHeaderBytes-len(c.header), len(p))
-		c.header, p = append(c.header, p[:n]...), p[n:]
-		if h := c.header; len(h) == frameHeaderBytes {
-			c.header, c.skip, c.isData = h[:0], int(h[0])<<16|int(h[1])<<8|int(h[2]), http2.FrameType(h[3]) == http2.FrameData
-		}
+func (c *conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	if !c.forgotten {
+		c.written.scan(p, c.leaving)
 	}
-	return data
+	c.mu.Unlock()
+	return c.Conn.Write(p)
 }
 
-// add needs the lock.
-func (c *conn) add(bytes int64) {
-	if bytes = max(bytes, -c.held.Load()); !c.forgotten {
+// arrived, leaving, add and end need the lock.
+func (c *conn) arrived(frame http2.FrameHeader, bytes int) {
+	switch {
+	case frame.Type == http2.FrameData:
+		c.add(frame.StreamID, int64(bytes))
+	case frame.Type == http2.FrameHeaders && frame.StreamID > c.lastStream:
+		c.lastStream, c.streams[frame.StreamID] = frame.StreamID, 0
+	case frame.Type == http2.FrameRSTStream:
+		c.end(frame.StreamID)
+	}
+}
+
+func (c *conn) leaving(frame http2.FrameHeader, _ int) {
+	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
+		c.end(frame.StreamID)
+	}
+}
+
+func (c *conn) add(stream uint32, bytes int64) {
+	if held, open := c.streams[stream]; open {
+		bytes = max(bytes, -held)
+		c.streams[stream] += bytes
 		c.held.Add(bytes)
 		c.arrivals.total.Add(bytes)
 	}
+}
+
+// end follows gRPC, which drops what a stream holds at its end, and what comes for it later.
+func (c *conn) end(stream uint32) {
+	c.add(stream, -c.streams[stream])
+	delete(c.streams, stream)
 }
 
 // forget needs the lock of the Arrivals.
@@ -133,8 +141,8 @@ func (c *conn) forget(closed bool) {
 	delete(c.arrivals.conns, c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.add(-c.held.Load())
-	c.forgotten, c.closed = true, c.closed || closed
+	c.arrivals.total.Add(-c.held.Swap(0))
+	c.streams, c.forgotten, c.closed = nil, true, c.closed || closed
 }
 
 func (c *conn) exempt() {
@@ -159,42 +167,45 @@ type address struct {
 func (c *conn) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr(), c} }
 
 // An Arrival is one call's part in what its connection holds. That of a connection which is not watched does nothing.
-type Arrival struct{ conn *conn }
+type Arrival struct {
+	conn   *conn
+	stream uint32
+}
 
 // ArrivalOf returns that of a gRPC call.
 func ArrivalOf(ctx context.Context) Arrival {
-	if p, ok := peer.FromContext(ctx); ok {
-		if a, ok := p.Addr.(address); ok {
-			return Arrival{a.conn}
-		}
+	c := connOf(ctx)
+	if c == nil {
+		return Arrival{}
 	}
-	return Arrival{}
+	// gRPC has no method that gives a stream's number.
+	stream := reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)).Elem().FieldByName("Stream").FieldByName("id")
+	return Arrival{c, uint32(stream.Uint())}
 }
 
-// CountCalls must be a server's first interceptor. A connection with a stream of another service than the clients' is
-// a member's. Nothing reports its messages as taken, so it is no longer counted, and is never closed here.
-func CountCalls(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	a := ArrivalOf(stream.Context())
-	if a.conn != nil && !strings.HasPrefix(info.FullMethod, clientsMethods) {
-		a.conn.exempt()
+func connOf(ctx context.Context) *conn {
+	if p, ok := peer.FromContext(ctx); ok {
+		if a, ok := p.Addr.(address); ok {
+			return a.conn
+		}
 	}
-	a.change(+1, 0)
-	defer a.change(-1, 0)
+	return nil
+}
+
+// ExemptMembers must be a server's first interceptor. A connection with a stream of another service than the clients' is
+// a member's. Nothing reports its messages as taken, so it is no longer counted, and is never closed here.
+func ExemptMembers(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if c := connOf(stream.Context()); c != nil && !strings.HasPrefix(info.FullMethod, clientsMethods) {
+		c.exempt()
+	}
 	return handler(service, stream)
 }
 
 // Taken says that gRPC has handed over a message of this size.
-func (a Arrival) Taken(bytes int) { a.change(0, -int64(bytes+messageHeaderBytes)) }
-
-func (a Arrival) change(calls int, bytes int64) {
-	c := a.conn
-	if c == nil {
-		return
+func (a Arrival) Taken(bytes int) {
+	if a.conn != nil {
+		a.conn.mu.Lock()
+		defer a.conn.mu.Unlock()
+		a.conn.add(a.stream, -int64(bytes+messageHeaderBytes))
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.calls += calls; c.calls == 0 {
-		bytes = -c.held.Load()
-	}
-	c.add(bytes)
 }

@@ -66,6 +66,34 @@ type recording struct {
 
 func (r recording) Read(p []byte) (int, error) { return r.from.Read(p) }
 
+func (recording) Write(p []byte) (int, error) { return len(p), nil }
+
+func TestAStreamCountsUntilEitherSideEndsIt(t *testing.T) {
+	arrivals := &Arrivals{Limit: 1000}
+	sent := bytes.NewBufferString(http2.ClientPreface)
+	watched := arrivals.Watch(recording{from: sent})
+	client, server := http2.NewFramer(sent, nil), http2.NewFramer(watched, nil)
+	expect := func(want int64) {
+		t.Helper()
+		if _, err := io.ReadAll(watched); err != nil || arrivals.total.Load() != want {
+			t.Fatalf("%d bytes are counted, want %d: %v", arrivals.total.Load(), want, err)
+		}
+	}
+	for _, id := range []uint32{1, 3, 5} {
+		_ = client.WriteHeaders(http2.HeadersFrameParam{StreamID: id})
+		_ = client.WriteData(id, false, make([]byte, 100))
+	}
+	expect(300)
+	_ = server.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+	_ = client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true})
+	expect(300)
+	_ = client.WriteRSTStream(3, http2.ErrCodeCancel)
+	expect(200)
+	_ = server.WriteRSTStream(5, http2.ErrCodeCancel)
+	_ = client.WriteData(5, false, make([]byte, 100))
+	expect(100)
+}
+
 func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
 	arrivals := &Arrivals{Limit: 1000, Log: slog.New(slog.DiscardHandler)}
 	open := func(messageBytes int) (Arrival, error) {
@@ -74,10 +102,10 @@ func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
 		for range 500 {
 			_ = frames.WritePing(false, [8]byte{})
 		}
+		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
 		_ = frames.WriteData(1, false, make([]byte, messageHeaderBytes+messageBytes))
 		pipe, _ := net.Pipe()
-		a := Arrival{arrivals.Watch(recording{pipe, iotest.OneByteReader(sent)}).(*conn)}
-		a.change(+1, 0)
+		a := Arrival{arrivals.Watch(recording{pipe, iotest.OneByteReader(sent)}).(*conn), 1}
 		_, err := io.ReadAll(a.conn)
 		return a, err
 	}
@@ -91,7 +119,8 @@ func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
 	if err != nil || !hog.conn.closed || served.conn.closed {
 		t.Errorf("the wrong connection was closed: %v", err)
 	}
-	if modest.change(-1, 0); arrivals.total.Load() != 0 {
+	_ = http2.NewFramer(modest.conn, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true})
+	if arrivals.total.Load() != 0 {
 		t.Errorf("%d bytes are counted with no request open", arrivals.total.Load())
 	}
 }
@@ -109,10 +138,11 @@ func TestAMembersConnectionIsNeverClosedForWhatItHasSent(t *testing.T) {
 	for method, want := range map[string]error{tampv1.Tamp_Session_FullMethodName: net.ErrClosed, "/" + wire.Peer_ServiceDesc.ServiceName + "/Stream": nil} {
 		arrivals := &Arrivals{Limit: 1000, Log: slog.New(slog.DiscardHandler)}
 		sent := bytes.NewBufferString(http2.ClientPreface)
+		_ = http2.NewFramer(sent, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
 		_ = http2.NewFramer(sent, nil).WriteData(1, false, make([]byte, 2000))
 		pipe, _ := net.Pipe()
 		watched := arrivals.Watch(recording{pipe, iotest.OneByteReader(sent)})
-		err := CountCalls(nil, streamOn{conn: watched}, &grpc.StreamServerInfo{FullMethod: method}, func(any, grpc.ServerStream) error {
+		err := ExemptMembers(nil, streamOn{conn: watched}, &grpc.StreamServerInfo{FullMethod: method}, func(any, grpc.ServerStream) error {
 			_, err := io.ReadAll(watched)
 			return err
 		})
