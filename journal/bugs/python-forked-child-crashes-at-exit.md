@@ -1,4 +1,4 @@
-# A forked process crashed or hung at its exit
+# A forked process crashed or hung at its exit (partly open)
 
 **Found** by a model, in a test of the real programs. Parent and child had both read, and the child called `sys.exit()`. The last release hangs too.
 
@@ -11,3 +11,5 @@
 **Test.** `test_a_forked_process_that_has_read_exits`.
 
 **What did not work.** Leaving out only pyarrow's handler: a static destructor joins the same threads.
+
+**Still open.** Other C libraries tell no handler the status, and nor does Python, so an early `_exit` would report a failure as success. `test_a_forked_process_that_has_read_exits_without_glibc` hides `on_exit` to show it.

@@ -10,7 +10,7 @@ A file's address at the relay is signed, and a fragment that is pickled takes it
 **Cost.** A process with pyarrow loaded, which takes about a second to start at the first `dataset()`. Each range crosses loopback, and forked processes share one relay.
 On a busy machine, six files of 32 MB took 0.57 s to read against 0.24 to 0.38. 300 small ones took 1.5 s to open against 0.6, and 0.58 s to read against 0.33.
 Damage that a scan finds is pyarrow's `OSError`, which lacks the cause if the range has under about 90 bytes. If the relay is killed, scans fail until `dataset()` is called again.
-With a filesystem that is written in Python, or in a frozen or embedded program, the relay is a thread, and such a reader still hangs. With that filesystem it always did: pyarrow alone hangs in the same way, with no Tamp (`test_polars_reads_a_stream_through_a_filesystem_of_pythons`).
+With a filesystem that is written in Python, or in a frozen program, the relay is a thread, and such a reader still hangs. With that filesystem it always did: pyarrow alone hangs in the same way, with no Tamp (`test_polars_reads_a_stream_through_a_filesystem_of_pythons`).
 
 **Tests.** `test_a_reader_that_keeps_the_gil_gets_every_stream`, and the rest of `test_relay.py`.
 

@@ -17,6 +17,7 @@ from ._aws import aws_variables, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
 from ._errors import Error
 from ._exit import note_use
+from ._forks import between_forks
 from ._known import Known
 from ._ranges import read_range
 from ._recorded import Recorded, Records, of_crc32c
@@ -74,9 +75,13 @@ class Opener:
         footer = _footer_of(file, checked.ending) if checked.ending else footer
         return checked if ticket.rows is None else _with_total(checked, footer, ticket.rows)
 
+    def _stored(self, file: File) -> pa.NativeFile:
+        with between_forks():
+            return self.filesystem.open_input_file(file.path)
+
     def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
         """Also returns the footer, where that starts, and whether the file has a seal."""
-        with self.filesystem.open_input_file(file.path) as stored:
+        with self._stored(file) as stored:
             tail, is_sealed, known = self._check(file, stored)
         footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
         ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
@@ -110,7 +115,7 @@ class Opener:
 
     def footer(self, file: File) -> pq.FileMetaData:
         """Guards against a cut answer, but compares nothing with a checksum."""
-        with self.filesystem.open_input_file(file.path) as source:
+        with self._stored(file) as source:
             end = _read(file, source, max(file.bytes - _END_BYTES, 0), min(file.bytes, _END_BYTES))
             if len(end) < (length := _seal.footer_bytes(end)) <= file.bytes:
                 end = _read(file, source, file.bytes - length, length)
@@ -196,7 +201,8 @@ def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:
 
 
 def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
-    data = read_range(source, start, count)
+    with between_forks():
+        data = read_range(source, start, count)
     if len(data) != count:
         raise _damaged(file, f"it is shorter than its {file.bytes} bytes")
     return data

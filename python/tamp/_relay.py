@@ -117,14 +117,24 @@ def _hold(port: int) -> None:
         holder.bind(("127.0.0.1", port))
 
 
-def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
+def _interpreter() -> str | None:
     """In a program that embeds Python, the executable may be the program itself."""
-    if getattr(sys, "frozen", False) or not os.path.basename(sys.executable or "").lower().startswith("python"):
+    if getattr(sys, "frozen", False):
+        return None
+    if os.path.basename(sys.executable or "").lower().startswith("python"):
+        return sys.executable
+    return os.path.join(sys.base_exec_prefix, "bin", "python{}.{}".format(*sys.version_info))
+
+
+def _start(secret: str) -> tuple["subprocess.Popen[bytes] | None", int]:
+    if not (interpreter := _interpreter()):
         return None, 0
+    # The program's order stands, or site-packages would come before the standard library.
+    paths = list(map(os.path.abspath, sys.path))
     with contextlib.suppress(OSError, RuntimeError, ValueError):
         process = subprocess.Popen(
-            [sys.executable, "-P", "-c", f"{_DETACH}import {__package__}._serving as serving; serving.main()"],
-            env=os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, [_ROOT, *sys.path]))},
+            [interpreter, "-P", "-c", f"{_DETACH}import {__package__}._serving as serving; serving.main()"],
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(paths if _ROOT in paths else [_ROOT, *paths])},
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

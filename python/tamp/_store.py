@@ -12,6 +12,7 @@ import pyarrow.fs
 
 from ._aws import aws_client, aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
+from ._forks import between_forks
 from ._nodes import Message
 from ._opening import Opener
 
@@ -100,7 +101,8 @@ class Store:
         path = f"{self.bucket}/{key}"
         try:
             self._upload(key, data)
-            stored = self.filesystem.get_file_info(path).size
+            with between_forks():
+                stored = self.filesystem.get_file_info(path).size
         except OSError as error:
             raise Error(
                 f"nothing was added, because an upload failed: {error}\n"
@@ -122,7 +124,10 @@ class Store:
                 "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
             )
         else:
-            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+            with (
+                between_forks(),
+                self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream,
+            ):
                 stream.write(data)
 
     def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:

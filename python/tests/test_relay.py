@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import pickle
 import platform
+import shutil
 import signal
 import socket
 import threading
@@ -101,6 +102,27 @@ asked.wait()
     run_apart(start + code)
 
 
+def test_the_relay_is_a_process_though_site_packages_has_a_standard_modules_name(tmp_path: Path) -> None:
+    shutil.copytree(Path(tamp.__file__).parent, tmp_path / "tamp")
+    (tmp_path / "enum.py").write_text("raise ImportError")
+    code = f"""
+import os, sys
+sys.path = [path for path in sys.path if not os.path.exists(os.path.join(path, "tamp"))] + ["{tmp_path}"]
+import tamp._relay
+print(tamp._relay._relay(apart=True).call("process_id") != os.getpid())
+"""
+    assert run_apart(code) == "True\n"
+
+
+def test_the_relay_is_a_process_in_a_program_that_embeds_python() -> None:
+    code = """
+import os, sys, tamp._relay
+sys.executable = "/nowhere/uwsgi"
+print(tamp._relay._relay(apart=True).call("process_id") != os.getpid())
+"""
+    assert run_apart(code) == "True\n"
+
+
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only it has on_exit")
 def test_a_forked_process_that_has_read_exits(start: str) -> None:
     code = """
@@ -148,6 +170,53 @@ def fork_during_a_read(*, is_new: bool) -> None:
 
 def test_a_process_that_is_forked_during_a_read_reads() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=False)") == "0\n"
+
+
+def fork_during_a_request(method: str) -> None:
+    """No relay runs yet, so the child must make an S3 client for its own."""
+    asked, forked, head = threading.Event(), threading.Event(), Gateway.do_HEAD
+
+    def put(gateway: Gateway) -> None:
+        gateway.send_response(200)
+        gateway.end_headers()
+
+    answer = {"HEAD": head, "GET": Gateway.do_GET, "PUT": put}[method]
+
+    def answer_late(gateway: Gateway) -> None:
+        if not asked.is_set():
+            asked.set()
+            forked.wait(2)
+        answer(gateway)
+
+    os.environ.update(AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
+    setattr(Gateway, f"do_{method}", answer_late)
+    with serving() as served:
+        file, served.objects["/b/new"] = served.add("k", pa.table({"k": [1]})), b""
+        store = Store({"endpoint": f"http://127.0.0.1:{served.server_port}", "bucket": "b", "region": ""})
+        opener = store.opener
+
+        def request() -> None:
+            if method == "PUT":
+                store.put("new", pa.py_buffer(b""))
+            else:
+                opener.footer(file)
+
+        def child() -> None:
+            assert store.opener.open(file, ds.ParquetFileFormat()).to_table()["k"].to_pylist() == [1]
+
+        (requesting := threading.Thread(target=request)).start()
+        asked.wait()
+        (process := multiprocessing.get_context("fork").Process(target=child)).start()
+        forked.set()
+        process.join(60)
+        print(process.exitcode)
+        process.kill()
+        requesting.join()
+
+
+@pytest.mark.parametrize("method", ["PUT", "HEAD", "GET"])
+def test_a_process_that_is_forked_during_a_request_starts_a_relay(method: str) -> None:
+    assert run_apart(f"import test_relay; test_relay.fork_during_a_request('{method}')") == "0\n"
 
 
 def test_a_fragment_outlives_the_process_that_pickled_it(start: str, tmp_path: Path) -> None:
