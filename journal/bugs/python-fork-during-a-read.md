@@ -13,4 +13,6 @@
 **A second try.** A model then found that a child still hung with its parent's client, if the parent was appending and had no relay yet: 3 of 8 did. The child made an S3 client for a relay of its own.
 A fork now waits for the package's own requests, and holds back new ones. That can delay it by up to 30 s (`test_a_process_that_is_forked_during_a_request_starts_a_relay`).
 
+**A third try.** With four busy threads in the parent, 4 of 20 children still hung. They shared its client of the relay, whose 25 connections were all in use and never came back. Forks now have an unused one of those too (`test_a_process_that_is_forked_while_every_connection_is_in_use_reads`).
+
 **Still open.** A `Client` that first uses the store in the child must make an S3 client (`test_a_process_that_is_forked_during_a_read_makes_a_new_client`), and so must a grandchild (`test_a_grandchild_that_is_forked_during_a_read_uses_the_first_client`), or a child with other keys. Python cannot hold back a scan's requests for a fork, and more spares would only move the limit down a generation.

@@ -43,8 +43,15 @@ class _Relay:
             # pyarrow keeps the GIL while it waits for its last requests.
             before_the_end(self.server.stop)
         _hold(self._port)
+        # A fork never gets back the connections that were in use, so it has a client that the parent leaves alone.
+        self._for_owner, self._for_forks = self._connect(), self._connect()
+        if self._process:
+            with contextlib.suppress(RuntimeError):  # Python is ending.
+                threading.Thread(target=self._watch_keys, name="tamp-keys", daemon=True).start()
+
+    def _connect(self) -> pa.fs.FileSystem:
         with metadata_only_if_configured():
-            self.filesystem = pa.fs.S3FileSystem(
+            return pa.fs.S3FileSystem(
                 scheme="http",
                 endpoint_override=f"127.0.0.1:{self._port}",
                 region="us-east-1",
@@ -53,9 +60,6 @@ class _Relay:
                 request_timeout=_PATIENCE_SECONDS,
                 retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
             )
-        if self._process:
-            with contextlib.suppress(RuntimeError):  # Python is ending.
-                threading.Thread(target=self._watch_keys, name="tamp-keys", daemon=True).start()
 
     def serves(self) -> bool:
         """A forked process shares its parent's relay, unless that is a thread, or it has other keys."""
@@ -92,7 +96,8 @@ class _Relay:
             _stores[store] = self, lambda: held() or _unpickled(data)
             self.renew_keys()
             self.call("add", store, Pickled(data, origin.variables), file)
-        return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", self.filesystem)
+        client = self._for_owner if self._owner == os.getpid() else self._for_forks
+        return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", client)
 
     def call(self, method: str, *arguments: Any) -> Any:
         if self.server:

@@ -172,6 +172,42 @@ def test_a_process_that_is_forked_during_a_read_reads() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=False)") == "0\n"
 
 
+def fork_while_every_connection_is_in_use() -> None:
+    connections = 25
+    asked, forked, answer = threading.Semaphore(0), threading.Event(), Gateway.do_GET
+
+    def answer_late(gateway: Gateway) -> None:
+        asked.release()
+        forked.wait()
+        answer(gateway)
+
+    with serving() as served:
+        served.socket.listen(connections)
+        file, settings = served.add("k", pa.table({"k": [1]})), {"endpoint": "http://127.0.0.1", "bucket": "b"}
+        store = Store(settings | {"region": ""}, served.filesystem)
+        fragment = store.opener.open(file, ds.ParquetFileFormat())
+        setattr(Gateway, "do_GET", answer_late)  # noqa: B010
+        readers = [threading.Thread(target=fragment.open().read) for _ in range(connections)]
+        for reader in readers:
+            reader.start()
+            asked.acquire()
+
+        def child() -> None:
+            assert store.opener.open(file, ds.ParquetFileFormat()).to_table()["k"].to_pylist() == [1]
+
+        (process := multiprocessing.get_context("fork").Process(target=child)).start()
+        forked.set()
+        process.join(60)
+        print(process.exitcode)
+        process.kill()
+        for reader in readers:
+            reader.join()
+
+
+def test_a_process_that_is_forked_while_every_connection_is_in_use_reads() -> None:
+    assert run_apart("import test_relay; test_relay.fork_while_every_connection_is_in_use()") == "0\n"
+
+
 def fork_during_a_request(method: str) -> None:
     """No relay runs yet, so the child must make an S3 client for its own."""
     asked, forked, head = threading.Event(), threading.Event(), Gateway.do_HEAD
