@@ -1,23 +1,29 @@
 package server_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Shard 1's folder is copied before an operator accepts the store, and shard 0's after.
 func TestACopyPassesOnItsSettingsButNotItsOriginalsAcceptance(t *testing.T) {
+	for _, level := range []uint32{wire.BaseLevel, wire.Level2} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { copyAcrossAnAcceptance(t, level) })
+	}
+}
+
+func copyAcrossAnAcceptance(t *testing.T, level uint32) {
 	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
 	store, dirs := storetest.Start(t).Store, []string{t.TempDir(), t.TempDir()}
@@ -34,11 +40,8 @@ func TestACopyPassesOnItsSettingsButNotItsOriginalsAcceptance(t *testing.T) {
 		return copied
 	}
 	first, second := run(dirs[0], ""), run(dirs[1], "")
-	c := connectTo(t, client.Config{}, first, second)
-	_, err := c.Init(t.Context(), client.InitOptions{Shards: 2, Replicas: 1, Settings: &tampv1.Settings{Store: store}})
-	check(t, err)
-	check(t, admin.WaitReady(t.Context(), c, first.Address, second.Address))
-	_, err = c.Configure(t.Context(), &tampv1.Settings{LeaseMs: 7000}) // Each shard has then logged its start.
+	servertest.InitAtLevel(t, level, []*servertest.Node{first, second}, 2, 1, &tampv1.Settings{Store: store})
+	_, err := first.Configure(t.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{LeaseMs: 7000}}) // Each shard has then logged its start.
 	check(t, err)
 	early := stopAndCopy(second, dirs[1])
 	second = run(dirs[1], second.Address)
@@ -49,7 +52,7 @@ func TestACopyPassesOnItsSettingsButNotItsOriginalsAcceptance(t *testing.T) {
 	second.Stop()
 	late := stopAndCopy(first, dirs[0])
 
-	run(late, first.Address)
+	first = run(late, first.Address)
 	second = run(early, second.Address)
 	waits := func(s *tampv1.NodeStatus) bool {
 		return s.GetSettings().GetStoreAccepted() != 0 && len(s.Shards) > 0 && strings.Contains(s.Shards[0].StoreTrouble, "were copied")
@@ -59,4 +62,9 @@ func TestACopyPassesOnItsSettingsButNotItsOriginalsAcceptance(t *testing.T) {
 	if status, err := second.Status(t.Context(), &tampv1.StatusRequest{}); err != nil || !waits(status) {
 		t.Errorf("shard 1 no longer waits: %v", err)
 	}
+	eventually(t, "the copy's own acceptance", func() bool {
+		_, err := first.Configure(t.Context(), &tampv1.ConfigureRequest{AcceptStore: true})
+		return err == nil
+	})
+	second.Await(t, "shard 1 to go on", func(s *tampv1.NodeStatus) bool { return s.Shards[0].StoreTrouble == "" })
 }

@@ -149,3 +149,24 @@ func countFolders(seats []*tampv1.Seat, statuses []*tampv1.NodeStatus) (copies, 
 	}
 	return copies, originals
 }
+
+var _ stamp.Member = hosted{}
+
+// FirstShardIsACopy implements stamp.Member. A member's folder counts as a copy until its shards have logged whether they are.
+func (h hosted) FirstShardIsACopy(ctx context.Context) (copied, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	led, inDoubt := false, false
+	for _, member := range h.service.Statuses(ctx) {
+		for _, shard := range member.GetShards() {
+			if shard.GetShard() != catalog.ClusterShard {
+				continue
+			}
+			inDoubt = inDoubt || member.GetCopiedFolder()
+			if shard.GetState() == tampv1.ReplicaState_REPLICA_STATE_LEADER && !shard.GetReplaying() {
+				led, copied = true, copied || stamp.WasCopied(shard.GetStoreTrouble())
+			}
+		}
+	}
+	return copied, copied || led && !inDoubt
+}

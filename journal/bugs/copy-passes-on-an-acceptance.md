@@ -9,7 +9,10 @@
 **Fix**, from level 2. The record that carries the settings says whether its sender has had a cold start since the acceptance, which then counts for nothing in the receiver either.
 Shard 0's leader logs an empty step before it first passes one on, since its cold start is logged only with a command. The watch for copies no longer stops at such an acceptance.
 
-**Cost.** If shard 0 has a cold start before another shard hears of a move, and the new store lacks that shard's stamp, the operator is asked again. Level 1 cannot carry the field, so the fix begins when the upgrade is finished.
+**Cost.** If shard 0 has a cold start before another shard hears of a move, and the new store lacks that shard's stamp, the operator is asked again.
+
+**At level 1** the record cannot carry the field, since a door of the second release would refuse it. There a shard acts on an acceptance only once shard 0's leader does not wait as a copy, and no holder of shard 0 still doubts its folder. That adds seconds to an acceptance, or up to a minute in folders that were just moved.
+Holding back the settings was rejected: reading them also passes them on, and a shard that missed a real move would stay on the old store.
 
 **A slip.** The first empty step was one that the rules refuse, so the settings were no longer passed on at all. A run of real processes showed it, and the second test now would.
 

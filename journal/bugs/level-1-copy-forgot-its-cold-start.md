@@ -10,6 +10,7 @@
 
 **Cost.** At level 1, an operator may be asked again for an acceptance that a restart interrupted.
 
-**Still open.** A copy whose own upgrade is then finished, with no cold start after that, saves snapshots of level 2 that lack the fact too. The entry that raises the level cannot save it, since replicas differ in what they know. Ending every waiting acceptance at that entry might do, and was not built. `TestACopyThatFinishesItsUpgradeInheritsNoAcceptance` shows it.
+**A second part.** A copy whose own upgrade was then finished saved snapshots of level 2 that lacked the fact too. The entry that raises the level cannot save it, since replicas differ in what they know.
+So in a shard that has ever had a cold start, that entry ends any acceptance that still waits. An operator who accepts a store just before `tamp upgrade finish` may be asked again.
 
-**Test.** `TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance`.
+**Tests.** `TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance` and `TestACopyThatFinishesItsUpgradeInheritsNoAcceptance`.

@@ -266,6 +266,19 @@ func (c *cluster) copyAtLevel1() (copied *cluster, files []string) {
 	return c, files
 }
 
+func TestACopyThatFinishesItsUpgradeInheritsNoAcceptance(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c, files := c.copyAtLevel1()
+		c.apply(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
+		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
+		c.merge()
+		c.wantAfterAWhile(kept, files...)
+		c.wantTrouble("were copied")
+		c.moveStore()
+		c.wantAfterAWhile(deleted, files...)
+	})
+}
+
 func TestAtLevel1ACopyThatLoadsASnapshotInheritsNoAcceptance(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		c, files := c.copyAtLevel1()

@@ -45,13 +45,3 @@ func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
 		known.Bug(c.T, image.unlessAfterAWhile(kept, files[0]))
 	})
 }
-
-func TestACopyThatFinishesItsUpgradeInheritsNoAcceptance(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		c, files := c.copyAtLevel1()
-		c.apply(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
-		c = start(c.T, chores.Machine{}, c.store, c.genesis, c.snapshot())
-		c.merge()
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
-	})
-}

@@ -24,7 +24,7 @@ import (
 // ErrOverridden means that a shard waits for that record. The store is the right one, and takes revocations.
 var ErrOverridden = errors.New(`an override went on without members that may still need the files in the store: if they can never run as a cluster again, say so with "tamp config set --accept-store"`)
 
-// How often a shard looks for the record.
+// How often a shard looks again for an acceptance that counts.
 const acceptanceRest = 2 * time.Second
 
 func (r Records) accepted(shard, incarnation uint32) string {

@@ -36,10 +36,15 @@ func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
 	next := c.cluster.Merge(record, c.shard)
 	accepted := next.Settings.GetStoreAccepted()
 	if record.GetAcceptanceLapsed() && next.Level >= wire.Level2 && accepted > c.Settings().GetStoreAccepted() && c.starts != nil {
-		c.starts = clone(c.starts) // A snapshot may share the old record.
-		c.starts.StoreAccepted = accepted
+		c.endAcceptance(accepted)
 	}
 	return c.setCluster(next)
+}
+
+// endAcceptance makes an acceptance count for nothing, unless the shard has acted on it.
+func (c *Catalog) endAcceptance(accepted uint64) {
+	c.starts = clone(c.starts) // A snapshot may share the old record.
+	c.starts.StoreAccepted = accepted
 }
 
 func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
@@ -69,6 +74,10 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		c.epoch++
 	}
 	if rises {
+		// Level 1 does not save whether an acceptance came before the last cold start.
+		if c.starts.GetPausedUntilMs() != 0 {
+			c.endAcceptance(next.Settings.GetStoreAccepted())
+		}
 		c.cancelReordering()
 		for t := range c.TablesAfter(0) {
 			c.touch(t) // Its digest now covers more.

@@ -97,10 +97,18 @@ func Start(t testing.TB, members int, shards, replicas uint32, settings *tampv1.
 // StartAtLevel is Start for a cluster that an earlier release may have made.
 func StartAtLevel(t testing.TB, level uint32, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: level}
 	nodes := make([]*Node, members)
 	for i := range nodes {
 		nodes[i] = StartNode(t)
+	}
+	return InitAtLevel(t, level, nodes, shards, replicas, settings)
+}
+
+// InitAtLevel makes such a cluster of nodes that are empty.
+func InitAtLevel(t testing.TB, level uint32, nodes []*Node, shards, replicas uint32, settings *tampv1.Settings) []*Node {
+	t.Helper()
+	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: level}
+	for i := range nodes {
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Address: nodes[i].Address})
 	}
 	for i, n := range nodes {
