@@ -332,7 +332,8 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 	var kept []backup.Info
 	stays := func(in backup.Info) bool { return in.Exported && !c.Exported || in.Missing() }
 	goes := func(in backup.Info) bool { return !stays(in) }
-	if whole := c.Backup != infos[0].ID.String(); whole && slices.ContainsFunc(infos, goes) {
+	parts := func(in backup.Info) bool { return c.Restored && c.Yes && len(in.RestoredAs) > 0 }
+	if whole := c.Backup != infos[0].ID.String(); whole && (slices.ContainsFunc(infos, goes) || slices.ContainsFunc(infos, parts)) {
 		kept = slices.DeleteFunc(slices.Clone(infos), goes)
 		infos = slices.DeleteFunc(infos, stays)
 	}
@@ -353,12 +354,12 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 				"keep it until nothing reads them, and then add --exported", in.ID)
 		}
 	}
-	if c.Backup != infos[0].ID.String() && !c.Yes {
+	if !c.Yes && c.Backup != infos[0].ID.String() {
 		return fmt.Errorf("nothing was deleted: this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
 			c.Backup, plural(len(infos), "backup"), infos[len(infos)-1].ID)
 	}
 	// The record of a deletion is a new object. A damaged backup cannot say how to encrypt it, and may still be deleted.
-	for _, in := range slices.Backward(infos) {
+	for _, in := range slices.Backward(slices.Concat(kept, infos)) {
 		if c.StoreEndpoint == "" {
 			break
 		}

@@ -8,7 +8,7 @@
 
 **Fix.** `tamp backup delete CLUSTER --restored` leaves a note for each cluster that was restored from a backup that it keeps. The search for forebears stops there.
 
-**Cost.** One listing for each forebear. Exports of the restored cluster's own tables still need `--cluster-gone` while that backup stays.
+**Cost.** One listing for each forebear.
 
 **A wrong guess.** Removing the mark would not do, since the restored cluster puts it back.
 

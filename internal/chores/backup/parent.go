@@ -33,7 +33,7 @@ func (w *ParentWatch) Confirm(ctx context.Context, env chores.Env, vault *Vault,
 	if err != nil || !table.GetExported() {
 		return nil //nolint:nilerr // The cluster was not restored.
 	}
-	if err := w.await(ctx, env, vault, source); err != nil {
+	if err := w.await(ctx, env, vault, genesis.GetClusterId(), source); err != nil {
 		return err
 	}
 	found, err := vault.records(genesis.GetClusterId()).HasExport(ctx, table)
@@ -49,13 +49,17 @@ func (w *ParentWatch) Expect(ctx context.Context, env chores.Env, vault *Vault, 
 	if err != nil {
 		return nil //nolint:nilerr // The cluster was not restored.
 	}
-	return w.await(ctx, env, vault, source)
+	return w.await(ctx, env, vault, genesis.GetClusterId(), source)
 }
 
 // await returns once there are stamps from after the call.
-func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, source ID) error {
+func (w *ParentWatch) await(ctx context.Context, env chores.Env, vault *Vault, cluster uint64, source ID) error {
 	// An operator who deletes that backup says that only one of the two clusters can run again.
 	if in, err := vault.Find(ctx, source); err != nil || len(in.paths) == 0 {
+		return err
+	}
+	// If it was kept for an export, a note says so.
+	if parted, err := vault.records(cluster).HasParted(ctx); parted || err != nil {
 		return err
 	}
 	result := w.waits.DoChan("", func() (any, error) {

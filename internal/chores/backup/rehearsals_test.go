@@ -262,3 +262,18 @@ func TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay(t *testing.T) 
 	r.tamp(other.move...)
 	r.tamp("config", "set", "--store-endpoint", r.Settings.Store.Endpoint)
 }
+
+func TestARestoredClusterPartsFromOneWhoseOnlyBackupIsExported(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	table, id := r.createTables(1)[0], r.tamp("backup", "create")
+	r.tamp("export", "--backup", id, "--cluster-gone")
+	must(t, r.Nodes[0].Stop())
+	restored := servertest.StartNode(t).Address
+	r.tamp("init", restored, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	r.wantFailure("nothing was deleted", "backup", "delete", id[:16], "--restored", "-c", restored)
+	if said := r.tamp("backup", "delete", id[:16], "--restored", "--yes", "-c", restored); !strings.Contains(said, "Kept "+id) {
+		t.Errorf("it said %q", said)
+	}
+	r.tamp("export", table, "-c", restored)
+	r.awaitBackups(id)
+}
