@@ -1,11 +1,13 @@
 package roster_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/known"
@@ -43,5 +45,25 @@ func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
 		image.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}})
 		image.merge()
 		known.Bug(c.T, image.unlessAfterAWhile(kept, files[0]))
+	})
+}
+
+func TestAnOverrideOfACopyThatHasRunTakesWrites(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.must(c.Stamp(c.Context(), stamp.CopiedStep(c.settled().snapshot().Stamps())))
+		c.stop()
+		c = c.overrideCopy(c.snapshot())
+		time.Sleep(aWhile)
+		write := func() error {
+			begin := &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}
+			if refusal := c.snapshot().RefuseWhileForgetful(begin).GetRefusal(); refusal != nil {
+				return errors.New(refusal.Reason)
+			}
+			return nil
+		}
+		known.Bug(c.T, write())
+		c.moveStore()
+		time.Sleep(time.Minute)
+		c.must(write())
 	})
 }
