@@ -18,6 +18,11 @@ import (
 
 // CreateTable makes a table. It also succeeds if the table exists with this very spec.
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
+	return c.CreateTableToImport(ctx, spec, "")
+}
+
+// CreateTableToImport is CreateTable, but a table that it makes can be neither read nor written until the import of this name has ended.
+func (c *Client) CreateTableToImport(ctx context.Context, spec *tampv1.TableSpec, importName string) (*tampv1.Table, error) {
 	defer c.blocks.forget(spec.GetName())
 	var table *tampv1.Table
 	// No table has this id, so the first request makes none, and only learns the last drop. A conflict after that means
@@ -27,7 +32,7 @@ func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tamp
 	var sent tries
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
 		for {
-			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID)}, sent.next())
+			table, err = n.CreateTable(ctx, &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(droppedID), ImportName: importName}, sent.next())
 			switch refusal := refusalOf(err); {
 			case droppedID == asking && refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT:
 				return err

@@ -281,7 +281,7 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 	if t.id == 0 {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		table, err := conn.CreateTable(ctx, t.Spec)
+		table, err := conn.CreateTableToImport(ctx, t.Spec, t.importName)
 		if err != nil {
 			return err
 		}

@@ -49,7 +49,7 @@ func overlay[M any, P interface {
 	return out
 }
 
-func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
+func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	t := c.byName[spec.GetName()]
 	switch {
@@ -63,6 +63,9 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec) *wire.Outcome {
 	case t == nil:
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), spec)
+		if importName != "" && c.AtLevel2() {
+			t.importing, t.importName = true, importName
+		}
 		c.name(t)
 	}
 	return &wire.Outcome{Table: t.Info()}

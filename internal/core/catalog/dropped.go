@@ -24,7 +24,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 		outcome.NameDropped = c.droppedIDs[name] != 0
 		return outcome
 	}
-	return c.createTable(req.GetSpec())
+	return c.createTable(req.GetSpec(), req.GetImportName())
 }
 
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.

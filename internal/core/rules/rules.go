@@ -57,7 +57,7 @@ func Check(cmd *wire.Command) error {
 	case *wire.Command_RevokeCredential:
 		return checkCredentialName(op.RevokeCredential.GetName())
 	case *wire.Command_CreateTable:
-		return CheckSpec(op.CreateTable.GetSpec())
+		return cmp.Or(CheckSpec(op.CreateTable.GetSpec()), checkText("the import's name", op.CreateTable.GetImportName(), maxLabelBytes))
 	case *wire.Command_AlterTable:
 		return checkAlter(op.AlterTable)
 	case *wire.Command_DropTable:

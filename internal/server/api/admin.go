@@ -21,7 +21,7 @@ import (
 func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableRequest) (*tampv1.Table, error) {
 	// The door may send a command more than once, so every one names the drop that it follows.
 	for droppedID := req.GetDroppedId(); ; {
-		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID)}
+		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID), ImportName: req.ImportName}
 		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: guarded}})
 		droppedID = outcome.GetRefusal().GetDroppedId()
 		if droppedID == 0 || req.DroppedId != nil {

@@ -1015,7 +1015,9 @@ type CreateTableRequest struct {
 	// The id of the last dropped table of this name, or 0, so that a delayed retry cannot undo a drop.
 	// A wrong one is a conflict, which gives the right one. So is none, while a drop of this name is remembered.
 	// Once a dropped table is forgotten, its id is the right one for other names too.
-	DroppedId     *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
+	DroppedId *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
+	// A table that this request makes starts part-way through the import of this name, so nothing reads or writes it until that ends.
+	ImportName    string `protobuf:"bytes,3,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *CreateTableRequest) GetDroppedId() uint64 {
 		return *x.DroppedId
 	}
 	return 0
+}
+
+func (x *CreateTableRequest) GetImportName() string {
+	if x != nil {
+		return x.ImportName
+	}
+	return ""
 }
 
 // What is unset or zero stays as it is.
@@ -2552,11 +2561,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x10GetTableResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\"o\n" +
+	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\"\x90\x01\n" +
 	"\x12CreateTableRequest\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
-	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01B\r\n" +
+	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
+	"\vimport_name\x18\x03 \x01(\tR\n" +
+	"importNameB\r\n" +
 	"\v_dropped_id\"\xbd\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +

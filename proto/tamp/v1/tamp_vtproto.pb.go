@@ -981,6 +981,13 @@ func (m *CreateTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ImportName) > 0 {
+		i -= len(m.ImportName)
+		copy(dAtA[i:], m.ImportName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportName)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.DroppedId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DroppedId))
 		i--
@@ -2720,6 +2727,10 @@ func (m *CreateTableRequest) SizeVT() (n int) {
 	}
 	if m.DroppedId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DroppedId))
+	}
+	l = len(m.ImportName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5429,6 +5440,38 @@ func (m *CreateTableRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DroppedId = &v
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
