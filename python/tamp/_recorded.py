@@ -107,7 +107,7 @@ class Records:
         except _ShutOutError as error:
             raise Error(
                 f"{path} cannot be checked for damage: it declares no checksum, and the store's is out of reach: "
-                f'{error.__cause__}. Put keys that can read it in the AWS_ variables, or run "tamp table merge"'
+                f"{error.__cause__}. Put keys that can read it in the AWS_ variables, or have a merge rewrite it"
             ) from error
 
     def _ask(self, path: str, size: int) -> Recorded | None:
@@ -163,7 +163,7 @@ def _recorded(head: Callable[..., dict[str, Any]], path: str, size: int) -> Reco
     if any(name.startswith("x-amz-checksum-xxhash") and value for name, value in answer.items()):
         raise Error(
             f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash, "
-            'which this package cannot compute. Run "tamp table merge"'
+            "which this package cannot compute. Have a merge rewrite it"
         )
     return None
 

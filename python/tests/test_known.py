@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
-from test_ranges import run_apart
+from test_ranges import Gateway, run_apart, serving
 from test_readable import stored
 from test_types import merged
 from test_values import create
@@ -136,3 +136,21 @@ with test_ranges.serving() as store:
     polars.DataFrame(scanner.to_reader())
 """
     run_apart(code)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow neither shows nor pickles a retry strategy")
+def test_a_scan_tries_as_often_as_its_filesystem_is_set_to(monkeypatch: pytest.MonkeyPatch) -> None:
+    answer, tries = Gateway.do_GET, []
+
+    def refuse_the_first(gateway: Gateway) -> None:
+        tries.append(gateway.path)
+        return gateway.send_error(503) if len(tries) == 1 else answer(gateway)
+
+    with serving() as store:
+        once = pa.fs.AwsStandardS3RetryStrategy(max_attempts=1)
+        store.filesystem = pa.fs.S3FileSystem(**store.filesystem.__reduce__()[1][0], retry_strategy=once)
+        fragment = store.open(store.add("k", pa.table({"k": [1]})))
+        monkeypatch.setattr(Gateway, "do_GET", refuse_the_first)
+        with contextlib.suppress(OSError):
+            fragment.to_table()
+        assert len(tries) == 1

@@ -59,7 +59,7 @@ def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(
     if algorithm == "xxhash64":
         store.algorithm, store.checksums["/b/k"] = algorithm, "AAAAAAAAAAA=-2"
     store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
-    with pytest.raises(tamp.Error, match="cannot be checked.*tamp table merge"):
+    with pytest.raises(tamp.Error, match="cannot be checked.*a merge rewrite it"):
         store.open(file)
 
 
