@@ -118,10 +118,12 @@ func notListening(err error) bool {
 // trouble words a failed question, which has no outcome to be unsure of.
 func trouble(err error) string {
 	text := strings.Trim(strings.TrimPrefix(err.Error(), client.ErrUnknown.Error()), ":; ()")
-	if address, _, _ := strings.Cut(text, ": "); notListening(err) {
+	_, ofNode, _ := strings.Cut(text, "last trouble: ")
+	address, _, _ := strings.Cut(cmp.Or(ofNode, text), ": ")
+	if notListening(err) {
 		return "nothing is listening at " + address
 	}
-	if address, _, _ := strings.Cut(text, ": "); strings.Contains(text, "server preface") {
+	if strings.Contains(text, "server preface") {
 		return address + " does not answer plain gRPC"
 	}
 	return text
