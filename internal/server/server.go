@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Secrets != nil {
 		certificate.Expiry, certificate.File = cfg.Secrets.Expiry()
 	}
-	service := api.New(n, certificate)
+	service := api.New(n, certificate, log)
 	service.CopiedFolder.Store(copied)
 	handler, err := newHandler(n, service, self)
 	if err != nil {
@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { sec.run(collecting) })
 	serving.Go(func() { service.Watch(collecting) })
 	if cfg.Secrets != nil {
-		serving.Go(func() { service.EndLostCredentials(collecting, log) })
+		serving.Go(func() { service.EndLostCredentials(collecting) })
 	}
 	serving.Go(func() { announceExpiry(collecting, certificate, log) })
 	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)

@@ -11,6 +11,7 @@ package api
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,7 @@ type Service struct {
 
 	tampv1.UnimplementedTampServer
 	node         *node.Node
+	log          *slog.Logger
 	store        roster.Connection
 	certificate  Certificate
 	leads        leadsHint
@@ -57,8 +59,8 @@ type Service struct {
 }
 
 // New returns the service of a node, which need not be in a cluster yet.
-func New(n *node.Node, certificate Certificate) *Service {
-	s := &Service{node: n, certificate: certificate}
+func New(n *node.Node, certificate Certificate, log *slog.Logger) *Service {
+	s := &Service{node: n, certificate: certificate, log: log}
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 
 // EndLostCredentials suspends such copies while this node leads shard 0, until ctx ends. A revocation would outlast
 // the making of the same credential again.
-func (s *Service) EndLostCredentials(ctx context.Context, log *slog.Logger) {
+func (s *Service) EndLostCredentials(ctx context.Context) {
 	// By shard, the incarnation of shard 0 with which its copy has been compared.
 	compared := map[uint32]uint32{}
 	ticker := time.NewTicker(lostCredentialsEvery)
@@ -42,7 +41,7 @@ func (s *Service) EndLostCredentials(ctx context.Context, log *slog.Logger) {
 			continue
 		}
 		for id := uint32(1); id < s.node.Genesis().GetShards(); id++ {
-			if compared[id] != incarnation && s.endLostCopies(ctx, id, log) {
+			if compared[id] != incarnation && s.endLostCopies(ctx, id) {
 				compared[id] = incarnation
 			}
 		}
@@ -50,7 +49,7 @@ func (s *Service) EndLostCredentials(ctx context.Context, log *slog.Logger) {
 }
 
 // endLostCopies reports whether one shard has none left.
-func (s *Service) endLostCopies(ctx context.Context, id uint32, log *slog.Logger) bool {
+func (s *Service) endLostCopies(ctx context.Context, id uint32) bool {
 	ctx, cancel := context.WithTimeout(ctx, copyLimit)
 	defer cancel()
 	// A copy is made after its original, so in this order a new credential cannot seem lost.
@@ -67,10 +66,9 @@ func (s *Service) endLostCopies(ctx context.Context, id uint32, log *slog.Logger
 		if c.Revoked || c.Suspended || known[string(c.Digest)] {
 			continue
 		}
-		if s.copyTo(ctx, id, suspended(c)) != nil {
+		if s.suspendCopy(ctx, id, c) != nil {
 			return false
 		}
-		log.Warn("suspended the copy of a credential that shard 0 has lost", "name", c.Name, "shard", id)
 	}
 	return true
 }
@@ -87,8 +85,11 @@ func suspended(c *tampv1.Credential) *tampv1.Credential {
 	return &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Suspended: true}
 }
 
-func (s *Service) copyTo(ctx context.Context, id uint32, c *tampv1.Credential) error {
-	_, err := s.exchange(ctx, 0, []door.Call{{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: c}}}})
+func (s *Service) suspendCopy(ctx context.Context, id uint32, c *tampv1.Credential) error {
+	_, err := s.exchange(ctx, 0, []door.Call{{Shard: id, Command: &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: suspended(c)}}}})
+	if err == nil {
+		s.log.Warn("suspended the copy of a credential that shard 0 has lost", "name", c.Name, "shard", id)
+	}
 	return err
 }
 
@@ -102,7 +103,7 @@ func (s *Service) withLostSuspended(ctx context.Context, copied credentialCopy, 
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), copyLimit)
 			defer cancel()
-			_ = s.copyTo(ctx, copied.shard, lost) // The next read of the copies tries again.
+			_ = s.suspendCopy(ctx, copied.shard, lost) // The next read of the copies tries again.
 		}()
 	}
 	return &tampv1.CredentialList{Credentials: list}
