@@ -6,11 +6,12 @@
 
 **Cause.** While commits came, a quarantine waited for the word of a worker that had committed. No such worker ever asked for another job.
 
-**Fix.** The wait ends once every commit for a minute has been its worker's first. A worker's second commit brings the rule back.
+**Fix.** The wait ends once, for a minute, no commit has come from a worker that was given a job after an earlier one.
+A first fix went by each worker's second commit. Another model, on real processes, showed that batch workers with two slots make one and still never come back.
 A plain limit on the wait was considered and not tried: it would let broken workers have sound runs quarantined whenever the sound workers have a backlog.
 
 **Cost.** Among such workers, a quarantine can be a minute late after a change of leader or a lull. Broken ones among them can have sound runs quarantined, as in earlier releases.
 So can broken ones in a fleet whose jobs take minutes, from a minute after a new leader's first commit until some worker commits twice.
 
-**Tests.** `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob`. `TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays` guards against ending the wait too readily.
+**Tests.** `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob` and `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJobInEachOfItsSlots`. `TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays` guards against ending the wait too readily.
 `TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob` is the expected failure for the cost.

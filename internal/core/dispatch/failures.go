@@ -43,8 +43,10 @@ type failures struct {
 	lostAt  map[string]time.Duration // When each last let a lease run out.
 	// When each last committed.
 	committedAt map[string]time.Duration
-	prunedAt    time.Duration
-	commits     uint64 // Of all workers.
+	// Those of them that have been given a job since a commit.
+	cameBack map[string]bool
+	prunedAt time.Duration
+	commits  uint64 // Of all workers.
 }
 
 type failingWorker struct {
@@ -67,7 +69,7 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	if end.Committed {
 		delete(f.lostAt, worker)
 		if f.committedAt == nil {
-			f.committedAt = map[string]time.Duration{}
+			f.committedAt, f.cameBack = map[string]time.Duration{}, map[string]bool{}
 		}
 		f.committedAt[worker] = now
 		f.commits++
@@ -106,6 +108,12 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	}
 }
 
+func (f *failures) noteGrant(worker string) {
+	if _, committed := f.committedAt[worker]; committed {
+		f.cameBack[worker] = true
+	}
+}
+
 func (f *failures) noteLoss(now time.Duration, worker string) {
 	if f.lostAt == nil {
 		f.lostAt = map[string]time.Duration{}
@@ -125,11 +133,11 @@ type lastCommit struct {
 	number uint64
 	at     time.Duration
 	worker string
-	// Since this time commits have kept coming, but each was its worker's first.
+	// Since this time commits have kept coming, but no worker of them had been given a job after a commit.
 	onlyFirstsSince time.Duration
 }
 
-// noteCommit records a commit, which is its worker's first or not.
+// noteCommit records a commit, which is of the first jobs that its worker took, or not.
 func (c *lastCommit) noteCommit(number uint64, now time.Duration, worker string, first bool) {
 	if !first || c.number == 0 || now-c.at >= failureMemory {
 		c.onlyFirstsSince = now
@@ -196,5 +204,6 @@ func (f *failures) prune(now time.Duration) {
 		longAgo := func(_ string, at time.Duration) bool { return now-at >= lossMemory }
 		maps.DeleteFunc(f.lostAt, longAgo)
 		maps.DeleteFunc(f.committedAt, longAgo)
+		maps.DeleteFunc(f.cameBack, func(worker string, _ bool) bool { _, committed := f.committedAt[worker]; return !committed })
 	}
 }

@@ -369,6 +369,32 @@ func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob(t *testing.T) {
 	}
 }
 
+func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJobInEachOfItsSlots(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
+	r.ingest("t", -1, 1, 1)
+	first := r.start()
+	bad := inputs(first)[0].GetFiles()[0].GetPath()
+	r.fail(first, failed, "")
+	for ; r.now < failureMemory+2*maxPause; r.pass(time.Second) {
+		r.ingest("t", 2*r.now.Milliseconds(), 1, 1)
+		r.ingest("t", 2*r.now.Milliseconds()+1, 1, 1)
+		var jobs []*wire.Outcome
+		for range 4 {
+			jobs = append(jobs, r.grant(r.plan(fmt.Sprint("pod", r.now))))
+		}
+		for _, job := range jobs {
+			if job != nil && inputs(job)[0].GetFiles()[0].GetPath() == bad {
+				r.fail(job, failed, "")
+			} else if job != nil {
+				r.merge(job)
+			}
+		}
+	}
+	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != 1 {
+		t.Errorf("%d runs are quarantined", quarantined)
+	}
+}
+
 func TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
 	var wrong error

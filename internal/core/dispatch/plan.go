@@ -135,6 +135,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 				g.Session, g.Call, g.Worker, g.Build = claim.GetSession(), claim.GetCall(), poll.GetWorker(), poll.GetBuild()
 				d.account(&c, claim, batch)
 				by.failing.tries(d.now, c.table.ID())
+				d.failures.noteGrant(g.Worker)
 				return g
 			}
 			d.misses++

@@ -177,11 +177,11 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 	if d.dueCut(t) != nil {
 		t.enqueue() // That may have been the last cutter.
 	}
-	_, proven := d.failures.committedAt[j.Worker()]
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
 	if end.Committed {
-		t.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), !proven)
-		t.format.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), !proven)
+		first := !d.failures.cameBack[j.Worker()]
+		t.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), first)
+		t.format.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), first)
 	}
 }
 
