@@ -19,12 +19,13 @@ const module = "github.com/quarrystone/tamp/"
 // Each package may import those listed for it, the messages and the timings.
 var core = map[string][]string{
 	"internal/core/prefetch":  {},
+	"internal/core/intact":    {},
 	"internal/core/flatmap":   {"internal/core/prefetch"},
-	"internal/core/runstore":  {"internal/core/prefetch", "internal/core/flatmap"},
+	"internal/core/runstore":  {"internal/core/intact", "internal/core/prefetch", "internal/core/flatmap"},
 	"internal/core/rules":     {"internal/core/runstore"},
-	"internal/core/garbage":   {"internal/core/prefetch", "internal/core/runstore"},
+	"internal/core/garbage":   {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore"},
 	"internal/core/cluster":   {},
-	"internal/core/catalog":   {"internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster"},
+	"internal/core/catalog":   {"internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster"},
 	"internal/core/level0":    {"internal/core/level0/wire"},
 	"internal/core/dispatch":  {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/rules", "internal/core/catalog"},

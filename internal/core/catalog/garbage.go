@@ -17,7 +17,7 @@ func (c *Catalog) indexGarbage(t *Table) {
 	if head, ok := t.garbageHead(); ok {
 		c.dueGarbage.Set(head)
 	}
-	if len(t.garbage.SavedHeld()) > 0 {
+	if t.garbage.Holds() {
 		c.holding.Set(t.table, t)
 	} else {
 		c.holding.Delete(t.table)

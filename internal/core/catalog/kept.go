@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -21,9 +22,16 @@ type keptRuns struct {
 	first, last uint64
 	// Their successor, then the runs, without keys or blobs.
 	record string
+	// Their digest when they were added.
+	sum uint64
+}
+
+func (k keptRuns) check() {
+	intact.Check("a table's records of files that backups keep", k.digest(), k.sum)
 }
 
 func (k keptRuns) parse() (by Successor, packed string) {
+	k.check()
 	r := runstore.NewReader(k.record)
 	by = r.Successor()
 	return by, r.Rest()
@@ -115,7 +123,6 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 			// Each is kept as a run of its own, with only its origin, name and size.
 			slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
 			record = runstore.AppendPartial(record, Place{}, []File{slim})
-			c.gauges.kept++
 		}
 	}
 	c.addKept(t, k, record)
@@ -128,8 +135,10 @@ func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
 	if len(record) > 0 {
 		c.touch(t)
 		k.record = string(record)
+		k.sum = k.digest()
 		t.kept, t.keptBytes = append(t.kept, k), t.keptBytes+k.bytes()
-		t.keptSum += k.digest()
+		t.keptSum += k.sum
+		c.gauges.kept += k.count()
 	}
 }
 
@@ -137,7 +146,6 @@ func (c *Catalog) loadKept(t *Table, r *snapshotReader) error {
 	saved := &wire.KeptRuns{}
 	r.message(saved)
 	c.addKept(t, keptRuns{first: saved.GetFirst(), last: saved.GetLast()}, saved.GetRecord())
-	c.gauges.kept += keptRuns{record: string(saved.GetRecord())}.count()
 	return nil
 }
 
@@ -179,7 +187,7 @@ func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
 		files += int(k.count())
 		c.touch(t)
 		t.keptBytes -= k.bytes()
-		t.keptSum -= k.digest()
+		t.keptSum -= k.sum
 	}
 	done = i == len(t.kept)
 	if files > 0 {

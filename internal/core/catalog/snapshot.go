@@ -240,6 +240,7 @@ func (w *snapshotWriter) table(im *Image) {
 	w.string("")
 	im.writeUnneeded(w)
 	for _, k := range im.kept {
+		k.check()
 		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
 	}
 }

@@ -17,13 +17,14 @@ const maxChunkBytes = 64 << 10
 
 // A Log holds a table's records in order. The zero value is empty. A copy may be read, but not changed.
 type Log struct {
-	// The records that are not held, each after its length. The tail is the end of builder, whose start may have been collected.
+	// The records that are not held, each between its length and its sum. The tail is the end of builder, whose start may have been collected.
 	chunks  []string
 	tail    string
 	builder strings.Builder
 	// The numbers of the last record that was taken off the front, and of the last of all.
 	collected, last uint64
 	held            []*wire.HeldGarbage
+	heldSums        []uint32 // One for each of held.
 	totals          Totals
 	sum             uint64
 }
@@ -34,6 +35,9 @@ type Totals struct{ Files, HeldFiles, Bytes uint64 }
 // Resume returns the start of a Log that a snapshot had, to which Append adds the rest.
 func Resume(collected uint64, held []*wire.HeldGarbage) Log {
 	l := Log{collected: collected, last: collected, held: held}
+	for _, h := range held {
+		l.heldSums = append(l.heldSums, sumOfHeld(h))
+	}
 	l.totals = l.Measure()
 	return l
 }
@@ -62,7 +66,15 @@ func (l *Log) Collected() uint64 { return l.collected }
 func (l *Log) Last() uint64 { return l.last }
 
 // SavedHeld returns the held records as a snapshot has them. They must not be changed.
-func (l *Log) SavedHeld() []*wire.HeldGarbage { return l.held }
+func (l *Log) SavedHeld() []*wire.HeldGarbage {
+	for i := range l.held {
+		l.checkHeld(i)
+	}
+	return l.held
+}
+
+// Holds reports whether any record is held.
+func (l *Log) Holds() bool { return len(l.held) > 0 }
 
 // Packed yields the numbers and the bytes of the records that are not held.
 func (l *Log) Packed(yield func(uint64, string) bool) {
@@ -74,7 +86,7 @@ func (l *Log) Packed(yield func(uint64, string) bool) {
 		}
 		for r.More() {
 			number++
-			if !yield(number, r.Text()) {
+			if packed, _ := readChecked(&r, number); !yield(number, packed) {
 				return
 			}
 		}
@@ -91,7 +103,8 @@ func (l *Log) Oldest() (Record, bool) {
 
 // Held yields the held records and their numbers.
 func (l *Log) Held(yield func(uint64, Record) bool) {
-	for _, h := range l.held {
+	for i, h := range l.held {
+		l.checkHeld(i)
 		if !yield(h.GetNumber(), Parse(string(h.GetRecord()))) {
 			return
 		}
@@ -117,7 +130,7 @@ func (l *Log) PrefetchEnd() {
 // Append adds a packed record, which has so many files and bytes.
 func (l *Log) Append(packed []byte, files, bytes uint64) {
 	length := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(packed)))
-	size := len(length) + len(packed)
+	size := len(length) + len(packed) + sumBytes
 	if l.builder.Cap()-l.builder.Len() < size {
 		if l.tail != "" {
 			l.chunks, l.tail = append(l.chunks, l.tail), ""
@@ -127,11 +140,13 @@ func (l *Log) Append(packed []byte, files, bytes uint64) {
 		l.builder.Reset()
 		l.builder.Grow(max(size, min(waiting/4, maxChunkBytes)))
 	}
+	hash := xxhash.Sum64(packed)
 	l.builder.Write(length)
 	l.builder.Write(packed)
+	l.builder.Write(binary.LittleEndian.AppendUint32(length[:0], sumOf(l.last+1, hash)))
 	l.tail = l.builder.String()[l.builder.Len()-len(l.tail)-size:]
 	l.last++
-	l.sum += xxhash.Sum64(packed)
+	l.sum += hash
 	l.totals.Files += files
 	l.totals.Bytes += bytes
 }
@@ -146,11 +161,13 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 		deleted(r)
 	}
 	var held []*wire.HeldGarbage
-	for _, h := range l.held {
+	var heldSums []uint32
+	for i, h := range l.held {
 		if _, gone := slices.BinarySearch(freed, h.GetNumber()); !gone {
-			held = append(held, h)
+			held, heldSums = append(held, h), append(heldSums, l.heldSums[i])
 			continue
 		}
+		l.checkHeld(i)
 		r := Parse(string(h.GetRecord()))
 		l.totals.HeldFiles -= r.CountFiles()
 		remove(r)
@@ -160,10 +177,11 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 			remove(Parse(packed))
 			return
 		}
-		held = append(held, &wire.HeldGarbage{Number: number, Record: []byte(packed)})
+		h := &wire.HeldGarbage{Number: number, Record: []byte(packed)}
+		held, heldSums = append(held, h), append(heldSums, sumOfHeld(h))
 		l.totals.HeldFiles += Parse(packed).CountFiles()
 	})
-	l.held = held
+	l.held, l.heldSums = held, heldSums
 }
 
 // trim takes the records up to a number off the front, and yields them.
@@ -172,8 +190,8 @@ func (l *Log) trim(through uint64, yield func(uint64, string)) {
 		r := runstore.NewReader(chunk)
 		for l.collected < through && r.More() {
 			l.collected++
-			packed := r.Text()
-			l.sum -= xxhash.Sum64String(packed)
+			packed, hash := readChecked(&r, l.collected)
+			l.sum -= hash
 			yield(l.collected, packed)
 		}
 		return r.Rest()

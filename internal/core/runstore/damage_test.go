@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/intact"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -50,7 +51,7 @@ func TestARunWithAFlippedBitIsNeverListedSavedOrCopied(t *testing.T) {
 				l := NewList()
 				damage(&l)
 				defer func() {
-					if got := recover(); got != damaged {
+					if got := recover(); got != intact.Complaint("a table's runs") {
 						t.Errorf("it ended with %v", got)
 					}
 				}()
