@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -224,4 +225,13 @@ func TestAMemberThatTookItsPlaceBackRecoversFromAnOlderDisk(t *testing.T) {
 	must(t, os.CopyFS(original.cfg.DataDir, os.DirFS(older)))
 	c.start(original)
 	c.write(original, 5)
+}
+
+func TestAMembersStatusNamesThePeersThatItCannotReach(t *testing.T) {
+	c := threeNodes(t)
+	c.check(c.nodes...)
+	c.crash(c.nodes[2])
+	c.eventually("n1 names n3", func() bool { return slices.Equal(c.nodes[0].Status().Unreached, []uint64{3}) })
+	c.start(c.nodes[2])
+	c.eventually("n1 names nobody", func() bool { return len(c.nodes[0].Status().Unreached) == 0 })
 }

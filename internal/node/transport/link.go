@@ -51,7 +51,9 @@ type link struct {
 	// heartbeats is set on the replicas' lane. That link runs while this one is connected.
 	heartbeats *link
 	connected  atomic.Bool
-	backlog    backlog
+	// down is set from the warning of an outage until its end.
+	down    atomic.Bool
+	backlog backlog
 	// silentPings counts those since the connection's last receipt.
 	silentPings atomic.Int32
 
@@ -131,6 +133,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 				l.logger.Info("peer is reachable")
 			}
 			wait, reported = minRedialWait, ""
+			l.down.Store(false)
 		})
 		if ctx.Err() != nil {
 			return
@@ -145,6 +148,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		// One line for each kind of failure, not for each attempt.
 		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
 			reported = kind
+			l.down.Store(true)
 			l.logger.Warn("peer is unreachable; redialling", "address", l.peer.address(), "cause", status.Convert(err).Message())
 		}
 		select {

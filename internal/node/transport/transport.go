@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -130,6 +131,17 @@ func (t *Transport) storedLevel() uint32 {
 func (t *Transport) allPeers() map[uint64]*peer { return *t.peers.Load() }
 
 func (t *Transport) peer(member uint64) *peer { return t.allPeers()[member] }
+
+// Unreached returns the members to which this one has had no connection for a second or more, in order.
+func (t *Transport) Unreached() (members []uint64) {
+	for id, p := range t.allPeers() {
+		if p.replica.down.Load() {
+			members = append(members, id)
+		}
+	}
+	slices.Sort(members)
+	return members
+}
 
 func (t *Transport) lost(member uint64, broken bool) {
 	if broken && t.cfg.Lost != nil {

@@ -85,20 +85,43 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 		return "cannot be judged without a leader"
 	}
 	var unsound []string
+	var sound []uint64
 	recovering := false
 	for _, other := range group {
-		if why := c.unsound(other, leader); why != "" && other != member {
+		switch why := c.unsound(other, leader); {
+		case other == member:
+		case why == "":
+			sound = append(sound, other)
+		default:
 			unsound = append(unsound, c.Placement.Name(other)+" "+why)
 			recovering = recovering || why == isRecovering
 		}
 	}
 	switch {
-	case len(group)-1-len(unsound) <= len(group)/2:
+	case len(sound) <= len(group)/2:
 		return "would lose the majority, since " + english.WordSeries(unsound, "and")
 	case recovering:
 		return "would hold up a recovery, since " + english.WordSeries(unsound, "and")
+	case !c.connected(sound, len(group)/2+1):
+		return "would lose the majority, since the other members cannot all reach each other"
 	}
 	return ""
+}
+
+// connected reports whether so many of the members all reach each other.
+func (c *cluster) connected(members []uint64, count int) bool {
+	for i, first := range members {
+		linked := slices.DeleteFunc(slices.Clone(members[i+1:]), func(other uint64) bool { return c.cutOff(first, other) || c.cutOff(other, first) })
+		if c.connected(linked, count-1) {
+			return true
+		}
+	}
+	return count <= 0
+}
+
+// cutOff reports whether a member has no connection to another that is up.
+func (c *cluster) cutOff(from, to uint64) bool {
+	return statusOf(c.ClusterStatus, to) != nil && slices.Contains(statusOf(c.ClusterStatus, from).GetUnreached(), to)
 }
 
 func (c *cluster) warn() {
@@ -130,6 +153,15 @@ func (c *cluster) warn() {
 			warn("%s is not ready: %s.", m.Name, m.Status.Unfit)
 		case len(behind[m.Id]) > 0:
 			warn("%s is behind in %s.", m.Name, shards(behind[m.Id]))
+		}
+		var unreached []string
+		for _, other := range c.Members {
+			if c.cutOff(m.Id, other.Id) {
+				unreached = append(unreached, other.Name)
+			}
+		}
+		if len(unreached) > 0 {
+			warn("%s is unable to reach %s. Its log has the cause.", m.Name, english.WordSeries(unreached, "and"))
 		}
 		for _, warning := range m.Status.GetWarnings() {
 			warn("%s %s.", m.Name, warning)

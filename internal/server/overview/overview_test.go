@@ -104,3 +104,41 @@ func TestATableWithoutALeaderIsNotSaidToBeMissing(t *testing.T) {
 		t.Fatalf("got %v, %v", status.GetDiagnosis(), err)
 	}
 }
+
+func TestAStopIsRefusedIfTheMembersThatStayCannotReachEachOther(t *testing.T) {
+	for _, c := range []struct {
+		nodes     int
+		unreached []uint64 // By n2.
+		mayStop   string
+		warning   string
+	}{
+		{3, []uint64{3}, "n2 n3", "n2 is unable to reach n3."},
+		{5, []uint64{3}, "n1 n2 n3 n4 n5", "n2 is unable to reach n3."},
+		{5, []uint64{3, 4, 5}, "n1 n2 n3 n4 n5", "n2 is unable to reach n3, n4 and n5."},
+	} {
+		genesis, all := healthy(c.nodes, 1, uint32(c.nodes))
+		all[1].Status.Unreached = c.unreached
+		status, _ := Join(genesis, placement.Initial(genesis), all, "")
+		var mayStop []string
+		for _, m := range status.Members {
+			if m.StopRisk == "" {
+				mayStop = append(mayStop, m.Name)
+			}
+		}
+		if got := strings.Join(mayStop, " "); got != c.mayStop {
+			t.Errorf("%v: %q may stop", c, got)
+		}
+		if len(status.Warnings) != 1 || !strings.HasPrefix(status.Warnings[0], c.warning) {
+			t.Errorf("%v: the warnings are %q", c, status.Warnings)
+		}
+	}
+}
+
+func TestNobodyIsSaidToBeCutOffFromAMemberThatIsDown(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	all.down(3)
+	all[1].Status.Unreached = []uint64{3}
+	if status, _ := Join(genesis, placement.Initial(genesis), all, ""); len(status.Warnings) != 1 {
+		t.Errorf("the warnings are %q", status.Warnings)
+	}
+}

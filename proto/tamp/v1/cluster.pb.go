@@ -1367,6 +1367,8 @@ type NodeStatus struct {
 	CopiedFolder bool `protobuf:"varint,197,opt,name=copied_folder,json=copiedFolder,proto3" json:"copied_folder,omitempty"`
 	// The time by this node's wall clock.
 	UnixMs int64 `protobuf:"varint,198,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The members to which this node has had no connection for a second or more. An earlier release names none.
+	Unreached []uint64 `protobuf:"varint,199,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
 	RationedCallsWaiting uint64 `protobuf:"varint,181,opt,name=rationed_calls_waiting,json=rationedCallsWaiting,proto3" json:"rationed_calls_waiting,omitempty"`
 	RationedCalls        uint64 `protobuf:"varint,182,opt,name=rationed_calls,json=rationedCalls,proto3" json:"rationed_calls,omitempty"`
@@ -1626,6 +1628,13 @@ func (x *NodeStatus) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnreached() []uint64 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetRationedCallsWaiting() uint64 {
@@ -2508,7 +2517,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf0\t\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x8f\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -2546,7 +2556,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x8e\x01 \x01(\tR\x04zone\x12\x1d\n" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x12$\n" +
 	"\rcopied_folder\x18\xc5\x01 \x01(\bR\fcopiedFolder\x12\x18\n" +
-	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x125\n" +
+	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x12\x1d\n" +
+	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
 	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
 	"\bResource\x12\x12\n" +
