@@ -27,4 +27,4 @@ On real processes, the load that found it then had slowest results of 1.6, 4.4 a
 **Tests.** `TestALeaderIsElectedAndKeptOverRoundTripsLongerThanALease`, `TestVotesDoNotSplitTimeAfterTimeOverLongRoundTrips`, and the guard `TestANewLeaderThatHearsNoReplyOverLongRoundTripsResignsAndAnswersNoRead`.
 
 **Still open.** At 380 ms a failover can pass 3 s: `TestKnownBugAFailoverOverVeryLongRoundTripsTakesOverThreeSeconds`. The silence, pre-vote, vote, first entry and a commit need about 2 s there, and one split vote adds two more round trips.
-Spacing the successors by the measured round trip would avoid that, but followers do not measure it. From reading, and not run: a link has 1.2 s to connect, which with TLS is about four round trips, and a door gives up a leader whose echo takes 750 ms.
+Spacing the successors by the measured round trip would avoid that, but followers do not measure it. [Connecting with TLS](tls-never-connected-over-long-round-trips.md) has its own limit. From reading, and not run: a door gives up a leader whose echo takes 750 ms.

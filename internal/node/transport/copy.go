@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -111,7 +112,23 @@ func Join(ctx context.Context, address string, request *wire.JoinRequest, option
 		return nil, err
 	}
 	defer conn.Close()
+	if err := awaitHandshakes(ctx, conn); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	return wire.NewPeerClient(conn).Join(ctx, request)
+}
+
+// awaitHandshakes keeps the round trips that open a connection from using up a call's time. If it fails to open, the call says why.
+func awaitHandshakes(ctx context.Context, conn *grpc.ClientConn) error {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	for state := conn.GetState(); state == connectivity.Idle || state == connectivity.Connecting; state = conn.GetState() {
+		conn.Connect()
+		if !conn.WaitForStateChange(ctx, state) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil
 }

@@ -179,6 +179,8 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 	var first *wire.Receipt
 	stream, err := wire.NewPeerClient(conn).Carry(ctx)
 	if err == nil {
+		// The peer has answered the handshakes, which with TLS took three round trips.
+		l.silentPings.Store(0)
 		// A failed Send says only EOF. Recv has the cause.
 		_ = stream.Send(&wire.Parcel{Greeting: l.peer.greeting(), Lane: l.lane})
 		first, err = stream.Recv()
