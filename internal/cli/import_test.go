@@ -393,28 +393,35 @@ func TestAtLevel1AnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
 	r.expect("Imported 2,000 files", text, "import", "-")
 }
 
-func TestAnImportThatEndsJustAfterItMadeItsTableLeavesThatClosed(t *testing.T) {
-	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+// endAfterMakingTable runs an import of "old/0" that makes its table and adds nothing.
+func (r importRig) endAfterMakingTable(text string, level uint32) *client.Client {
+	r.Helper()
 	r.expect("Imported 1 file", manifestOf("other", 0, 1), "import", "-")
 	c, err := client.New(client.Config{Addresses: []string{r.address}})
 	if err != nil {
-		t.Fatal(err)
+		r.Fatal(err)
 	}
-	defer c.Close()
-	conn := &connection{Client: c, timeout: time.Minute, node: &tampv1.NodeStatus{StoredLevel: wire.Level2}}
-	text := manifestOf("t", 0, 1)
-	tables, _, err := (&importCmd{Manifest: "-"}).read(t.Context(), &console{stdin: strings.NewReader(text)}, conn)
+	r.Cleanup(func() { _ = c.Close() })
+	conn := &connection{Client: c, timeout: time.Minute, node: &tampv1.NodeStatus{StoredLevel: level}}
+	tables, _, err := (&importCmd{Manifest: "-"}).read(r.Context(), &console{stdin: strings.NewReader(text)}, conn)
 	if err == nil {
-		err = tables[0].find(t.Context(), conn)
+		err = tables[0].find(r.Context(), conn)
 	}
 	if err != nil {
-		t.Fatal(err)
+		r.Fatal(err)
 	}
 	// Its first run is refused, since the other table has the path.
 	tables[0].fresh = tables[0].Runs
-	if err := tables[0].send(t.Context(), conn, newProgressBar(io.Discard, "", 1)); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
-		t.Fatalf("the import gives %v", err)
+	if err := tables[0].send(r.Context(), conn, newProgressBar(io.Discard, "", 1)); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
+		r.Fatalf("the import gives %v", err)
 	}
+	return c
+}
+
+func TestAnImportThatEndsJustAfterItMadeItsTableLeavesThatClosed(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
+	text := manifestOf("t", 0, 1)
+	c := r.endAfterMakingTable(text, wire.Level2)
 	r.expect("unfinished", "", "files", "t")
 	if _, err := c.BeginIngest(t.Context(), "t"); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
 		t.Errorf("a write gives %v", err)

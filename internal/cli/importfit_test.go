@@ -145,3 +145,15 @@ func TestKnownBugAtLevel1AnOverlappingManifestEndsAnImport(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestKnownBugAtLevel1AnImportThatEndsJustAfterItMadeItsTableLeavesThatOpen(t *testing.T) {
+	r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
+	r.endAfterMakingTable(manifestOf("t", 0, 1), wire.BaseLevel)
+	var wrong error
+	if _, err := r.run("", "files", "t"); err == nil {
+		wrong = errors.New("a table whose import is unfinished is listed as empty")
+	} else if !strings.Contains(err.Error(), "unfinished") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}

@@ -16,6 +16,6 @@ A move with that flag that was typed twice removed the note that keeps the origi
 
 **Cost.** A field in the settings, at level 2. A real cluster that was copied or overridden, and then moved with `--allow-missing`, needs `--accept-store` before its next move.
 
-**Limit.** At level 1 the notes are still all that there is. `--allow-missing` can still take a copy back by way of a third store.
+**Limit.** At level 1 the notes are still all that there is. `--allow-missing` can still take a copy back by way of a third store: `TestKnownBugACopyReturnsToItsOriginalsStoreThroughAThird`.
 
 **Test.** `TestACopyDoesNotReturnToAStoreThatTookNoNoteOfItsLeaving`, `TestARehearsedOverrideDoesNotReturnToItsOriginalsStore`, `TestARehearsalsRepeatedMoveIsNoAcceptance`, `TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing`, `TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay`.

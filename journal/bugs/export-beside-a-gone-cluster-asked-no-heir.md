@@ -12,4 +12,6 @@
 
 **Rejected.** Failing if one is silent. A drill that was cleared away leaves the same stamps as a cluster that is stopped, so the export could never succeed.
 
+**Limit.** So a restored cluster that is stopped during the export still misses the rollback: `TestKnownBugAStoppedHeirMissesARollbackThatTakesAnExportOfItsGoneParentsBackup`.
+
 **Test.** `TestARestoredClusterNoticesARollbackThatTakesAnExportOfItsGoneParentsBackup`.

@@ -10,6 +10,6 @@
 
 **Cost.** A field in the request, which is heeded at level 2, and `CreateTableToImport` in the Go client.
 
-**Limit.** At level 1 the gap remains.
+**Limit.** At level 1 the gap remains: `TestKnownBugAtLevel1AnImportThatEndsJustAfterItMadeItsTableLeavesThatOpen`.
 
 **Test.** `TestAnImportThatEndsJustAfterItMadeItsTableLeavesThatClosed`.

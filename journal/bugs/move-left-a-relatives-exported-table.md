@@ -10,6 +10,6 @@
 
 **Cost.** If a relative has exported a table, a move lists the old store's whole root once. It also asks for that table's garbage, and for the files of a stranger's table of the same id.
 
-**Limit.** Nothing names the files if the old store is down, or if only the relative imported them.
+**Limit.** Nothing names the files if the old store is down, or if only the relative imported them. `TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles` shows the first.
 
 **Test.** `TestAMoveIsRefusedWithoutTheFilesOfARelativesExportedTable`.

@@ -21,5 +21,7 @@ that a door makes: a retry through a door of the other release would be invalid 
 
 **Cost.** 8 more bytes for each remembered commit, and a second pass over a numbered result's files. A writer that replays from far back must handle the new verdict.
 
+**Limit.** At level 1, other rows can still be a duplicate: `TestKnownBugAtLevel1OtherRowsUnderAUsedSequenceAreADuplicate`.
+
 **Tests.** `TestAClosedTokenAnswersForOnlyTheResultThatClosedIt`, `TestOnlyAReplayThatIsKnownToBeAlikeIsADuplicate`,
 `TestVerdictsAndSummariesOfLevel1StillAnswer`, and Python's `test_other_rows_under_a_used_sequence_are_an_error`. The history checker no longer excuses old steps.

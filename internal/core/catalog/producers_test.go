@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -129,6 +131,17 @@ func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
 	c.wantVerdict(t, "other rows", c.step(1, "a", withDigests(2)), invalidKind)
 	c.wantVerdict(t, "rows whose cells are not remembered", c.step(1, "b", withDigests(1)), usedKind)
 	c.wantVerdict(t, "a replay of the next step", c.step(2, "a", withDigests(2)), duplicateKind)
+}
+
+func TestKnownBugAtLevel1OtherRowsUnderAUsedSequenceAreADuplicate(t *testing.T) {
+	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	c.wantVerdict(t, "a step", c.step(1, "a", withChecksums(7)), committedKind)
+	var wrong error
+	if c.do(commitOf(c.step(1, "a", withChecksums(8)))).GetVerdict().GetKind() == duplicateKind {
+		wrong = errors.New("rows that were never saved are called a duplicate")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestAResentDuplicateOfLevel1IsADuplicate(t *testing.T) {

@@ -1,0 +1,65 @@
+package backup_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+)
+
+func TestKnownBugACopyReturnsToItsOriginalsStoreThroughAThird(t *testing.T) {
+	r := startCopy(t)
+	second, third := r.otherStore(), r.otherStore()
+	second.copyUnder("tamp/")
+	third.copyUnder("tamp/")
+	r.tamp(second.move...)
+	r.tamp(slices.Concat(third.move, []string{"--allow-missing"})...)
+	var wrong error
+	if _, err := run(r.ctx, "", "config", "set", "--allow-missing", "--store-endpoint", r.Settings.Store.Endpoint); err == nil {
+		r.tamp("backup", "create")
+		wrong = errors.New("a copy that nobody has accepted takes its original's store for its own")
+	} else if !strings.Contains(err.Error(), "a copy of this cluster") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	var down atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := down.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	table := r.createTables(1)[0]
+	r.write([]string{table}, 1)
+	id, inherited, drill := r.tamp("backup", "create"), r.stored()[0], servertest.StartNode(t).Address
+	r.tamp("init", drill, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	_, err := run(r.ctx, `{"key": "a", "value": "b"}`, "put", table, "-c", drill)
+	must(t, err)
+	written := slices.DeleteFunc(r.stored(), func(path string) bool { return path == inherited })[0]
+	r.tamp("pause", table, "--merging", "--deleting", "-c", drill)
+	r.tamp("export", table, "-c", drill)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.remove(other.Store, written)
+	r.wantFailure(written, other.move...)
+
+	down.Store(true)
+	var wrong error
+	if _, err := run(r.ctx, "", other.move...); err == nil {
+		wrong = errors.New("the cluster moved to a store that lacks an exported file")
+	} else if !strings.Contains(err.Error(), "exported") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}
