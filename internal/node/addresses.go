@@ -45,11 +45,17 @@ func unixMs() uint64 { return uint64(max(0, time.Now().UnixMilli())) }
 // claimPlace is for a member that starts with --advertise. It announces a new address once no peer reaches another process as this member.
 // If it has been replaced, and its replacement has stopped, it takes its place back. For that it asks only until some peer has
 // answered, so a later restart of the replacement changes nothing.
+// If nobody answers, it announces the address all the same, since all may have moved. A refusal then withdraws it.
 func (n *Node) claimPlace(m *member, address string) {
+	former, settled := m.addresses.Own(), false
 	for {
 		replies, err := n.askWhetherVacant(m.addresses, m.genesis, m.id, m.transport.Process(m.id))
 		if err == nil && n.ctx.Err() == nil {
 			m.addresses.Settle(address, unixMs())
+			settled = true
+		} else if settled && transport.FoundAnotherProcess(err) {
+			m.addresses.Withdraw(former)
+			settled = false
 		}
 		for _, reply := range replies {
 			m.addresses.Reclaim(reply.Moves)

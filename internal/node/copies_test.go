@@ -1,14 +1,21 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -234,4 +241,93 @@ func TestAMembersStatusNamesThePeersThatItCannotReach(t *testing.T) {
 	c.eventually("n1 names n3", func() bool { return slices.Equal(c.nodes[0].Status().Unreached, []uint64{3}) })
 	c.start(c.nodes[2])
 	c.eventually("n1 names nobody", func() bool { return len(c.nodes[0].Status().Unreached) == 0 })
+}
+
+func TestAWipedMemberRecoversThoughItJoinsThroughAReplacedMachine(t *testing.T) {
+	c := threeNodes(t)
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	wiped, replaced := c.nodes[1], c.nodes[2]
+	c.crash(replaced)
+	successor, _ := c.twin(replaced)
+	successor.cfg.Advertise = successor.member.Address
+	c.start(successor)
+	c.check(successor)
+	c.crash(wiped)
+	wiped.cfg.Advertise = wiped.member.Address
+	c.start(wiped)
+	c.eventually("n1 has heard n2's address", func() bool { return len(c.nodes[0].Node.member.Load().addresses.Moves()) == 2 })
+	c.crash(wiped)
+	must(t, os.RemoveAll(wiped.cfg.DataDir))
+	c.reboot(wiped)
+	wiped.cfg.Advertise, wiped.cfg.Join = "", []string{replaced.member.Address}
+	c.start(replaced, wiped)
+	c.write(wiped, 5)
+	c.check(wiped)
+}
+
+// lateCopy starts a copy of n2's folder beside n2, with an address of its own and no network. connect gives it one.
+func (c *testCluster) lateCopy() (twin *testNode, connect func()) {
+	c.needMarkers()
+	c.write(c.nodes[0], 5)
+	c.check(c.nodes...)
+	original := c.nodes[1]
+	twin, _ = c.twin(original)
+	c.crash(original)
+	must(c.t, os.CopyFS(twin.cfg.DataDir, os.DirFS(original.cfg.DataDir)))
+	c.start(original)
+	var connected atomic.Bool
+	twin.cfg.Advertise = twin.member.Address
+	twin.cfg.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if !connected.Load() {
+			return nil, errors.New("the network is down")
+		}
+		return c.dial(ctx, address)
+	})}
+	c.start(twin)
+	c.eventually("the copy has asked in vain", twin.announces)
+	return twin, func() { connected.Store(true) }
+}
+
+func (n *testNode) announces() bool { return n.AdvertisedAddress(n.ID()) == n.cfg.Advertise }
+
+func TestACopyThatStartedBeforeItsNetworkWithdrawsItsAddress(t *testing.T) {
+	c := threeNodes(t)
+	twin, connect := c.lateCopy()
+	connect()
+	c.eventually("the copy withdraws its address", func() bool { return !twin.announces() })
+	c.crash(twin)
+	c.start(twin)
+	if twin.announces() {
+		t.Fatal("the copy's folder has kept the address")
+	}
+	c.crash(c.nodes[1])
+	c.eventually("the folder's move counts once the original has stopped", twin.announces)
+}
+
+func TestKnownBugACopyThatRestartsBeforeItHasANetworkKeepsItsAddress(t *testing.T) {
+	c := threeNodes(t)
+	twin, connect := c.lateCopy()
+	c.crash(twin)
+	connect()
+	c.start(twin)
+	// Both peers refuse it, so this asks once, and goes on only if it has no address.
+	asked := make(chan struct{})
+	go func() {
+		defer close(asked)
+		twin.claimPlace(twin.Node.member.Load(), twin.cfg.Advertise)
+	}()
+	c.eventually("the copy has been refused", func() bool {
+		select {
+		case <-asked:
+			return true
+		default:
+			return !twin.announces()
+		}
+	})
+	var wrong error
+	if twin.announces() {
+		wrong = errors.New("the copy still announces its address, so one dead link would evict the original")
+	}
+	known.Bug(t, wrong)
 }

@@ -14,3 +14,5 @@ The question names the asking process. Before, a member that had taken its place
 **The first fix was incomplete**, as another model found on real processes. A copied folder, or a replaced machine that had never advertised, announced its address before it asked. It now asks first.
 A node of another cluster at a dead member's address could refuse a replacement, so the question names its cluster. A member of the last release could refuse a node its own place, so a refusal that names the asker's address is ignored.
 `TestACopiedFolderAnnouncesNoAddressWhileAPeerReachesItsOriginal` and `TestOnlyAnotherProcessOfTheSameClusterKeepsAPlaceTaken` show these.
+
+So was the second, for [a copy that starts before its network](a-copy-that-started-before-its-network-evicted-its-original.md).

@@ -71,6 +71,25 @@ func (b *AddressBook) Settle(address string, unixMs uint64) {
 	}
 }
 
+// Own returns this member's latest move, or nil.
+func (b *AddressBook) Own() *wire.Move { return b.move(b.self) }
+
+// Withdraw makes an earlier move of this member, or nil, its latest again.
+func (b *AddressBook) Withdraw(former *wire.Move) {
+	b.mu.Lock()
+	withdrawn := b.moves[b.self] != former
+	if withdrawn {
+		delete(b.moves, b.self)
+		if former != nil {
+			b.moves[b.self] = former
+		}
+	}
+	b.mu.Unlock()
+	if withdrawn {
+		b.changed()
+	}
+}
+
 // HasAnnounced reports whether this member's latest move is to an address.
 func (b *AddressBook) HasAnnounced(address string) bool {
 	return b.move(b.self).GetAddress() == address
@@ -98,12 +117,14 @@ func (b *AddressBook) move(member uint64) *wire.Move {
 }
 
 // learn ignores moves of this member itself: a machine that was replaced must not pass for its successor.
-func (b *AddressBook) learn(moves ...*wire.Move) {
+func (b *AddressBook) learn(moves ...*wire.Move) { b.learnExcept(b.self, moves...) }
+
+func (b *AddressBook) learnExcept(member uint64, moves ...*wire.Move) {
 	learnt := false
 	b.mu.Lock()
 	for _, move := range moves {
 		id := move.GetMember()
-		if id != 0 && id != b.self && move.Number > b.moves[id].GetNumber() {
+		if id != 0 && id != member && move.Number > b.moves[id].GetNumber() {
 			b.moves[id], learnt = move, true
 		}
 	}

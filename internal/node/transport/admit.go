@@ -93,6 +93,39 @@ func (t *Transport) checkNotReplaced(g *wire.Greeting) error {
 	return nil
 }
 
+// askRefusers asks one peer that refuses this process at a time, and leaves the rest to their next refusals.
+func (t *Transport) askRefusers() {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case refuser := <-t.refusers:
+			t.recallOwnMove(refuser)
+		}
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-time.After(refusalMemory):
+		}
+	}
+}
+
+// recallOwnMove asks a peer where it takes this member to be. If that address leads to this very process, nobody
+// has replaced it: it only lacks its own move, as after a join through a machine that is out of date.
+func (t *Transport) recallOwnMove(from *peer) {
+	book, self := t.cfg.Addresses, t.cfg.ID
+	request := &wire.JoinRequest{Name: t.name(self), Process: t.process, ClusterId: t.cfg.Genesis.ClusterId}
+	reply, err := Join(t.ctx, from.address(), request, t.cfg.DialOptions)
+	if err != nil || reply.Genesis.GetClusterId() != request.ClusterId {
+		return
+	}
+	for _, move := range reply.Moves {
+		if move.Member == self && move.Number > book.Own().GetNumber() && t.processAt(t.ctx, move.Address, self) == t.process {
+			book.learnExcept(0, move)
+		}
+	}
+}
+
 // callBack outlasts the caller's patience if need be. Its result then serves the caller's next attempt.
 func (t *Transport) callBack(g *wire.Greeting) error {
 	address := t.cfg.Addresses.Address(g.From)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
@@ -143,6 +144,12 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		}
 		if silent := errors.Is(err, errSilent); silent || wait == minRedialWait {
 			failed(!silent)
+		}
+		if status.Code(err) == codes.PermissionDenied {
+			select {
+			case l.peer.refusers <- l.peer:
+			default:
+			}
 		}
 		l.discardQueue() // What waited out a failure is stale.
 		// One line for each kind of failure, not for each attempt.

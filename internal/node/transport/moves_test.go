@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -40,5 +42,25 @@ func TestAReplacedMachineIsCutOffOnceItsSuccessorIsHeardOf(t *testing.T) {
 	_ = stream.Send(&wire.Parcel{}) // Recv has the cause.
 	if _, err := stream.Recv(); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("the replaced machine got %v", err)
+	}
+}
+
+func TestAMemberTakesItsOwnMoveFromAPeerOnlyIfItLeadsToItself(t *testing.T) {
+	f := startFar(t)
+	near := f.connect(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer(ServerOptions()...)
+	wire.RegisterPeerServer(server, NewService(&far{peers: near}))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	for i, address := range []string{"127.0.0.1:0", f.address, listener.Addr().String()} {
+		f.peers.cfg.Addresses.learn(&wire.Move{Member: 1, Address: address, Number: uint64(i + 1)})
+		near.recallOwnMove(near.peer(2))
+		if own := near.cfg.Addresses.Own(); (own != nil) != (i == 2) {
+			t.Errorf("told that it is at %s, it has the move %v", address, own)
+		}
 	}
 }

@@ -174,7 +174,11 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		}
 		address := t.cfg.Addresses.Address(m.Id)
 		if found := t.processAt(ctx, address, m.Id); found != 0 && found != request.Process {
-			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
+			refusal := status.Newf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
+			if detailed, err := refusal.WithDetails(&wire.Process{ClusterId: t.cfg.Genesis.ClusterId, Member: m.Id, Id: found}); err == nil {
+				refusal = detailed
+			}
+			return nil, refusal.Err()
 		}
 		return &wire.JoinResponse{
 			Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Founding: s.receiver.Founding(m.Id),
@@ -182,6 +186,11 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		}, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; if this node is new, run `tamp node add`, and otherwise give --name the name of the member that it replaces", request.Name)
+}
+
+// FoundAnotherProcess reports whether a refusal of a Join is certain. An earlier release names no process, and may have found the asker.
+func FoundAnotherProcess(err error) bool {
+	return status.Code(err) == codes.AlreadyExists && len(status.Convert(err).Details()) > 0
 }
 
 // Identify implements wire.PeerServer.

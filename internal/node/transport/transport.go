@@ -51,6 +51,8 @@ type Transport struct {
 	// process tells this process from any other that runs, or ran, as the same member.
 	process uint64
 	peers   atomic.Pointer[map[uint64]*peer]
+	// refusers takes a peer that has refused this process, while askRefusers waits for one.
+	refusers chan *peer
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -65,15 +67,20 @@ type peer struct {
 	replica, door *link
 	calls         sharedConn
 	admission     admission
+	refusers      chan<- *peer
 	hangUp        context.CancelFunc
 }
 
 // New starts connecting to every other member.
 func New(cfg Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Transport{cfg: cfg, process: rand.Uint64() | 1, ctx: ctx, cancel: cancel}
+	t := &Transport{cfg: cfg, process: rand.Uint64() | 1, refusers: make(chan *peer), ctx: ctx, cancel: cancel}
 	t.peers.Store(&map[uint64]*peer{})
 	t.SetPlacement(cfg.Addresses.Placement())
+	// A lone replica that lacks its own move is an old copy, and has nobody to catch up from.
+	if cfg.Genesis.Replicas > 1 {
+		t.wg.Go(t.askRefusers)
+	}
 	return t
 }
 
@@ -108,6 +115,7 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 		},
 		addresses: cfg.Addresses,
 		dial:      func() (*grpc.ClientConn, error) { return Dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
+		refusers:  t.refusers,
 		hangUp:    hangUp,
 	}
 	p.calls.peer = p
