@@ -12,10 +12,11 @@ A move with that flag that was typed twice removed the note that keeps the origi
 
 **Cause.** The notes are written after the decision, with no retry, and are read only after the files are checked. To a node, `--allow-missing` is an acceptance.
 
-**Fix.** The change of settings that moves the store also says whether the cluster may be a copy, or is overridden. It then moves no further until an acceptance that names no address. With `--allow-missing` it may go on, but not to the store that it left. No refusal advises that flag to such a cluster.
+**Fix.** The change of settings that moves the store also says whether the cluster may be a copy, or is overridden. It then moves no further until an acceptance that names no address. No refusal advises `--allow-missing` to such a cluster.
+A first fix let that flag take it on to any store but the last, as from a mistyped address. It could then go back by way of a third.
 
 **Cost.** A field in the settings, at level 2. A real cluster that was copied or overridden, and then moved with `--allow-missing`, needs `--accept-store` before its next move.
 
-**Limit.** At level 1 the notes are still all that there is. `--allow-missing` can still take a copy back by way of a third store: `TestKnownBugACopyReturnsToItsOriginalsStoreThroughAThird`.
+**Limit.** At level 1 the notes are still all that there is.
 
-**Test.** `TestACopyDoesNotReturnToAStoreThatTookNoNoteOfItsLeaving`, `TestARehearsedOverrideDoesNotReturnToItsOriginalsStore`, `TestARehearsalsRepeatedMoveIsNoAcceptance`, `TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing`, `TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay`.
+**Test.** `TestACopyDoesNotReturnToItsOriginalsStoreThroughAThird`, `TestACopyDoesNotReturnToAStoreThatTookNoNoteOfItsLeaving`, `TestARehearsedOverrideDoesNotReturnToItsOriginalsStore`, `TestARehearsalsRepeatedMoveIsNoAcceptance`, `TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing`, `TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay`.

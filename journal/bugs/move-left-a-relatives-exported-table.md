@@ -11,5 +11,6 @@
 **Cost.** If a relative has exported a table, a move lists the old store's whole root once. It also asks for that table's garbage, and for the files of a stranger's table of the same id.
 
 **Limit.** Nothing names the files if the old store is down, or if only the relative imported them. `TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles` shows the first.
+No check can close it. A table that was exported after the bucket was copied leaves nothing in the new store or in the moving cluster, so both look just as if there had been no export, and then the move must go ahead. The move deletes nothing from the old store.
 
 **Test.** `TestAMoveIsRefusedWithoutTheFilesOfARelativesExportedTable`.

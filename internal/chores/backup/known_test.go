@@ -13,23 +13,6 @@ import (
 	"github.com/quarrystone/tamp/internal/server/servertest"
 )
 
-func TestKnownBugACopyReturnsToItsOriginalsStoreThroughAThird(t *testing.T) {
-	r := startCopy(t)
-	second, third := r.otherStore(), r.otherStore()
-	second.copyUnder("tamp/")
-	third.copyUnder("tamp/")
-	r.tamp(second.move...)
-	r.tamp(slices.Concat(third.move, []string{"--allow-missing"})...)
-	var wrong error
-	if _, err := run(r.ctx, "", "config", "set", "--allow-missing", "--store-endpoint", r.Settings.Store.Endpoint); err == nil {
-		r.tamp("backup", "create")
-		wrong = errors.New("a copy that nobody has accepted takes its original's store for its own")
-	} else if !strings.Contains(err.Error(), "a copy of this cluster") {
-		t.Fatal(err)
-	}
-	known.Bug(t, wrong)
-}
-
 func TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	var down atomic.Bool

@@ -253,6 +253,18 @@ func TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing(t *testing
 	wantNoAdvice("config", "set", "--allow-missing", "--store-endpoint", r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
 }
 
+func TestACopyDoesNotReturnToItsOriginalsStoreThroughAThird(t *testing.T) {
+	r := startCopy(t)
+	second, third := r.otherStore(), r.otherStore()
+	second.copyUnder("tamp/")
+	third.copyUnder("tamp/")
+	r.tamp(second.move...)
+	onward := slices.Concat(third.move, []string{"--allow-missing"})
+	r.wantFailure("a copy of this cluster", onward...)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(onward...)
+}
+
 func TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	r.tamp("backup", "create")

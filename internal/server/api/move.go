@@ -11,12 +11,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 // vetMove refuses a move to a store that lacks a file. Files go on arriving while it looks, so it then raises the fence,
@@ -66,30 +64,6 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 		change.StoreMove.AsCopy = change.StoreAccepted
 	}
 	return nil
-}
-
-// refuseReturn keeps a cluster that has moved as a copy where it is. With missing files allowed it may go on, as from a mistyped address, but not back.
-func (s *Service) refuseReturn(ctx context.Context, seen *tampv1.Settings, req *tampv1.ConfigureRequest) error {
-	to := proto.CloneOf(seen.GetStore())
-	proto.Merge(to, req.GetSettings().GetStore())
-	if req.AcceptStore && to.Endpoint != seen.GetStoreMove().GetFrom().GetEndpoint() && !s.wasLeftAsCopy(ctx, seen, to) {
-		return nil
-	}
-	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(to.Endpoint, formerStore))
-}
-
-// wasLeftAsCopy reports whether a store answers, and has the note of the cluster's latest move.
-func (s *Service) wasLeftAsCopy(ctx context.Context, seen *tampv1.Settings, config *tampv1.Store) bool {
-	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
-	defer cancel()
-	store, err := s3store.Open(config)
-	if err != nil {
-		return false
-	}
-	defer store.Close()
-	records := stamp.Records{Store: store, Root: seen.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
-	left, _ := records.HasCopyLeft(ctx, seen.GetStoreMove().GetRevision(), seen.GetStore().GetEndpoint())
-	return left
 }
 
 func movedAsCopy(settings *tampv1.Settings) bool {

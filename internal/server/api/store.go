@@ -252,10 +252,9 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 	}
 	// A request that names an endpoint may only allow missing files, so a copy stays one.
 	asCopy := endpoint != "" && movedAsCopy(seen)
+	// Any address may lead to the store that it left.
 	if moves && asCopy {
-		if err := s.refuseReturn(ctx, seen, req); err != nil {
-			return err
-		}
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(endpoint, formerStore))
 	}
 	if !req.AcceptStore {
 		if asCopy, err = s.vetMove(ctx, seen, req.Settings); err != nil {
