@@ -36,7 +36,7 @@ var core = map[string][]string{
 	"internal/core/timing":    {},
 	"internal/core/placement": {},
 	"internal/core/recovery":  {},
-	"internal/core/replica":   {"internal/core/recovery"},
+	"internal/core/replica":   {"internal/core/intact", "internal/core/recovery"},
 	"internal/core/shard":     {"internal/core/rules", "internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
 	"internal/core/door":      {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }

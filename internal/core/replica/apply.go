@@ -121,7 +121,7 @@ func (r *Replica) Apply() bool {
 
 func (r *Replica) applyNext() (extraBytes uint64) {
 	r.applier.index++
-	entry := r.log.entry(r.applier.index)
+	entry := r.log.checked(r.applier.index, r.applier.index+1)[0]
 	data := entry.GetData()
 	if len(data) == 0 {
 		return 0

@@ -28,6 +28,7 @@ type memoryLog struct {
 	// entries follow base.
 	base    position
 	entries []*pb.Entry
+	sums    []EntrySum // One for each entry.
 	// ends[i] is a running total of bytes, up to and including the entry at base.Index+i.
 	ends []uint64
 	// handed is the last index up to which the entries are those already handed to the disk.
@@ -45,6 +46,15 @@ func (l *memoryLog) at(index uint64) position {
 }
 
 func (l *memoryLog) entry(index uint64) *pb.Entry { return l.entries[index-l.base.Index-1] }
+
+// checked returns the entries from one index to before another, for a caller that uses their data.
+func (l *memoryLog) checked(lo, hi uint64) []*pb.Entry {
+	from, to := lo-l.base.Index-1, hi-l.base.Index-1
+	for i := from; i < to; i++ {
+		l.sums[i].Check(l.entries[i])
+	}
+	return slices.Clip(l.entries[from:to])
+}
 
 func (l *memoryLog) holds(p position) bool {
 	return p.Index >= l.base.Index && p.Index <= l.last().Index && l.at(p.Index) == p
@@ -67,10 +77,13 @@ func (l *memoryLog) indexBefore(index, bytes uint64) uint64 {
 
 // after returns the entries that follow an index, up to maxBytes, and at least one if there is any.
 func (l *memoryLog) after(index, maxBytes uint64) []*pb.Entry {
+	return l.checked(index+1, index+1+l.countAfter(index, maxBytes))
+}
+
+func (l *memoryLog) countAfter(index, maxBytes uint64) uint64 {
 	from := index - l.base.Index
 	ends := l.ends[from+1:]
-	n := sort.Search(len(ends), func(i int) bool { return i > 0 && ends[i]-l.ends[from] > maxBytes })
-	return slices.Clip(l.entries[from:][:n])
+	return uint64(sort.Search(len(ends), func(i int) bool { return i > 0 && ends[i]-l.ends[from] > maxBytes }))
 }
 
 // add appends entries, in place of any at the same indexes or later.
@@ -83,8 +96,9 @@ func (l *memoryLog) add(entries []*pb.Entry) {
 		panic(fmt.Sprintf("replica: entry %d does not join the log (%d, %d]", previous+1, l.base.Index, l.last().Index))
 	}
 	keep := previous - l.base.Index
-	l.entries, l.ends = append(l.entries[:keep], entries...), l.ends[:keep+1]
+	l.entries, l.sums, l.ends = append(l.entries[:keep], entries...), l.sums[:keep], l.ends[:keep+1]
 	for _, e := range entries {
+		l.sums = append(l.sums, SumOf(e))
 		l.ends = append(l.ends, l.ends[len(l.ends)-1]+uint64(len(e.GetData()))+entryOverhead)
 	}
 	l.handed = min(l.handed, previous)
@@ -93,7 +107,7 @@ func (l *memoryLog) add(entries []*pb.Entry) {
 // reset replaces the whole log with a snapshot, or with nothing if that is nil.
 func (l *memoryLog) reset(s *wire.Snapshot) {
 	l.snapshot, l.base, l.commit = s, recovery.PositionOf(s), s.GetIndex()
-	l.entries, l.ends, l.handed = nil, []uint64{0}, 0
+	l.entries, l.sums, l.ends, l.handed = nil, nil, []uint64{0}, 0
 }
 
 // dropThrough frees the entries up to an index.
@@ -104,7 +118,7 @@ func (l *memoryLog) dropThrough(index uint64) {
 	n := index - l.base.Index
 	l.base = l.at(index)
 	clear(l.entries[:n])
-	l.entries, l.ends = l.entries[n:], l.ends[n:]
+	l.entries, l.sums, l.ends = l.entries[n:], l.sums[n:], l.ends[n:]
 }
 
 // InitialState implements raft.Storage. The seats are fixed, so they are never in the log.
@@ -121,8 +135,7 @@ func (l *memoryLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= l.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.after(lo-1, maxSize)
-	return slices.Clip(entries[:min(uint64(len(entries)), hi-lo)]), nil
+	return l.checked(lo, min(hi, lo+l.countAfter(lo-1, maxSize))), nil
 }
 
 // Term implements raft.Storage.

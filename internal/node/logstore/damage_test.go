@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -81,4 +82,29 @@ func FuzzSegment(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnEntryThatChangedInMemoryIsNotWrittenAgain(t *testing.T) {
+	disk := vfs.NewMem()
+	log := mustOpen(t, folderOn(disk))
+	quiet := []byte("A")
+	must(t, log.Write(appendWrite(1, 1, quiet)))
+	quiet[0] ^= 2
+	var cause any
+	func() {
+		defer func() { cause = recover() }()
+		for i := range uint64(50) {
+			busy := appendWrite(0, i+1, make([]byte, 8<<10))
+			busy.DropThrough, busy.State.Snapshot = i, &wire.Snapshot{File: 1, Index: i}
+			must(t, log.Write(busy))
+			_, err := log.Tidy(false)
+			must(t, err)
+		}
+	}()
+	must(t, log.Close())
+	got, err := readLog(folderOn(disk))
+	must(t, err)
+	if data := string(got[1].Entries[0].Data); data != "A" || cause != intact.Complaint("a shard's log entries") {
+		t.Errorf("the disk has %q, and tidying ended with %v", data, cause)
+	}
 }

@@ -3,6 +3,7 @@ package logstore
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -20,7 +21,8 @@ type stored struct {
 
 type storedEntry struct {
 	*wire.LogEntry
-	in *wire.Segment
+	in  *wire.Segment
+	sum replica.EntrySum
 }
 
 // entryOverhead is roughly what an entry's record holds beside its data.
@@ -44,7 +46,7 @@ func (s *stored) apply(w *wire.ShardWrite, in *wire.Segment) {
 		if n := len(s.entries); n > 0 && e.Index != s.entries[n-1].Index+1 {
 			s.remove(0, n)
 		}
-		entry := storedEntry{e, in}
+		entry := storedEntry{e, in, replica.SumOf(e)}
 		s.entries, s.bytes = append(s.entries, entry), s.bytes+entry.bytes()
 	}
 	s.state, s.stateIn = w.State, in
@@ -94,6 +96,14 @@ func (s *stored) committedBytes() uint64 {
 		bytes -= e.bytes()
 	}
 	return bytes
+}
+
+// checkedEntries is logEntries for those that have lain in memory.
+func (s *stored) checkedEntries() []*wire.LogEntry {
+	for _, e := range s.entries {
+		e.sum.Check(e.LogEntry)
+	}
+	return s.logEntries()
 }
 
 func (s *stored) logEntries() []*wire.LogEntry {

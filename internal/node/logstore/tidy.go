@@ -60,7 +60,7 @@ func (l *Log) releaseOldSegments(allowed int, tight bool) (snapshot []uint32, er
 		case worthSnapshot && (holdsOld || tight && s.committedBytes() > s.state.GetSnapshot().GetBytes()/8):
 			snapshot = append(snapshot, shard)
 		case holdsOld && recordBytes < l.cfg.SegmentBytes/4: // The replicas' writes wait meanwhile, so the rest go next time.
-			record.Writes = append(record.Writes, &wire.ShardWrite{Shard: shard, Whole: true, Entries: s.logEntries(), State: s.state})
+			record.Writes = append(record.Writes, &wire.ShardWrite{Shard: shard, Whole: true, Entries: s.checkedEntries(), State: s.state})
 			recordBytes += s.bytes
 		}
 	}
