@@ -38,7 +38,11 @@ func Run(ctx context.Context, node Node, member uint64, shards uint32, log *slog
 			if !node.Leads(shard) {
 				continue
 			}
-			found := compare(replicasOf(statuses, shard), node.Hosts(shard), member)
+			replicas := replicasOf(statuses, shard)
+			found := compare(replicas, node.Hosts(shard), member)
+			if found == nil && lacksCheckpoint(replicas, member) {
+				found = &wire.Divergence{} // It is older than any result, so it undoes none. But a checkpoint follows every command.
+			}
 			if found == nil {
 				continue
 			}
@@ -99,6 +103,18 @@ func compare(replicas map[uint64]*tampv1.ShardStatus, holders []uint64, leader u
 		return nil
 	}
 	return &wire.Divergence{Members: odd, Checkpoint: number}
+}
+
+// lacksCheckpoint reports whether the leader and a replica that is level with it cannot be compared, since one has loaded
+// a snapshot and the shard has been quiet since.
+func lacksCheckpoint(replicas map[uint64]*tampv1.ShardStatus, leader uint64) bool {
+	own := replicas[leader]
+	for member, replica := range replicas {
+		if member != leader && own != nil && replica.GetAppliedIndex() == own.GetAppliedIndex() && min(len(replica.GetCheckpoints()), len(own.GetCheckpoints())) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // digestsAt returns the members' digests at a checkpoint. A replica of another incarnation may have had another log.

@@ -43,3 +43,28 @@ func TestTheReplicaThatDiffersIsNamedUntilItAgreesAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaWithNothingToCompareGetsACheckpoint(t *testing.T) {
+	with := func(applied uint64, numbers ...uint64) *tampv1.ShardStatus {
+		replica := &tampv1.ShardStatus{AppliedIndex: applied}
+		for _, number := range numbers {
+			replica.Checkpoints = append(replica.Checkpoints, &tampv1.Checkpoint{Number: number, Digest: 7})
+		}
+		return replica
+	}
+	for _, test := range []struct {
+		name          string
+		leader, other *tampv1.ShardStatus
+		want          bool
+	}{
+		{"both have the last", with(1, 1, 2), with(1, 2), false},
+		{"one is a little behind", with(2, 1, 2), with(1, 1), false},
+		{"one has loaded a snapshot", with(1, 1, 2), with(1), true},
+		{"the leader has loaded a snapshot", with(1), with(1, 1, 2), true},
+		{"one has yet to load any state", with(1, 1, 2), with(0), false},
+	} {
+		if got := lacksCheckpoint(map[uint64]*tampv1.ShardStatus{1: test.leader, 2: test.other}, 1); got != test.want {
+			t.Errorf("%s: got %v", test.name, got)
+		}
+	}
+}

@@ -32,6 +32,7 @@ type digests struct {
 	changed     []*Table
 	leases      uint64
 	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
+	activity    uint64               // The catalog's, at the last checkpoint.
 	buf         []byte
 }
 
@@ -145,7 +146,12 @@ func (c *Catalog) checkpointBefore(timeMs int64) {
 	}
 	kept := c.digests.checkpoints[max(0, len(c.digests.checkpoints)+1-keptCheckpoints):]
 	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})
+	c.digests.activity = c.activity
 }
+
+// OwesCheckpoint reports whether a command has been applied since the last checkpoint. Shard time must then go on
+// to the next, or the replicas of a shard that has fallen quiet would never be compared.
+func (c *Catalog) OwesCheckpoint() bool { return c.digests.activity != c.activity }
 
 // Diverged returns the members whose replicas were last found to differ from the others.
 func (c *Catalog) Diverged() []uint64 { return c.divergence.GetMembers() }

@@ -197,7 +197,8 @@ func (l *leader) cut() *proposal {
 	if fresh {
 		requests = l.gather()
 	}
-	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!l.catalog.HasDeadline() || !l.clock.tickDue(l.now, l.began)) {
+	needsTime := l.catalog.HasDeadline() || l.cfg.Genesis.GetReplicas() > 1 && l.catalog.OwesCheckpoint()
+	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
 		return nil
 	}
 	l.owesEntry = false
