@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -41,6 +43,45 @@ func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
 			damage(&table.kept[0])
 			if got := panicOf(func() { use(c, table) }); got != intact.Complaint("a table's records of files that backups keep") {
 				t.Errorf("with a flip in %s, being %s ended with %v", where, how, got)
+			}
+		}
+	}
+}
+
+// A name that flips may also send the search for another the wrong way.
+func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
+	const producers = 200
+	name := func(i int) string { return fmt.Sprintf("p%03d", i) }
+	complaint := intact.Complaint("a table's producers")
+	for victim := 0; victim < producers; victim += 7 {
+		for bit := range 4*8 + 1 {
+			c, table := withOneTable()
+			names := make([][]byte, producers)
+			for i := range names {
+				names[i] = []byte(name(i))
+				table.setProducer(unsafe.String(&names[i][0], 4), producer{sequence: 1})
+			}
+			if bit < 4*8 {
+				names[victim][bit/8] ^= 1 << (bit % 8)
+			} else {
+				p, _ := table.producers.Get(name(victim))
+				p.sequence ^= 2
+				table.producers.Set(name(victim), p)
+			}
+			for i := range producers {
+				var got uint64
+				if cause := panicOf(func() { got = table.Sequence(name(i)) }); got != 1 && cause != complaint {
+					t.Fatalf("with bit %d of %s flipped, %s is at %d (%v)", bit, name(victim), name(i), got, cause)
+				}
+			}
+			for how, use := range map[string]func(){
+				"listed":   func() { _ = slices.Collect(table.Image().Sequences) },
+				"restored": func() { _ = slices.Collect(table.Image().Producers) },
+				"saved":    func() { _, _ = c.Freeze().WriteTo(io.Discard) },
+			} {
+				if cause := panicOf(use); cause != complaint {
+					t.Fatalf("with bit %d of %s flipped, being %s ended with %v", bit, name(victim), how, cause)
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -22,6 +23,8 @@ type producer struct {
 	// Packed summaries: of commit 1, and of the latest commits, newest first. Those that an import or the first
 	// release made have none.
 	first, recent string
+	// Of the rest and the name, as they were set.
+	sum uint64
 }
 
 // A table has at most this many producers.
@@ -34,12 +37,43 @@ func newProducers() *btree.Map[string, producer] { return btree.NewMap[string, p
 
 func (t *tableState) setProducer(name string, p producer) {
 	hash := xxhash.Sum64String(name)
+	ofSequence, ofSummaries := mix(hash, p.sequence), p.digestOfSummaries(hash)
+	p.sum = ofSequence + ofSummaries
 	if old, had := t.producers.Set(name, p); had {
-		t.producerSum -= mix(hash, old.sequence)
-		t.summarySum -= old.digestOfSummaries(hash)
+		oldSequence := mix(hash, old.sequence)
+		t.producerSum -= oldSequence
+		t.summarySum -= old.sum - oldSequence
 	}
-	t.producerSum += mix(hash, p.sequence)
-	t.summarySum += p.digestOfSummaries(hash)
+	t.producerSum += ofSequence
+	t.summarySum += ofSummaries
+}
+
+func (p producer) check(name string) {
+	hash := xxhash.Sum64String(name)
+	intact.Check("a table's producers", mix(hash, p.sequence)+p.digestOfSummaries(hash), p.sum)
+}
+
+// producer returns the zero value for an unknown name. A search that a damaged name has misled ends beside that name.
+func (t *tableState) producer(name string) producer {
+	p, found := t.producers.Get(name)
+	if found {
+		p.check(name)
+		return p
+	}
+	checkOne := func(neighbour string, p producer) bool {
+		p.check(neighbour)
+		return false
+	}
+	t.producers.Ascend(name, checkOne)
+	t.producers.Descend(name, checkOne)
+	return producer{}
+}
+
+func (t *tableState) eachProducer(yield func(string, producer) bool) {
+	t.producers.Scan(func(name string, p producer) bool {
+		p.check(name)
+		return yield(name, p)
+	})
 }
 
 func (p producer) digestOfSummaries(nameHash uint64) uint64 {
@@ -64,7 +98,7 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	if name == "" {
 		return nil
 	}
-	p, _ := l.table.producers.Get(name)
+	p := l.table.producer(name)
 	switch {
 	case sequence > p.sequence+1:
 		return c.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", name, p.sequence, p.sequence+1, sequence))
@@ -97,7 +131,7 @@ func (c *Catalog) repeatsCommit(req *wire.Result) bool {
 	}
 	summary := c.summaryOf(req)
 	repeatsIn := func(t *Table) bool {
-		p, _ := t.producers.Get(req.Producer)
+		p := t.producer(req.Producer)
 		if req.Sequence > p.sequence {
 			return false
 		}
@@ -133,7 +167,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 	if req.Producer == "" {
 		return
 	}
-	p, _ := t.producers.Get(req.Producer)
+	p := t.producer(req.Producer)
 	kept := strings.TrimSuffix(p.recent, skipSummaries(p.recent, rememberedCommits-1))
 	c.buf = append(c.summaryOf(req).append(c.buf[:0]), kept...)
 	p.sequence, p.recent = req.Sequence, string(c.buf)
@@ -152,23 +186,20 @@ func (p producer) save(name string) *wire.Producer {
 }
 
 func loadProducer(saved *wire.Producer) producer {
-	return producer{saved.GetSequence(), string(saved.GetFirst()), string(saved.GetRecent())}
+	return producer{sequence: saved.GetSequence(), first: string(saved.GetFirst()), recent: string(saved.GetRecent())}
 }
 
 // Sequence returns a producer's last committed sequence, or 0.
-func (t *tableState) Sequence(name string) uint64 {
-	p, _ := t.producers.Get(name)
-	return p.sequence
-}
+func (t *tableState) Sequence(name string) uint64 { return t.producer(name).sequence }
 
 // Sequences yields every producer's last committed sequence, by name.
 func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
-	im.producers.Scan(func(name string, p producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.sequence}) })
+	im.eachProducer(func(name string, p producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.sequence}) })
 }
 
 // Producers is Sequences with what a replay is compared with, for an import.
 func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
-	im.producers.Scan(func(name string, p producer) bool {
+	im.eachProducer(func(name string, p producer) bool {
 		return yield(&tampv1.Sequence{Producer: name, Last: p.sequence, First: []byte(p.first), Recent: []byte(p.recent)})
 	})
 }
@@ -177,7 +208,7 @@ func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
 func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
 	for _, s := range sequences {
-		p, _ := t.producers.Get(s.GetProducer())
+		p := t.producer(s.GetProducer())
 		// A sequence that only an import has set has no summary, and is no sign of a writer.
 		last, committed := p.sequence, p.recent != "" || (p.sequence > 0 && !c.AtLevel2())
 		if s.GetLast() > last && (committed || t.lastPosition != Position(t.importedRuns)) {

@@ -227,7 +227,7 @@ func (t *tableState) header() *wire.TableHeader {
 
 func (w *snapshotWriter) table(im *Image) {
 	header := im.header()
-	im.producers.Scan(func(name string, p producer) bool {
+	im.eachProducer(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))
 		return true
 	})
