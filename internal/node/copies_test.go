@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -289,7 +290,13 @@ func (c *testCluster) lateCopy() (twin *testNode, connect func()) {
 	return twin, func() { connected.Store(true) }
 }
 
-func (n *testNode) announces() bool { return n.AdvertisedAddress(n.ID()) == n.cfg.Advertise }
+// announces reports whether a node's folder has its --advertise, so that a crash changes nothing.
+func (n *testNode) announces() bool {
+	n.savingIdentity.Lock()
+	defer n.savingIdentity.Unlock()
+	identity, _ := n.folder.Identity()
+	return slices.ContainsFunc(identity.GetMoves(), func(move *wire.Move) bool { return move.Address == n.cfg.Advertise })
+}
 
 func TestACopyThatStartedBeforeItsNetworkWithdrawsItsAddress(t *testing.T) {
 	c := threeNodes(t)
