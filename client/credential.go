@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/secret"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -88,7 +90,7 @@ func (c *Client) CreateLimitedCredential(ctx context.Context, name string, role 
 	return err
 }
 
-// ResumeCredential ends the suspension that an override puts on a listed credential. Be sure that it was never revoked.
+// ResumeCredential ends the suspension that an override puts on a credential from ListDecidedCredentials. Be sure that it was never revoked.
 func (c *Client) ResumeCredential(ctx context.Context, listed *tampv1.Credential) error {
 	_, err := change(ctx, c, tampv1.TampClient.CreateCredential,
 		&tampv1.CreateCredentialRequest{Name: listed.GetName(), Role: listed.GetRole(), Tables: listed.GetTables(), Digest: listed.GetDigest()})
@@ -105,4 +107,17 @@ func (c *Client) RevokeCredential(ctx context.Context, name string) error {
 func (c *Client) ListCredentials(ctx context.Context) ([]*tampv1.Credential, error) {
 	list, err := unary(ctx, c, tampv1.TampClient.ListCredentials, &tampv1.ListCredentialsRequest{})
 	return list.GetCredentials(), err
+}
+
+// ListDecidedCredentials is ListCredentials, but waits for shard 0. The other shards' copies may lack a credential, or have one that an override has lost.
+func (c *Client) ListDecidedCredentials(ctx context.Context) (decided []*tampv1.Credential, err error) {
+	err = c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
+		list, err := n.ListCredentials(ctx, &tampv1.ListCredentialsRequest{})
+		if list.GetFromCopies() {
+			return status.Error(codes.Unavailable, "shard 0, which decides on credentials, has no leader")
+		}
+		decided = list.GetCredentials()
+		return err
+	})
+	return decided, err
 }

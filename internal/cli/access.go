@@ -159,7 +159,7 @@ func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {
 		return usagef("name some credentials, or give --all")
 	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
-		chosen, err := conn.ListCredentials(ctx)
+		chosen, err := conn.ListDecidedCredentials(ctx)
 		if err != nil {
 			return err
 		}

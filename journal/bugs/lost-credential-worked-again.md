@@ -12,7 +12,7 @@
 That alone would lock out a credential that is newer than the lists. So at level 2 each copy names the incarnation of shard 0 that made it, and a list speaks only of incarnations that had ended.
 The tests are `TestScripts/lost-credential-late-shard`, `TestScripts/lost-credential-restarted-witness` and `TestOnlyACopyOfAnEndedIncarnationThatShard0LacksIsLost`.
 
-At first only the leader logged a suspension. When another node got there first, `TestScripts/lost-credential` waited for that line in vain, in 3 of 48 runs under load. Now every node logs it, and the script reads all their logs.
+At first only the leader logged a suspension. When another node got there first, `TestScripts/lost-credential` waited for that line in vain, in 3 of 48 runs under load. Now every node logs it, and the script reads all their logs. A second model saw that it then no longer proved the leader's part, which `TestShard0sLeaderSuspendsACopyThatItLacks` now does.
 
 **Cost.** A new field in each copy. While shard 0 is down, each read of the copies makes a call to every member, and waits up to 1 s for one that hangs.
 
