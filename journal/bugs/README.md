@@ -12,6 +12,9 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
 - [A bad run was never quarantined if each worker did one job](one-job-workers-never-got-a-run-quarantined.md)
+- [A bit that flipped in a garbage record had a live file deleted](a-flipped-bit-in-garbage-deleted-a-live-file.md)
+- [A bit that flipped in a log entry was written to disk and sent to peers](a-flipped-log-entry-was-written-and-sent.md)
+- [A bit that flipped in a producer's record was never noticed](a-flipped-producer-was-never-noticed.md)
 - [A bit that flipped in a run was served for ever](a-flipped-bit-in-a-run-was-served.md)
 - [A blocked build's result could commit](a-blocked-build-commits.md)
 - [A boot deleted a snapshot on the word of a record that might not be synced](boot-deletes-a-snapshot-too-soon.md)
@@ -43,6 +46,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
+- [A copy that started before its network evicted its original](a-copy-that-started-before-its-network-evicted-its-original.md)
 - [A copy that was accepted was stopped again by a member that looked late](accepted-copy-stopped-again.md)
 - [A copy went back to its original's store from one that was down](copy-returned-from-a-store-that-was-down.md)
 - [A copy's shard took an old acceptance from shard 0](copy-passes-on-an-acceptance.md)
@@ -68,7 +72,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A file that was written for old format options committed under new ones](a-write-under-changed-options.md)
 - [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
 - [A forked client read another file's rows](python-forked-client.md)
-- [A forked process crashed or hung at its exit](python-forked-child-crashes-at-exit.md)
+- [A forked process crashed or hung at its exit (partly open)](python-forked-child-crashes-at-exit.md)
 - [A fresh export doubled rows](second-export-doubles-rows.md)
 - [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
@@ -109,13 +113,16 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
+- [A migrated cluster moved into the bucket that its rehearsal had used](migration-into-its-rehearsals-bucket.md)
 - [A missing backup held its files, and could be neither listed nor deleted](missing-backup-could-not-be-deleted.md)
+- [A move did not look for the files of a related cluster's exported table](move-left-a-relatives-exported-table.md)
 - [A move from a store that was down looked only for the newest backup](move-from-a-dead-store-left-backups.md)
 - [A move in a copy's first second released it](move-in-a-copys-first-second.md)
 - [A move of the store brought back an export that had ended](move-brought-back-an-export.md)
 - [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
+- [A move that was retried left an export in the old store](retried-move-skipped-exports.md)
 - [A move was refused for a backup that was made meanwhile](move-refused-for-a-new-backup.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
 - [A node without secrets held unfinished requests without limit](open-node-held-unfinished-requests.md)
@@ -149,6 +156,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A restart replayed a whole purge](a-restart-replayed-a-whole-purge.md)
 - [A restore deleted the files of a later backup that was listed as missing](restore-beside-a-later-missing-backup.md)
 - [A restore forgot a missing backup](restore-forgot-a-missing-backup.md)
+- [A restored cluster could not part from one whose backups were all exported](only-backup-was-exported.md)
 - [A resume of retention trusted one fast clock](a-resume-trusted-one-fast-clock.md)
 - [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
 - [A rollback could take a drill's export unnoticed](drills-export-unconfirmed.md)
@@ -160,6 +168,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
+- [A split among the members strands healthy clients (open)](a-split-among-members-strands-clients.md)
 - [A store that is swapped under a request to delete loses the files](store-swapped-under-a-delete.md)
 - [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
 - [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
@@ -169,11 +178,13 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A table over its backlog limit could not be restored](table-restore-backlog.md)
 - [A table sorted by a UUID could not be read by key](python-uuid-key.md)
 - [A table with string views could not be filtered](python-string-views.md)
+- [A table's restore claimed its backup in the store that the cluster was leaving](claim-during-a-moves-last-look.md)
 - [A table's status said that a busy shard had no leader](status-said-no-leader-of-a-busy-one.md)
 - [A test's store lost its port to another test](test-store-loses-its-port.md)
 - [A tombstone with no room to sink was rewritten without end](a-sinking-never-stopped.md)
 - [A version with no new rows woke no follower](a-version-with-no-rows-woke-no-follower.md)
 - [A whole object's SHA256 was never compared](whole-objects-sha-not-compared.md)
+- [A wiped member that joined through a replaced machine stayed out](a-wiped-member-joined-through-a-replaced-machine.md)
 - [A write committed part-way through an import, and stranded it](a-write-inside-an-import.md)
 - [A writer could change a table's version column and types, by naming a JSON key twice](options-with-a-repeated-key.md)
 - [A writer heard the verdict of another result](verdicts-of-another-result.md)
@@ -190,6 +201,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An append made up values for a required struct or list](python-null-in-a-required-group.md)
 - [An earlier release was said to hold the files of a missing backup](old-cluster-said-to-hold-files.md)
 - [An entry that cannot be applied would stop every replica](an-entry-that-cannot-be-applied.md)
+- [An error had other words in place of an address](an-error-named-no-address.md)
 - [An error inside a PUT's 200 was taken for success](error-inside-a-200.md)
 - [An expired export that went in part freed its files](expired-export-that-went-in-part.md)
 - [An expiry that is interrupted in a full store is not finished](expiry-interrupted-in-a-full-store.md)
@@ -199,6 +211,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An export from a rehearsed override held no files](export-from-a-rehearsal.md)
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
 - [An export that an override forgot freed its files when it went missing](forgotten-export-went-missing.md)
+- [An export with `--cluster-gone` did not wait for the restored cluster](export-beside-a-gone-cluster-asked-no-heir.md)
 - [An exported backup past the count freed its files as soon as it went missing](claimed-backup-past-the-count.md)
 - [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
 - [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
@@ -206,6 +219,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An import took Parquet files that were out of order](parquet-import-out-of-order.md)
 - [An import took an sstable with deletes into an append-only table](import-deletes-into-append-only.md)
 - [An ingest into a dropped table declared its columns in the new one](columns-declared-in-a-successor.md)
+- [An interrupted import left tables that were empty and open](interrupted-import-left-open-empty-tables.md)
 - [An interrupted init could not be finished once a founder had lost its disk](init-stuck-after-a-founder-lost-its-disk.md)
 - [An old Python writer repeated an append for ever](an-old-python-writer-repeated-an-append-for-ever.md)
 - [An old data folder passed for a sound one](old-folder-forgotten.md)
@@ -213,6 +227,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An older export ended an interrupted import](an-older-export-ended-an-import.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
+- [An override of a copy that has run takes no writes](override-of-a-running-copy-takes-no-writes.md)
 - [An override on a copy deleted the original's files](override-on-a-copy.md)
 - [An override was barely checked on a member without shard 0](override-unchecked-without-shard-0.md)
 - [An unrelated cluster's old export stopped a table's deleting, and its writes after a restore](old-strangers-export.md)
@@ -225,10 +240,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Behind a gateway that shortens ranges, Python read wrong values](python-short-ranges.md)
 - [Behind a proxy, `tamp store` skipped the read-back](store-skips-the-read-back.md)
 - [Broken workers were still believed at first, and whenever they named a file](broken-workers-were-believed-too-soon.md)
+- [Calls that had ended still counted against their connection](ended-calls-counted-against-a-connection.md)
 - [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
 - [Clients' leases could leave jobs none](clients-leases-left-jobs-none.md)
 - [Copies queued behind a frozen donor](copies-queued-behind-a-frozen-donor.md)
-- [Damage to an imported file that was uploaded in parts went unseen (partly open)](import-uploaded-in-parts-is-never-checked.md)
+- [Damage to an imported file that was uploaded in parts went unseen](import-uploaded-in-parts-is-never-checked.md)
 - [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
 - [Deleted rows outlasted the purge period where no merge could reach the oldest run](deleted-rows-beyond-a-purges-reach.md)
 - [DuckDB's null array of fixed size made a table unreadable](parquet-null-array-of-duckdb.md)
@@ -262,6 +278,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [One long name kept `tamp store` from starting again](store-long-name.md)
 - [One malformed part failed a whole flush](python-one-part-sinks-a-flush.md)
 - [One unreadable backup of an unrelated cluster stopped all deleting](strangers-unreadable-backup.md)
+- [Only notes in the stores said that a rehearsal had moved](copys-move-was-known-only-to-stores.md)
 - [Parts of a large merge, its cancelling, and wide replacements stalled a shard](small-commands-that-stall-a-shard.md)
 - [Past 1,000 unfinished uploads, none was ever aborted](store-pages-of-uploads.md)
 - [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
@@ -269,11 +286,15 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Python confirmed a spent stream as an empty batch](python-spent-stream.md)
 - [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
 - [Python missed damage that came after its check of a file](python-damage-after-the-check.md)
+- [Python missed damage when it could not use the store's checksum](python-stores-checksum-out-of-reach.md)
 - [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
 - [Python opened no table once the main thread had ended](python-pool-closed-with-the-main-thread.md)
 - [Python read a sealed file one request at a time](python-sealed-file-one-request-at-a-time.md)
 - [Python's count of a newest-wins table was too high](python-count-of-overwritten-rows.md)
 - [Python's relay and its program disturbed each other](python-relay-and-its-program.md)
+- [Python's relay did not start, and polars hung (partly open)](python-relay-did-not-start.md)
+- [Python's relay read with other keys than its program, and kept old connections (partly open)](python-relay-read-with-other-keys.md)
+- [Python's scans ignore a filesystem's retry strategy (open)](python-relay-drops-a-retry-strategy.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
@@ -284,11 +305,13 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Several broken workers had sound runs quarantined](broken-workers-quarantined-sound-runs.md)
 - [Several lost shards stopped a Go client's calls to healthy ones](several-lost-shards-stop-a-client.md)
 - [Short leases slowed a Go client's clock](short-leases-slowed-a-clients-clock.md)
+- [Six of the checker's and the simulator's excuses were too wide](checker-excuses-that-were-too-wide.md)
 - [Small commits were refused with 429 if they came in chunks](chunked-commits-refused.md)
 - [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
 - [Sound files with the first layout of seal were called damaged](parquet-first-seal-refused.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
 - [Starved nodes delay results (open)](starved-nodes-delay-results.md)
+- [Status missed a dead link between followers](status-missed-a-dead-link-between-followers.md)
 - [Status said nothing of a wrong clock](status-silent-on-a-wrong-clock.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
@@ -307,6 +330,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The manual's pipe for corrections erased rows when one of its programs failed](pipe-replaces-a-cell-with-part-of-it.md)
 - [The migration dropped the end of a damaged old log in silence](migration-drops-a-damaged-tail.md)
 - [The only replica was set aside for a damaged member file](lone-replica-set-aside.md)
+- [The replicas of a quiet shard were compared after minutes, or never](quiet-shards-were-not-compared.md)
 - [The roll-up example made rows expire up to 23 hours early](rolled-up-rows-expire-early.md)
 - [The simulator took a cell for settled while its only cutter was busy](three-full-runs-seem-settled.md)
 - [The simulator took an export's note for a stamp](simulator-took-an-exports-note-for-a-stamp.md)
@@ -316,6 +340,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Two bad requests were carried out](bad-requests-carried-out.md)
 - [Two imports into one table shared one guard](two-imports-shared-one-guard.md)
 - [What an override forgot was never deleted](garbage-that-an-override-forgot.md)
+- [With TLS, members never connected over long round trips](tls-never-connected-over-long-round-trips.md)
 - [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
 - [Writers failed during a move of the store](writers-failed-during-a-move-of-the-store.md)
 - [`BeginIngest` denied a table that had just been made](a-refusal-older-than-its-call.md)
@@ -330,6 +355,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`replace` of an empty cell wrote elsewhere](python-replace-of-an-empty-cell.md)
 - [`table restore` forgot producers whose names begin with "restore "](table-restore-forgets-producers.md)
 - [`table restore` restored nothing, and said that it had](table-restore-claims-success.md)
+- [`tamp credential resume` went by the other shards' copies](resume-went-by-the-copies.md)
 - [`tamp import` died of SIGSEGV on a sound file of RocksDB](rocksdb-hash-index.md)
 - [`tamp import` took a file of RocksDB with blob values](rocksdb-blob-values.md)
 - [`tamp put --replace` moved rows that named no cell to window 0](replace-moved-rows-to-window-zero.md)
