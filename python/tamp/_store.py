@@ -10,7 +10,7 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client, aws_variables, metadata_only_if_configured, retries
+from ._aws import aws_client, aws_keys, aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
 from ._forks import between_forks
 from ._nodes import Message
@@ -47,7 +47,7 @@ class Store:
         self._given_with = None if filesystem is None else given_with
         # These are by process: one that shared a connection with its parent could read the answer to another's request.
         self._openers: dict[int, Opener] = {}
-        self._encrypting: dict[int, Any] = {}
+        self._encrypting: dict[int, tuple[dict[str, str], Any]] = {}
         # A process that is forked during a request waits for ever if it makes an S3 client. It takes this unused one.
         self._spare: Opener | None = None
         self._spare_from = 0
@@ -117,7 +117,8 @@ class Store:
 
     def _upload(self, key: str, data: pa.Buffer) -> None:
         if self._encryption and self._given is None:
-            self._upload_encrypted(key, data)
+            with between_forks():
+                self._upload_encrypted(key, data)
         elif self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
             raise Error(
                 f"nothing was added: the cluster asks for {self._encryption} encryption on each upload, which "
@@ -149,14 +150,16 @@ class Store:
 
     @property
     def _botocore(self) -> Any:
-        if os.getpid() not in self._encrypting:
-            self._encrypting.setdefault(os.getpid(), self._connect_botocore())
-        return self._encrypting[os.getpid()]
+        """botocore reads the environment's keys only when a client is made."""
+        keys, made = aws_keys(), self._encrypting.get(os.getpid())
+        if not made or made[0] != keys:
+            made = self._encrypting[os.getpid()] = keys, self._connect_botocore()
+        return made[1]
 
     def _connect_botocore(self) -> Any:
         config = {"request_checksum_calculation": "when_required", "s3": {"addressing_style": "path"}}
         return aws_client(
-            "s3", config, aws_variables(), region_name=self._region, endpoint_url=self._settings["endpoint"]
+            "s3", config, self.opener.variables, region_name=self._region, endpoint_url=self._settings["endpoint"]
         )
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pytest
 from test_ranges import Gateway, Store, run_apart, serving
 
 from tamp import _serving, _store
@@ -147,3 +148,23 @@ def renew_often(*, in_the_environment: bool) -> None:
 def test_renewed_keys_pile_up_no_connections() -> None:
     for in_the_environment in True, False:
         run_apart(f"import test_renewal; test_renewal.renew_often({in_the_environment=})")
+
+
+def test_encrypted_uploads_use_keys_that_are_renewed_in_the_environment(monkeypatch: pytest.MonkeyPatch) -> None:
+    used = []
+
+    def put(gateway: Gateway) -> None:
+        used.append(gateway.headers["Authorization"].partition("Credential=")[2].partition("/")[0])
+        gateway.send_response(200)
+        gateway.end_headers()
+
+    monkeypatch.setattr(Gateway, "do_PUT", put, raising=False)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    with serving() as served:
+        served.objects["/b/new"] = b""
+        endpoint = f"http://127.0.0.1:{served.server_port}"
+        store = _store.Store({"endpoint": endpoint, "bucket": "b", "region": "", "encryption": "AES256"})
+        for key in "first", "second":
+            monkeypatch.setenv("AWS_ACCESS_KEY_ID", key)
+            store.put("new", pa.py_buffer(b""))
+    assert used == ["first", "second"]
