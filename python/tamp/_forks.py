@@ -1,6 +1,6 @@
-"""Has a fork wait for the package's requests to the store.
+"""Has a fork wait for the package's requests to the store, and keeps it from its parent's locks.
 
-pyarrow holds a lock during each. A process that is forked just then waits for ever once it makes an S3 client.
+pyarrow holds a lock during each request. A process that is forked just then waits for ever once it makes an S3 client.
 """
 
 import contextlib
@@ -12,6 +12,20 @@ from collections.abc import Iterator
 from . import _aws  # noqa: F401
 
 _PATIENCE_SECONDS = 30
+
+
+class ProcessLock:
+    """Each process has its own, since a fork has no thread to release one that was held."""
+
+    def __init__(self) -> None:
+        self._locks: dict[int, threading.Lock] = {}
+
+    def __enter__(self) -> None:
+        self._locks.setdefault(os.getpid(), threading.Lock()).acquire()
+
+    def __exit__(self, *_: object) -> None:
+        if lock := self._locks.get(os.getpid()):
+            lock.release()
 
 
 class _Gate:

@@ -28,12 +28,8 @@ class Lease(Grant):
         self._verdict: str | None = None
         self._safe_until = asked + max(int(self.granted.get(f, 0)) for f in ("duration_ms", "delete_delay_ms")) / 1000
         self._nodes, self._process = nodes, os.getpid()
-        self._closed = threading.Event()
+        self.closed, self._ending = False, threading.Event()
         threading.Thread(target=self._renew, name="tamp-lease", daemon=True).start()
-
-    @property
-    def closed(self) -> bool:
-        return self._closed.is_set()
 
     @property
     def lost(self) -> str | None:
@@ -47,7 +43,7 @@ class Lease(Grant):
     def _renew(self) -> None:
         duration = int(self.granted["duration_ms"]) / 1000
         wait = duration / 3
-        while self._verdict is None and not self._closed.wait(wait):
+        while self._verdict is None and not self._ending.wait(wait):
             wait = duration / (3 if self._renew_once() else 30)
 
     def _renew_once(self) -> bool:
@@ -67,7 +63,9 @@ class Lease(Grant):
     def close(self) -> None:
         if self.closed:
             return
-        self._closed.set()
+        self.closed = True
         if os.getpid() == self._process:
+            # A fork may find the event's lock held.
+            self._ending.set()
             with contextlib.suppress(Error):
                 self._nodes.call("POST", "/v1/release", {"token": self.granted["token"]}, timeout=_RELEASE_TIMEOUT)

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from ._errors import Error, NoVerdictError, RefusedError
+from ._forks import ProcessLock
 
 Message = dict[str, Any]
 
@@ -75,7 +76,7 @@ class Nodes:
         self._ancestors: set[str] = set()
         self._at_level_2 = False
         self._preferred = random.randrange(len(addresses))
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         # By process too: one that shared a socket with its parent could read the parent's answer.
         self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
 
@@ -153,8 +154,9 @@ class Nodes:
             if time.monotonic() < self._learn_at or (self._learner and self._learner.is_alive()):
                 return
             self._learn_at = time.monotonic() + _LEARN_EVERY
-            self._learner = threading.Thread(target=self._learn, args=(address,), daemon=True)
-            self._learner.start()
+            learner = threading.Thread(target=self._learn, args=(address,), daemon=True)
+            learner.start()
+            self._learner = learner
 
     def _learn(self, address: str) -> None:
         """Once members have changed, adds those that answer at their own addresses, and puts those that left last."""

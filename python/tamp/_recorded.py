@@ -7,7 +7,6 @@ import functools
 import hashlib
 import itertools
 import ssl
-import threading
 import zlib
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -18,6 +17,7 @@ import google_crc32c
 from ._aws import aws_client
 from ._crc64 import Crc64
 from ._errors import Error
+from ._forks import ProcessLock, between_forks
 from ._pool import Pool
 
 # S3 allows no more in an object.
@@ -91,7 +91,7 @@ class Records:
 
     def __init__(self, settings: dict[str, Any], variables: dict[str, str]) -> None:
         self._settings, self._variables = settings, variables
-        self._connecting = threading.Lock()
+        self._connecting = ProcessLock()
         self._client: Any = None
 
     def of(self, path: str, size: int) -> Recorded | None:
@@ -111,11 +111,13 @@ class Records:
             ) from error
 
     def _ask(self, path: str, size: int) -> Recorded | None:
-        from botocore import exceptions
+        # A fork cannot finish an import that another thread has begun.
+        with between_forks():
+            from botocore import exceptions
 
         bucket, _, key = path.partition("/")
         try:
-            with self._connecting:
+            with self._connecting, between_forks():
                 client = self._client = self._client or _connect(self._settings, self._variables)
             return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), path, size)
         except exceptions.SSLError as error:

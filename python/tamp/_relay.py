@@ -25,6 +25,7 @@ import pyarrow.fs
 from ._aws import aws_keys, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
 from ._exit import before_the_end
+from ._forks import ProcessLock
 from ._serving import Origin, Pickled, Server, signature
 
 # The relay's own requests to the store have their limits.
@@ -161,8 +162,7 @@ _ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 # A program may wait for all of its children.
 _DETACH = "import os; hasattr(os, 'fork') and os.fork() and os._exit(0); "
 _held: list[socket.socket] = []
-# By process, since a fork may find one held.
-_locks: dict[int, threading.Lock] = {}
+_starting = ProcessLock()
 _relays: dict[bool, _Relay] = {}
 _stores: dict[str, tuple[_Relay, Callable[[], Origin]]] = {}
 
@@ -174,7 +174,7 @@ def _unpickled(data: bytes) -> Origin:
 
 
 def _relay(*, apart: bool) -> _Relay:
-    with _locks.setdefault(os.getpid(), threading.Lock()):
+    with _starting:
         if apart not in _relays or not _relays[apart].serves():
             _relays[apart] = _Relay(apart=apart)
         return _relays[apart]
