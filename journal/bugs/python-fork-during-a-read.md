@@ -15,4 +15,7 @@ A fork now waits for the package's own requests, and holds back new ones. That c
 
 **A third try.** With four busy threads in the parent, 4 of 20 children still hung. They shared its client of the relay, whose 25 connections were all in use and never came back. Forks now have an unused one of those too (`test_a_process_that_is_forked_while_every_connection_is_in_use_reads`).
 
+**A fourth try.** With s3fs, 6 of 6 children hung. Such a filesystem's relay is a thread, so each child started its own, and made an S3 client for that. A fork's thread now hands pyarrow its checked ranges directly
+(`test_a_process_that_is_forked_during_a_read_through_a_filesystem_of_pythons_reads`).
+
 **Still open.** A `Client` that first uses the store in the child must make an S3 client (`test_a_process_that_is_forked_during_a_read_makes_a_new_client`), and so must a grandchild (`test_a_grandchild_that_is_forked_during_a_read_uses_the_first_client`), or a child with other keys. Python cannot hold back a scan's requests for a fork, and more spares would only move the limit down a generation.

@@ -24,6 +24,7 @@ import pyarrow.fs
 
 from ._aws import aws_keys, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
+from ._direct import Direct
 from ._exit import before_the_end
 from ._forks import ProcessLock
 from ._serving import Origin, Pickled, Server, signature
@@ -36,6 +37,7 @@ _WATCH_SECONDS = 0.25
 class _Relay:
     def __init__(self, *, apart: bool) -> None:
         self.secret, self._owner = secrets.token_hex(), os.getpid()
+        _first_process[:] = _first_process or [self._owner]
         self._keys, self._renewing, self._has_ended = aws_keys(), threading.Lock(), False
         self._process, self._port = _start(self.secret) if apart else (None, 0)
         self.server = None if self._process else Server(self.secret)
@@ -51,6 +53,9 @@ class _Relay:
                 threading.Thread(target=self._watch_keys, name="tamp-keys", daemon=True).start()
 
     def _connect(self) -> pa.fs.FileSystem:
+        # The parent may have been scanning at the fork, and then an S3 client cannot be made.
+        if self.server and _first_process != [os.getpid()]:
+            return pa.fs.PyFileSystem(Direct(self.server))
         with metadata_only_if_configured():
             return pa.fs.S3FileSystem(
                 scheme="http",
@@ -162,6 +167,8 @@ _ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 # A program may wait for all of its children.
 _DETACH = "import os; hasattr(os, 'fork') and os.fork() and os._exit(0); "
 _held: list[socket.socket] = []
+# The first to have a relay.
+_first_process: list[int] = []
 _starting = ProcessLock()
 _relays: dict[bool, _Relay] = {}
 _stores: dict[str, tuple[_Relay, Callable[[], Origin]]] = {}

@@ -172,6 +172,51 @@ def test_a_process_that_is_forked_during_a_read_reads() -> None:
     assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=False)") == "0\n"
 
 
+class InPython(pa.fs.FSSpecHandler):  # type: ignore[misc]
+    """Has the files of a dictionary. Once it is asked to, it holds back its process's next read."""
+
+    asked, forked, process = threading.Event(), threading.Event(), 0
+
+    def get_type_name(self) -> str:
+        return "python"
+
+    def open_input_file(self, path: str) -> pa.NativeFile:
+        if InPython.process == os.getpid():
+            self.asked.set()
+            self.forked.wait()
+        return pa.BufferReader(self.fs[f"/{path}"])
+
+
+def fork_during_a_read_in_python() -> None:
+    rows = pa.table({"k": range(200_000)})
+    with serving() as served:
+        file, settings = served.add("k", rows), {"endpoint": "http://127.0.0.1", "bucket": "b", "region": ""}
+    store = Store(settings, pa.fs.PyFileSystem(InPython(served.objects)))
+    reading = threading.Thread(target=store.opener.open(file, ds.ParquetFileFormat()).to_table)
+    InPython.process = os.getpid()
+    reading.start()
+    InPython.asked.wait()
+
+    def child() -> None:
+        fragment = store.opener.open(file, ds.ParquetFileFormat())
+        assert fragment.to_table() == pickle.loads(pickle.dumps(fragment)).to_table() == rows
+        objects = store.filesystem.handler.fs
+        objects["/b/k"] = flipped(objects["/b/k"], 5000)
+        with pytest.raises(OSError, match="damaged"):
+            fragment.to_table()
+
+    (process := multiprocessing.get_context("fork").Process(target=child)).start()
+    InPython.forked.set()
+    process.join(60)
+    print(process.exitcode)
+    process.kill()
+    reading.join()
+
+
+def test_a_process_that_is_forked_during_a_read_through_a_filesystem_of_pythons_reads() -> None:
+    assert run_apart("import test_relay; test_relay.fork_during_a_read_in_python()") == "0\n"
+
+
 def fork_while_every_connection_is_in_use() -> None:
     connections = 25
     asked, forked, answer = threading.Semaphore(0), threading.Event(), Gateway.do_GET
