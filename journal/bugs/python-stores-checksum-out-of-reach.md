@@ -12,4 +12,8 @@ If it is still shut out, or the checksum is an xxhash, the file is refused. The 
 
 **Tests.** `test_damage_is_an_error_though_python_cannot_use_the_stores_checksum`, and the rest of `test_recorded.py`. The role's test uses a fake token service, and only botocore assumes the role there.
 
+**A second try.** A model then found sound files refused that the last release read: through s3fs or a `SubTreeFileSystem` with keys of its own, and from a public bucket with no keys.
+The package now asks through s3fs itself, with the settings of a subtree's S3 client, or unsigned (`test_the_stores_checksum_is_asked_for_through_s3fs`, `test_the_stores_checksum_is_asked_for_as_a_subtree_would`, `test_the_stores_checksum_is_asked_for_with_no_keys`).
+The first of these has a stand-in for s3fs. A filesystem of any other kind still needs keys in the environment.
+
 **Not chosen.** Computing the xxhash. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.

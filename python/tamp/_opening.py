@@ -20,7 +20,7 @@ from ._exit import note_use
 from ._forks import between_forks
 from ._known import Known
 from ._ranges import read_range
-from ._recorded import Recorded, Records, of_crc32c
+from ._recorded import Recorded, of_crc32c, records_of
 from ._relay import relayed, source_of
 from ._serving import Origin
 
@@ -55,12 +55,12 @@ class Opener:
         store: dict[str, str] | None = None,
         variables: dict[str, str] | None = None,
     ) -> None:
-        """store says where to ask for checksums, if the filesystem is not pyarrow's S3 client."""
+        """store says where to ask for checksums, if the filesystem has no S3 client of a known kind."""
         note_use()
         self.filesystem, self._is_users = filesystem, is_users
         self.variables = aws_variables() if variables is None else variables
         self._store = filesystem.__reduce__()[1][0] if isinstance(filesystem, pa.fs.S3FileSystem) else store
-        self._records = Records(self._store, self.variables) if self._store else None
+        self._records = records_of(filesystem, self._store, self.variables)
 
     def __reduce__(self) -> tuple[Any, ...]:
         if isinstance(self.filesystem, pa.fs.S3FileSystem):

@@ -13,6 +13,8 @@ from typing import Any, Protocol
 from urllib.parse import quote
 
 import google_crc32c
+import pyarrow as pa
+import pyarrow.fs
 
 from ._aws import aws_client
 from ._crc64 import Crc64
@@ -87,10 +89,10 @@ class _ShutOutError(Exception):
 
 
 class Records:
-    """Asks a store, with the arguments of pyarrow's S3FileSystem."""
+    """Asks a store, with the arguments of pyarrow's S3FileSystem or through s3fs. Each path follows the prefix."""
 
-    def __init__(self, settings: dict[str, Any], variables: dict[str, str]) -> None:
-        self._settings, self._variables = settings, variables
+    def __init__(self, settings: dict[str, Any], variables: dict[str, str], prefix: str = "", s3fs: Any = None) -> None:
+        self._settings, self._variables, self._prefix, self._s3fs = settings, variables, prefix, s3fs
         self._connecting = ProcessLock()
         self._client: Any = None
 
@@ -115,11 +117,12 @@ class Records:
         with between_forks():
             from botocore import exceptions
 
-        bucket, _, key = path.partition("/")
+        bucket, _, key = (self._prefix + path).partition("/")
         try:
-            with self._connecting, between_forks():
-                client = self._client = self._client or _connect(self._settings, self._variables)
-            return _recorded(functools.partial(client.head_object, Bucket=bucket, Key=key), path, size)
+            with contextlib.suppress(exceptions.NoCredentialsError):
+                return _recorded(functools.partial(self._head(), Bucket=bucket, Key=key), path, size)
+            # With no keys, pyarrow too asks unsigned, and reads a bucket that is open to all.
+            return _recorded(functools.partial(self._head(unsigned=True), Bucket=bucket, Key=key), path, size)
         except exceptions.SSLError as error:
             raise _ShutOutError from error
         except (exceptions.ClientError, exceptions.ConnectionError, exceptions.HTTPClientError) as error:
@@ -128,6 +131,38 @@ class Records:
             raise OSError(f"the store did not tell the checksum of {path}: {error}") from error
         except (exceptions.BotoCoreError, ValueError) as error:
             raise _ShutOutError from error
+
+    def _head(self, *, unsigned: bool = False) -> Callable[..., dict[str, Any]]:
+        if self._s3fs is not None:
+            return functools.partial(_head_through, self._s3fs)
+        with self._connecting, between_forks():
+            if unsigned or not self._client:
+                self._client = _connect(self._settings | ({"anonymous": True} if unsigned else {}), self._variables)
+            return functools.partial(self._client.head_object)
+
+
+def records_of(filesystem: pa.fs.FileSystem, store: dict[str, Any] | None, variables: dict[str, str]) -> Records | None:
+    """Asks as the filesystem itself would. For one of an unknown kind it asks the store, with the environment's keys."""
+    prefix = ""
+    while isinstance(filesystem, pa.fs.SubTreeFileSystem):
+        filesystem, prefix = filesystem.base_fs, filesystem.base_path + prefix
+    if isinstance(filesystem, pa.fs.S3FileSystem):
+        return Records(filesystem.__reduce__()[1][0], variables, prefix)
+    wrapped = getattr(filesystem.handler, "fs", None) if isinstance(filesystem, pa.fs.PyFileSystem) else None
+    if hasattr(wrapped, "call_s3"):
+        return Records({}, variables, prefix, wrapped)
+    return Records(store, variables) if store else None
+
+
+def _head_through(s3fs: Any, **arguments: Any) -> dict[str, Any]:
+    from botocore.exceptions import ClientError
+
+    try:
+        return dict(s3fs.call_s3("head_object", **s3fs.req_kw, **arguments))
+    except OSError as error:
+        if isinstance(error.__cause__, ClientError):
+            raise error.__cause__ from None
+        raise
 
 
 def _status(error: Exception) -> int:

@@ -3,7 +3,11 @@
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
+import botocore.exceptions
+import botocore.session
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pytest
@@ -73,7 +77,12 @@ def test_the_stores_checksum_is_used_though_botocore_cannot_load_the_profile(
     reads_only_what_is_sound(store, Opener(store.filesystem))
 
 
-def test_the_stores_checksum_is_used_with_a_filesystem_of_another_kind(store: Store) -> None:
+def opener_of(store: Store, filesystem: pa.fs.FileSystem | None) -> Opener:
+    settings = {"endpoint": f"http://127.0.0.1:{store.server_port}", "bucket": "b", "region": ""}
+    return _store.Store(settings, filesystem).opener
+
+
+def written_in_python(store: Store, wrapped: object) -> pa.fs.FileSystem:
     class Wrapped(pa.fs.FSSpecHandler):  # type: ignore[misc]
         def open_input_file(self, path: str) -> pa.NativeFile:
             return store.filesystem.open_input_file(path)
@@ -81,8 +90,49 @@ def test_the_stores_checksum_is_used_with_a_filesystem_of_another_kind(store: St
         def get_type_name(self) -> str:
             return "wrapped"
 
-    settings = {"endpoint": f"http://127.0.0.1:{store.server_port}", "bucket": "b", "region": ""}
-    reads_only_what_is_sound(store, _store.Store(settings, pa.fs.PyFileSystem(Wrapped(None))).opener)
+    return pa.fs.PyFileSystem(Wrapped(wrapped))
+
+
+def test_the_stores_checksum_is_used_with_a_filesystem_of_another_kind(store: Store) -> None:
+    reads_only_what_is_sound(store, opener_of(store, written_in_python(store, None)))
+
+
+def test_the_stores_checksum_is_asked_for_through_s3fs(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    def call_s3(method: str, **arguments: Any) -> Any:
+        try:
+            return getattr(s3, method)(**arguments)
+        except botocore.exceptions.ClientError as error:
+            raise OSError from error
+
+    s3 = botocore.session.get_session().create_client(
+        "s3", endpoint_url=f"http://127.0.0.1:{store.server_port}", aws_access_key_id="own", aws_secret_access_key="s"
+    )
+    opener = opener_of(store, written_in_python(store, SimpleNamespace(call_s3=call_s3, req_kw={})))
+    answer_only(monkeypatch, "own")
+    reads_only_what_is_sound(store, opener)
+    monkeypatch.setattr(Store, "for_botocore", property(lambda _: 403, lambda *_: None), raising=False)
+    with pytest.raises(tamp.Error, match="cannot be checked"):
+        opener.open(imported(store), ds.ParquetFileFormat())
+
+
+def test_the_stores_checksum_is_asked_for_as_a_subtree_would(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    keys = {"anonymous": False, "access_key": "own", "secret_key": "secret"}
+    own = pa.fs.S3FileSystem(**store.filesystem.__reduce__()[1][0] | keys)
+    opener, file = opener_of(store, pa.fs.SubTreeFileSystem("copy", own)), imported(store)
+    answer_only(monkeypatch, "own")
+    store.objects["/copy/b/k"], store.checksums["/copy/b/k"] = store.objects.pop("/b/k"), store.checksums.pop("/b/k")
+    assert opener.open(file, ds.ParquetFileFormat()).to_table() == ROWS
+    store.objects["/copy/b/k"] = flipped(store.objects["/copy/b/k"], 5000)
+    with pytest.raises(tamp.Error, match="differ from its checksum"):
+        opener.open(file, ds.ParquetFileFormat())
+
+
+def test_the_stores_checksum_is_asked_for_with_no_keys(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        monkeypatch.delenv(name)
+    for name in "AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE":
+        monkeypatch.setenv(name, os.devnull)
+    reads_only_what_is_sound(store, opener_of(store, None))
 
 
 def test_the_stores_checksum_is_asked_for_in_the_filesystems_role(
