@@ -223,6 +223,8 @@ type StampStep struct {
 	// For START after a loss of history: the tables and credentials that the store says were exported and revoked.
 	Exported []uint64 `protobuf:"varint,5,rep,packed,name=exported,proto3" json:"exported,omitempty"`
 	Revoked  []string `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// From level 2 on, in place of revoked. A shard's copies can share a name.
+	RevokedDigests [][]byte `protobuf:"bytes,8,rep,name=revoked_digests,json=revokedDigests,proto3" json:"revoked_digests,omitempty"`
 	// For TROUBLE.
 	Trouble       string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,6 +303,13 @@ func (x *StampStep) GetRevoked() []string {
 	return nil
 }
 
+func (x *StampStep) GetRevokedDigests() [][]byte {
+	if x != nil {
+		return x.RevokedDigests
+	}
+	return nil
+}
+
 func (x *StampStep) GetTrouble() string {
 	if x != nil {
 		return x.Trouble
@@ -321,14 +330,15 @@ const file_internal_wire_stamp_proto_rawDesc = "" +
 	"\x0estore_accepted\x18\x02 \x01(\x04R\rstoreAccepted\x12*\n" +
 	"\awritten\x18\x03 \x01(\v2\x10.tamp.wire.StampR\awritten\x12&\n" +
 	"\x05named\x18\x04 \x01(\v2\x10.tamp.wire.StampR\x05named\x12\x18\n" +
-	"\atrouble\x18\x05 \x01(\tR\atrouble\"\xdc\x02\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x85\x03\n" +
 	"\tStampStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tamp.wire.StampStep.KindR\x04kind\x12&\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x10.tamp.wire.StampR\x05stamp\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\aR\vincarnation\x12%\n" +
 	"\x0estore_accepted\x18\x04 \x01(\x04R\rstoreAccepted\x12\x1a\n" +
 	"\bexported\x18\x05 \x03(\x04R\bexported\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\tR\arevoked\x12\x18\n" +
+	"\arevoked\x18\x06 \x03(\tR\arevoked\x12'\n" +
+	"\x0frevoked_digests\x18\b \x03(\fR\x0erevokedDigests\x12\x18\n" +
 	"\atrouble\x18\a \x01(\tR\atrouble\"_\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +

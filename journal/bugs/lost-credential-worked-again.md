@@ -10,13 +10,13 @@
 
 **A shard that comes back late.** One that was down from before the override until shard 0 failed again had heard nothing, and still vouched. Now a node that turns to the copies asks every member for the last list that it had from shard 0, and suspends what those lack.
 That alone would lock out a credential that is newer than the lists. So at level 2 each copy names the incarnation of shard 0 that made it, and a list speaks only of incarnations that had ended.
-The tests are `TestScripts/lost-credential-late-shard`, `TestScripts/lost-credential-restarted-witness` and `TestOnlyACopyOfAnEndedIncarnationThatShard0LacksIsLost`.
+The tests are `TestScripts/lost-credential-late-shard`, `TestScripts/lost-credential-restarted-witness` and `TestWhichCopiesAreTakenForLost`.
 
 At first only the leader logged a suspension. When another node got there first, `TestScripts/lost-credential` waited for that line in vain, in 3 of 48 runs under load. Now every node logs it, and the script reads all their logs. A second model saw that it then no longer proved the leader's part, which `TestShard0sLeaderSuspendsACopyThatItLacks` now does.
 
 **Cost.** A new field in each copy. While shard 0 is down, each read of the copies makes a call to every member, and waits up to 1 s for one that hangs.
 
-**Still open.** That shard vouches if no member that still knows of the override answers, or at level 1. A member without a replica of shard 0 forgets when it restarts. `TestScripts/known-bug-lost-credential` is the expected failure.
+**Still open.** That shard vouches if no member that still knows of the override answers. [Level 1 is now covered](second-override-revived-a-credential.md). A member without a replica of shard 0 forgets when it restarts. `TestScripts/known-bug-lost-credential` is the expected failure.
 The credential is one that an admin made, and whose revocation was never acknowledged.
 
 **A failed attempt.** A node was made to trust the copies only once it had heard shard 0 since its own start. The script's lost credential then never got in, and the script waited at that step until it was stopped after 110 s.

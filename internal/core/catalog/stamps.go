@@ -106,6 +106,9 @@ func (c *Catalog) recall(step *wire.StampStep) {
 	for _, name := range step.Revoked {
 		c.credentials.Revoke(name)
 	}
+	for _, digest := range step.RevokedDigests {
+		c.credentials.RevokeDigest(digest)
+	}
 }
 
 // Exported reports whether a manifest names the table's files.

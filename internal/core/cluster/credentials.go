@@ -77,7 +77,7 @@ func (c *Credentials) Revoke(name string) *wire.Outcome {
 	// Copies can share a name, if shard 0 has forgotten the first.
 	for i, old := range list {
 		if old.Name == name {
-			revoked = &tampv1.Credential{Name: old.Name, Role: old.Role, Digest: old.Digest, Tables: old.Tables, Revoked: true}
+			revoked = Revoked(old)
 			list[i] = revoked
 		}
 	}
@@ -85,6 +85,20 @@ func (c *Credentials) Revoke(name string) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no credential %q", name)
 	}
 	return c.change(list, revoked)
+}
+
+// RevokeDigest revokes one credential, if the shard has it, and no other of its name.
+func (c *Credentials) RevokeDigest(digest []byte) {
+	for _, old := range c.List.GetCredentials() {
+		if bytes.Equal(old.Digest, digest) {
+			c.Copy(Revoked(old))
+		}
+	}
+}
+
+// Revoked returns a credential as a revocation leaves it.
+func Revoked(c *tampv1.Credential) *tampv1.Credential {
+	return &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Revoked: true}
 }
 
 // Suspend follows a loss of history, which may have held the revocation of any of them.

@@ -53,3 +53,15 @@ func (s *script) missedAcceptance() {
 	settings.StoreAccepted++
 	s.do(`copy_cluster {version: %d level: 2 settings {%v} acceptance_lapsed: true}`, s.Cluster().Version+1, settings)
 }
+
+// namesakes leaves two copies of one name, of which the store has revoked the first.
+func (s *script) namesakes(round string) {
+	if s.Shard() == 0 {
+		return
+	}
+	for _, which := range []string{"old", "new"} {
+		s.do(`copy_credential {name: "twice-%s" role: ROLE_READER digest: "%032s"}`, round, which+round)
+	}
+	s.do(`stamp {kind: KIND_START stamp {counter: 1 random: 1} incarnation: %d store_accepted: %d revoked_digests: "%032s"}`,
+		s.Incarnation(), s.Settings().StoreAccepted, "old"+round)
+}

@@ -95,6 +95,7 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.emptied(round)
 	s.promises()
 	s.missedAcceptance()
+	s.namesakes(round)
 	s.cluster(round)
 	if s.Shard() != 0 {
 		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)

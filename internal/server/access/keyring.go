@@ -52,7 +52,8 @@ type Source interface {
 	ListCredentials(context.Context, *tampv1.ListCredentialsRequest) (*tampv1.CredentialList, error)
 	// LocalCredentials needs no quorum. It may be behind, or nil.
 	LocalCredentials(context.Context) *tampv1.CredentialList
-	RevokeCredential(context.Context, *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error)
+	// FinishRevocation revokes this very credential in the shards that answer, and no other of its name.
+	FinishRevocation(context.Context, *tampv1.Credential)
 }
 
 // Keyring is a node's copy of the credentials, so that a check costs a hash and no round trip.
@@ -68,8 +69,8 @@ type Keyring struct {
 	holders map[digest]*holder
 	// copied is true if the holders came from copies, and so stamp says nothing of them.
 	copied bool
-	// unfinished names a credential that this node has seen revoked, and the latest list has not.
-	unfinished string
+	// unfinished is a credential that this node has seen revoked, and the latest list has not.
+	unfinished *tampv1.Credential
 	// confirmedAt is when the last read that succeeded began.
 	confirmedAt time.Time
 	// confirmed ends when the list gets too old, and with it every request that relied on the list.
@@ -167,7 +168,7 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 	if list.Stamp == k.stamp && !list.FromCopies && !k.copied {
 		return
 	}
-	k.unfinished = ""
+	k.unfinished = nil
 	holders := make(map[digest]*holder, len(list.Credentials))
 	for _, c := range list.Credentials {
 		var sum digest
@@ -178,7 +179,7 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 		switch {
 		case h != nil && h.revoked():
 			if !c.Revoked {
-				k.unfinished = c.Name
+				k.unfinished = c
 			}
 		case c.Suspended:
 			if h == nil || h.over() {
@@ -220,11 +221,11 @@ func (k *Keyring) finishRevocations(ctx context.Context) {
 		case <-time.After(finishEvery):
 		}
 		k.mu.Lock()
-		name := k.unfinished
+		c := k.unfinished
 		k.mu.Unlock()
-		if name != "" {
-			// The name stays until a list shows it revoked.
-			_, _ = k.source.RevokeCredential(ctx, &tampv1.RevokeCredentialRequest{Name: name})
+		if c != nil {
+			// It stays until a list shows it revoked, or lacks it.
+			k.source.FinishRevocation(ctx, c)
 		}
 	}
 }

@@ -34,11 +34,10 @@ func (c *cluster) ListCredentials(context.Context, *tampv1.ListCredentialsReques
 
 func (c *cluster) LocalCredentials(context.Context) *tampv1.CredentialList { return c.local }
 
-func (c *cluster) RevokeCredential(_ context.Context, req *tampv1.RevokeCredentialRequest) (*tampv1.Credential, error) {
+func (c *cluster) FinishRevocation(_ context.Context, credential *tampv1.Credential) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.revoked, c.list = append(c.revoked, req.Name), listOf(c.list.Stamp+2, true)
-	return c.list.Credentials[0], nil
+	c.revoked, c.list = append(c.revoked, credential.Name), listOf(c.list.Stamp+2, true)
 }
 
 func (c *cluster) set(cutOff bool, list *tampv1.CredentialList) (reads int) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -66,6 +67,22 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 			"repeat it until it succeeds, and see tamp status", nameShards(missed))
 	}
 	return outcome.Credential, nil
+}
+
+// FinishRevocation repeats the revocation of one credential, for the shards that missed it. Its name alone will not do:
+// if shard 0 has lost the credential, another may have taken that.
+func (s *Service) FinishRevocation(ctx context.Context, c *tampv1.Credential) {
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	telling.Go(func() {
+		s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: cluster.Revoked(c)}})
+	})
+	deciding, cancel := context.WithTimeout(ctx, copyLimit)
+	defer cancel()
+	// No two of shard 0's share a name, and a copy sent there could change that.
+	if digestsIn(s.credentialsOf(deciding, catalog.CredentialShard, &tampv1.ListCredentialsRequest{}))[string(c.Digest)] {
+		_, _ = s.RevokeCredential(deciding, &tampv1.RevokeCredentialRequest{Name: c.Name}) // The caller repeats it.
+	}
 }
 
 func nameShards(shards []uint32) string {
@@ -237,7 +254,7 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 
 func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
 	list := c.Credentials()
-	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), EndedIncarnations: c.EndedIncarnations()}
+	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations()}
 }
 
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.

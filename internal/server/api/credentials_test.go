@@ -18,28 +18,45 @@ func TestOfTwoCopiesRevokedWinsAndSuspendedLoses(t *testing.T) {
 	}
 }
 
-func TestOnlyACopyOfAnEndedIncarnationThatShard0LacksIsLost(t *testing.T) {
+func TestWhichCopiesAreTakenForLost(t *testing.T) {
 	type lists = []*tampv1.CredentialList
-	copied := &tampv1.Credential{Digest: []byte{1}, Incarnation: 7}
-	lacks := &tampv1.CredentialList{EndedIncarnations: []uint32{7}}
-	has := &tampv1.CredentialList{EndedIncarnations: []uint32{7}, Credentials: []*tampv1.Credential{copied}}
-	tooOld := &tampv1.CredentialList{EndedIncarnations: []uint32{6, 0}}
-	tooOldAndHas := &tampv1.CredentialList{EndedIncarnations: []uint32{6, 0}, Credentials: has.Credentials}
+	// The cluster began in this incarnation, and was restored from one in 5.
+	const first = 6
+	lacks := func(incarnation uint32, ended ...uint32) *tampv1.CredentialList {
+		return &tampv1.CredentialList{Incarnation: incarnation, EndedIncarnations: ended}
+	}
+	has := func(incarnation uint32, ended ...uint32) *tampv1.CredentialList {
+		list := lacks(incarnation, ended...)
+		list.Credentials = []*tampv1.Credential{{Digest: []byte{1}}}
+		return list
+	}
 	for name, test := range map[string]struct {
+		madeIn    uint32
 		witnesses lists
 		lost      bool
 	}{
-		"nobody answers":         {lists{nil}, false},
-		"made after the witness": {lists{tooOld}, false},
-		"kept":                   {lists{has}, false},
-		"made again":             {lists{lacks, has, lacks}, false},
-		"lost":                   {lists{nil, tooOldAndHas, lacks}, true},
+		"nobody answers":                     {7, lists{nil}, false},
+		"made after the witness":             {7, lists{lacks(7, 6, 0)}, false},
+		"made after a restored witness":      {7, lists{lacks(6, 5, 0)}, false},
+		"made two overrides later":           {8, lists{lacks(7, 6, 0), lacks(8, 6, 7, 0)}, false},
+		"kept":                               {7, lists{has(8, 6, 7, 0)}, false},
+		"made again":                         {7, lists{lacks(8, 6, 7, 0), has(8, 6, 7, 0), lacks(8, 6, 7, 0)}, false},
+		"lost":                               {7, lists{nil, has(7, 6, 0), lacks(8, 6, 7, 0)}, true},
+		"lost by a restore":                  {5, lists{lacks(6, 5, 0)}, true},
+		"made again and lost again":          {6, lists{has(7, 6, 0), lacks(8, 6, 7, 0)}, true},
+		"lost with its incarnation":          {7, lists{lacks(8, 6, 0)}, true},
+		"a witness of that incarnation":      {7, lists{has(7, 6, 0), lacks(8, 6, 0)}, true},
+		"kept, from a lost incarnation":      {7, lists{has(8, 6, 0)}, false},
+		"lost at level 1":                    {0, lists{has(6, 5), lacks(7, 5, 6)}, true},
+		"at level 1, one witness is behind":  {0, lists{lacks(7, 6), has(7, 6)}, false},
+		"at level 1, with only that restore": {0, lists{lacks(6, 5)}, false},
 	} {
-		if lost := len(lostAmong([]*tampv1.Credential{copied}, test.witnesses)) > 0; lost != test.lost {
+		copies := []*tampv1.Credential{{Digest: []byte{1}, Incarnation: test.madeIn}}
+		if lost := len(lostAmong(copies, test.witnesses, first)) > 0; lost != test.lost {
 			t.Errorf("%s: lost is %t", name, lost)
 		}
 	}
-	if len(lostAmong([]*tampv1.Credential{{Incarnation: 7, Revoked: true}}, lists{lacks})) > 0 {
+	if len(lostAmong([]*tampv1.Credential{{Incarnation: 7, Revoked: true}}, lists{lacks(8, 7)}, first)) > 0 {
 		t.Error("a revocation would become a suspension")
 	}
 }

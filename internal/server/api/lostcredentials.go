@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -97,7 +99,7 @@ func (s *Service) suspendCopy(ctx context.Context, id uint32, c *tampv1.Credenti
 // too, since the witnesses may stop.
 func (s *Service) withLostSuspended(ctx context.Context, copied credentialCopy, witnesses []*tampv1.CredentialList) *tampv1.CredentialList {
 	list := slices.Clone(copied.list.Credentials)
-	for _, i := range lostAmong(list, witnesses) {
+	for _, i := range lostAmong(list, witnesses, rules.FirstIncarnation(s.node.Genesis(), catalog.CredentialShard)) {
 		lost := suspended(list[i])
 		list[i] = lost
 		go func() {
@@ -109,25 +111,45 @@ func (s *Service) withLostSuspended(ctx context.Context, copied credentialCopy, 
 	return &tampv1.CredentialList{Credentials: list}
 }
 
-// lostAmong returns the places of the working copies that shard 0 has lost. A witness is one of its lists, of any age. It can
-// speak only of incarnations that had ended by then, since any other credential may be newer than it is.
-func lostAmong(copies []*tampv1.Credential, witnesses []*tampv1.CredentialList) (places []int) {
-	missed, held := make([]bool, len(copies)), make([]bool, len(copies))
-	for _, witness := range witnesses {
+// lostAmong returns the places of the working copies that shard 0 has lost, or may have. A witness is one of its lists, of any age,
+// and first is its first incarnation in this cluster.
+func lostAmong(copies []*tampv1.Credential, witnesses []*tampv1.CredentialList, first uint32) (places []int) {
+	latest := latestWitnesses(witnesses)
+	// By incarnation. If one witness has a digest that another lacks, the same secret has been made again.
+	held := map[uint32]map[string]bool{}
+	for _, witness := range latest {
 		known := digestsIn(witness)
-		for i, c := range copies {
-			if slices.Contains(witness.GetEndedIncarnations(), c.Incarnation) {
-				missed[i], held[i] = missed[i] || !known[string(c.Digest)], held[i] || known[string(c.Digest)]
-			}
-		}
+		maps.Copy(known, held[witness.Incarnation])
+		held[witness.Incarnation] = known
 	}
 	for i, c := range copies {
-		// If one witness has it, the same secret has been made again.
-		if missed[i] && !held[i] && !c.Revoked && !c.Suspended {
+		misses := func(witness *tampv1.CredentialList) bool {
+			return speaksOf(witness, c.Incarnation, first) && !held[witness.Incarnation][string(c.Digest)]
+		}
+		if !c.Revoked && !c.Suspended && slices.ContainsFunc(latest, misses) {
 			places = append(places, i)
 		}
 	}
 	return places
+}
+
+// latestWitnesses returns those that know of lost history, and whose incarnation no other knows to have ended.
+func latestWitnesses(witnesses []*tampv1.CredentialList) []*tampv1.CredentialList {
+	var ended []uint32
+	for _, witness := range witnesses {
+		ended = append(ended, witness.GetEndedIncarnations()...)
+	}
+	return slices.DeleteFunc(slices.Clone(witnesses), func(witness *tampv1.CredentialList) bool {
+		return len(witness.GetEndedIncarnations()) == 0 || slices.Contains(ended, witness.Incarnation)
+	})
+}
+
+// speaksOf reports whether a copy of this incarnation is taken for lost if the witness lacks it. One of the witness's own may be
+// newer than it is. So may one of an incarnation that it does not know, or of level 1, which names none. But an override can lose
+// a whole incarnation, and nothing tells the two apart, so after one those count as lost.
+func speaksOf(witness *tampv1.CredentialList, incarnation, first uint32) bool {
+	overridden := witness.Incarnation != first
+	return slices.Contains(witness.EndedIncarnations, incarnation) || overridden && incarnation != witness.Incarnation
 }
 
 // rememberOriginals keeps shard 0's answer to a request.
@@ -138,7 +160,7 @@ func (s *Service) rememberOriginals(list *tampv1.CredentialList, req *tampv1.Lis
 			return
 		}
 	}
-	s.originals.Store(&tampv1.CredentialList{Credentials: whole.Credentials, Stamp: list.Stamp, EndedIncarnations: list.EndedIncarnations})
+	s.originals.Store(&tampv1.CredentialList{Credentials: whole.Credentials, Stamp: list.Stamp, Incarnation: list.Incarnation, EndedIncarnations: list.EndedIncarnations})
 }
 
 // lastOriginals returns this node's witness, or nil if it knows of no lost history. Its own replica outlasts a restart.

@@ -276,6 +276,12 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Incarnation))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if len(m.EndedIncarnations) > 0 {
 		for iNdEx := len(m.EndedIncarnations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -422,6 +428,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if len(m.EndedIncarnations) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EndedIncarnations)*4)) + len(m.EndedIncarnations)*4
+	}
+	if m.Incarnation != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1102,6 +1111,16 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EndedIncarnations", wireType)
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
