@@ -17,6 +17,6 @@ A first fix let that flag take it on to any store but the last, as from a mistyp
 
 **Cost.** A field in the settings, at level 2. A real cluster that was copied or overridden, and then moved with `--allow-missing`, needs `--accept-store` before its next move.
 
-**Limit.** At level 1 the notes are still all that there is.
+**Limit.** At level 1 [the notes](level-1-copy-went-back-with-allow-missing.md) are still all that there is.
 
 **Test.** `TestACopyDoesNotReturnToItsOriginalsStoreThroughAThird`, `TestACopyDoesNotReturnToAStoreThatTookNoNoteOfItsLeaving`, `TestARehearsedOverrideDoesNotReturnToItsOriginalsStore`, `TestARehearsalsRepeatedMoveIsNoAcceptance`, `TestARehearsalIsNeitherAdvisedNorAllowedToGoBackWithFilesMissing`, `TestAClusterGoesBackToAStoreThatItsRehearsalLeftInTheSameWay`.

@@ -14,7 +14,10 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -288,4 +291,54 @@ func TestARestoredClusterPartsFromOneWhoseOnlyBackupIsExported(t *testing.T) {
 	}
 	r.tamp("export", table, "-c", restored)
 	r.awaitBackups(id)
+}
+
+// startCopyAtLevel1 is startCopy for a cluster whose upgrade is not finished. Its store is that of the rig.
+func (r *rig) startCopyAtLevel1() (address string) {
+	dir, copied := r.t.TempDir(), r.t.TempDir()
+	original := servertest.Run(r.t, server.Config{Node: node.Config{DataDir: dir}})
+	original.TampClient = servertest.Dial(r.t, original.Address)
+	servertest.InitAtLevel(r.t, wire.BaseLevel, []*servertest.Node{original}, 1, 1, &tampv1.Settings{Store: r.Settings.Store})
+	r.tamp("backup", "create", "-c", original.Address)
+	r.await("the folder to be marked", func() bool {
+		_, err := os.Stat(dir + "/home")
+		return err == nil
+	})
+	original.Stop()
+	must(r.t, os.CopyFS(copied, os.DirFS(dir)))
+	servertest.Run(r.t, server.Config{Listen: original.Address, Node: node.Config{DataDir: copied}})
+	r.awaitTrouble(original.Address, stamp.WasCopied)
+	return original.Address
+}
+
+func (r *rig) awaitTrouble(address string, wanted func(string) bool) {
+	member := &servertest.Node{TampClient: servertest.Dial(r.t, address)}
+	member.Await(r.t, "the shard's trouble to change", func(s *tampv1.NodeStatus) bool {
+		return s.Ready && len(s.Shards) > 0 && wanted(s.Shards[0].StoreTrouble)
+	})
+}
+
+func TestAtLevel1ACopyIsNotAllowedBackWithFilesMissing(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	must(t, r.Nodes[0].Stop())
+	copied, other := r.startCopyAtLevel1(), r.otherStore()
+	t.Setenv("TAMP_CLUSTER", copied)
+	other.copyUnder("tamp/")
+	var down atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.frontOf(other.move[3], func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := down.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	r.awaitTrouble(copied, func(trouble string) bool { return trouble == "" })
+	back := []string{"config", "set", "--allow-missing", "--store-endpoint", r.Settings.Store.Endpoint}
+	r.wantFailure("may be the store that this cluster left", back...)
+	r.wantFailure("may be the store that this cluster left", slices.Concat(r.otherStore().move, []string{"--allow-missing"})...)
+	down.Store(true)
+	r.wantFailure("may be the store that this cluster left", back...)
+	down.Store(false)
+	r.tamp("config", "set", "--accept-store")
+	r.tamp(back...)
 }

@@ -11,10 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // vetMove refuses a move to a store that lacks a file. Files go on arriving while it looks, so it then raises the fence,
@@ -68,6 +70,34 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 
 func movedAsCopy(settings *tampv1.Settings) bool {
 	return settings.GetStoreAccepted() != 0 && settings.GetStoreMove().GetAsCopy() == settings.GetStoreAccepted()
+}
+
+// notedAsCopy stands in for movedAsCopy after a move at level 1, which the settings do not describe. It goes by the note of
+// a copy's arrival in the present store, and that of its leaving in the next. Either store may be down.
+func (s *Service) notedAsCopy(ctx context.Context, seen, change *tampv1.Settings) bool {
+	if seen.GetStoreAccepted() == 0 || seen.GetStoreMove() != nil {
+		return false
+	}
+	present, err := s.recordsIn(seen)
+	if err == nil {
+		brief, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+		defer cancel()
+		if came, _ := present.CameAsCopy(brief); came {
+			return true
+		}
+	}
+	to := proto.CloneOf(seen.GetStore())
+	proto.Merge(to, change.GetStore())
+	store, err := s3store.Open(to)
+	if err != nil {
+		return false
+	}
+	defer store.Close()
+	brief, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	next := stamp.Records{Store: store, Root: present.Root, Cluster: present.Cluster}
+	left, _ := next.HasCopyLeft(brief, seen.GetStoreAccepted(), seen.GetStore().GetEndpoint())
+	return left
 }
 
 // beforeMove returns the settings from before the move that a request has made or repeats, or nil. An earlier try may have ended

@@ -32,7 +32,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := checkStore(store); err != nil {
 		return nil, err
 	}
-	err = s.vetStore(ctx, req)
+	asCopy, err := s.vetStore(ctx, req)
 	if fence := req.GetSettings().GetStoreFence(); fence != 0 {
 		change.Level = wire.Level2
 		defer func() {
@@ -74,7 +74,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		before, repeat = earlier, true
 	}
 	if before != nil {
-		s.noteLeft(ctx, before, decided.GetCluster().GetSettings(), trouble, repeat)
+		s.noteLeft(ctx, before, decided.GetCluster().GetSettings(), trouble, repeat, asCopy)
 	}
 	newest, err := s.CopyClusterRecord(ctx, decided.GetCluster())
 	if err != nil {
@@ -91,7 +91,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		}
 	}
 	if req.AcceptStore {
-		arrives := stamp.WasCopied(trouble) && before.GetStore().GetEndpoint() != newest.GetSettings().GetStore().GetEndpoint()
+		arrives := asCopy || stamp.WasCopied(trouble) && before.GetStore().GetEndpoint() != newest.GetSettings().GetStore().GetEndpoint()
 		if err := s.noteAccepted(ctx, newest.GetSettings(), endpoint != "", arrives || movedAsCopy(newest.GetSettings())); err != nil {
 			return nil, err
 		}

@@ -116,7 +116,7 @@ func (s *Service) troubleOf(ctx context.Context, id uint32, ask func(*catalog.Ca
 
 // noteLeft follows a change of settings that may have moved the store. It does its best, since an old store may be gone for good.
 // The trouble is shard 0's, from before the change. A repeat no longer has that, and goes by the settings.
-func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, trouble string, repeat bool) {
+func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, trouble string, repeat, asCopy bool) {
 	if before.GetStore().GetEndpoint() == after.GetStore().GetEndpoint() {
 		return
 	}
@@ -132,7 +132,7 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, 
 	if !stamp.WasCopied(trouble) && (!repeat || !movedAsCopy(after)) {
 		_ = old.NoteLeft(ctx, after.GetStoreAccepted())
 	}
-	if stamp.MeansACopy(trouble) || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
+	if asCopy || stamp.MeansACopy(trouble) || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
 		_ = old.NoteCopyLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
 	}
 }
@@ -227,18 +227,18 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 }
 
 // vetStore looks in a store that the cluster is asked to move to, and marks the change as one after which
-// the shards take the store for their own.
-func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) error {
+// the shards take the store for their own. It reports whether the cluster moves, or stays, as one that may be a copy.
+func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) (asCopy bool, err error) {
 	endpoint := req.GetSettings().GetStore().GetEndpoint()
 	if req.Settings != nil {
 		req.Settings.StoreAccepted, req.Settings.StoreFence, req.Settings.StoreMove = 0, 0, nil
 	}
 	if endpoint == "" && !req.AcceptStore {
-		return nil
+		return false, nil
 	}
 	seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 	if err != nil {
-		return err
+		return false, err
 	}
 	if req.Settings == nil {
 		req.Settings = &tampv1.Settings{}
@@ -248,23 +248,23 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) er
 	}
 	moves := endpoint != "" && endpoint != seen.GetStore().GetEndpoint() && seen.GetStore().GetEndpoint() != ""
 	if !moves && !req.AcceptStore {
-		return nil
+		return false, nil
 	}
 	// A request that names an endpoint may only allow missing files, so a copy stays one.
-	asCopy := endpoint != "" && movedAsCopy(seen)
+	asCopy = endpoint != "" && movedAsCopy(seen)
 	// Any address may lead to the store that it left.
-	if moves && asCopy {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(endpoint, formerStore))
+	if moves && (asCopy || req.AcceptStore && s.notedAsCopy(ctx, seen, req.Settings)) {
+		return false, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(endpoint, formerStore))
 	}
 	if !req.AcceptStore {
 		if asCopy, err = s.vetMove(ctx, seen, req.Settings); err != nil {
-			return err
+			return false, err
 		}
 	} else if moves {
 		asCopy = asCopy || s.mayBeRehearsal(ctx)
 	}
 	req.Settings.StoreAccepted = req.Settings.Revision + 1
-	return s.describeMove(ctx, seen, req.Settings, moves, asCopy)
+	return asCopy, s.describeMove(ctx, seen, req.Settings, moves, asCopy)
 }
 
 type tableVersion struct {
