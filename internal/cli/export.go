@@ -20,6 +20,7 @@ type exportCmd struct {
 	Backup      string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
 	Unpaused    bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
 	ClusterGone bool     `commandLineOnly:"" help:"The cluster that made the backup, or that this one was restored from, can never run again, so do not wait for it to confirm the mark."`
+	AlsoGone    []string `placeholder:"CLUSTER" commandLineOnly:"" help:"With --backup and --cluster-gone: further related clusters that can never run again, by their ids."`
 	vaultFlags
 	connectFlags
 }
@@ -29,6 +30,9 @@ func (*exportCmd) Help() string {
 }
 
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
+	if len(c.AlsoGone) > 0 && (c.Backup == "" || !c.ClusterGone) {
+		return usagef("--also-gone needs --backup and --cluster-gone")
+	}
 	if c.Backup != "" {
 		return c.exportBackup(ctx, out)
 	}
@@ -155,7 +159,11 @@ func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.
 		return err
 	}
 	if c.ClusterGone {
-		return vault.ConfirmExportBesideAGoneCluster(ctx, chores.Machine{}, id)
+		err := vault.ConfirmExportBesideAGoneCluster(ctx, chores.Machine{}, id, c.AlsoGone...)
+		if errors.Is(err, backup.ErrSilentRelative) {
+			return fmt.Errorf(`%w. Start it, or see "tamp status", and repeat this with the store that it uses now. If it can never run again, name it with --also-gone`, err)
+		}
+		return err
 	}
 	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x, and for any that it was restored from, to confirm the mark. If one can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
 	err := vault.ConfirmExport(ctx, chores.Machine{}, id)

@@ -10,8 +10,6 @@
 
 **Cost.** Up to 4 s, or 9 s if any relative is silent.
 
-**Rejected.** Failing if one is silent. A drill that was cleared away leaves the same stamps as a cluster that is stopped, so the export could never succeed.
-
-**Limit.** So a restored cluster that is stopped during the export still misses the rollback: `TestKnownBugAStoppedHeirMissesARollbackThatTakesAnExportOfItsGoneParentsBackup`.
+**A gap.** This fix [took a relative's silence for consent](export-beside-a-gone-cluster-ignored-silence.md).
 
 **Test.** `TestARestoredClusterNoticesARollbackThatTakesAnExportOfItsGoneParentsBackup`.

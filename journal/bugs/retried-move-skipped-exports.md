@@ -10,6 +10,6 @@
 
 **Cost.** A field in the settings, at level 2. One read for each stamp of shard 0. An export that meets a move's last look fails after its wait.
 
-**Limit.** At level 1 there is neither. An export with `--cluster-gone` is not refused for silence, so it relies on the move or its retry.
+**Limit.** At level 1 there is neither.
 
 **Test.** `TestAMoveThatIsRetriedCarriesAnExportFromItsLastLook`, `TestNoExportIsConfirmedDuringAMovesLastLook`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,11 +34,14 @@ func (v *Vault) ConfirmExport(ctx context.Context, env chores.Env, id ID) error 
 	return v.checkExported(ctx, id)
 }
 
-// ConfirmExportBesideAGoneCluster is ConfirmExport on an operator's word that a silent cluster can never run again.
-// If there are several, that may be any of them, so each is given a short time. So is every other relative, such as the cluster
-// that has taken its place: nothing tells one that is stopped from a drill that was cleared away.
-func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.Env, id ID) error {
-	forebears, err := v.withForebears(ctx, id.Cluster)
+// ErrSilentRelative means that a cluster which no operator has said to be gone has left no stamp after a claim.
+var ErrSilentRelative = errors.New("has not stamped the store, so it may be stopped or moving to another, and could yet delete the files")
+
+// ConfirmExportBesideAGoneCluster is ConfirmExport on an operator's word that one cluster can never run again: the backup's,
+// or one that that was restored from. Every other that may be in use must stamp the store, such as the one that has taken its place,
+// unless the operator has named it as gone too. Nothing else tells a lost cluster from one that is stopped, or has moved its store.
+func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.Env, id ID, alsoGone ...string) error {
+	line, err := v.withForebears(ctx, id.Cluster)
 	if err != nil {
 		return err
 	}
@@ -45,20 +49,67 @@ func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.
 	if err != nil {
 		return err
 	}
-	if len(forebears) > 1 {
+	if len(line) > 1 {
 		awaited = append(awaited, v.records(id.Cluster))
 	}
-	waits, waiting := errgroup.WithContext(ctx)
-	for _, cluster := range awaited {
-		waits.Go(func() error {
-			_, err := cluster.AwaitStamp(waiting, env, stamp.UsualSilence)
+	silent, err := silentAmong(ctx, env, awaited)
+	if err != nil {
+		return err
+	}
+	// If several are silent, nothing says which of them the operator meant.
+	if others := slices.DeleteFunc(slices.Clone(silent), func(c uint64) bool { return slices.Contains(line, c) }); len(others) == len(silent)-1 {
+		silent = others
+	}
+	var inDoubt []string
+	for _, cluster := range silent {
+		cleared, err := v.wasCleared(ctx, cluster, id.Cluster)
+		if err != nil {
+			return err
+		}
+		if name := tampv1.FormatClusterID(cluster); !cleared && !slices.Contains(alsoGone, name) {
+			inDoubt = append(inDoubt, name)
+		}
+	}
+	if len(inDoubt) > 0 {
+		return fmt.Errorf("cluster %s %w", strings.Join(inDoubt, " or "), ErrSilentRelative)
+	}
+	return v.checkExported(ctx, id)
+}
+
+// silentAmong gives each cluster a short time to stamp the store, and returns those that do not.
+func silentAmong(ctx context.Context, env chores.Env, clusters []stamp.Records) (silent []uint64, err error) {
+	stamped := make([]bool, len(clusters))
+	waits, ctx := errgroup.WithContext(ctx)
+	for i, cluster := range clusters {
+		waits.Go(func() (err error) {
+			stamped[i], err = cluster.AwaitStamp(ctx, env, stamp.UsualSilence)
 			return err
 		})
 	}
-	if err := waits.Wait(); err != nil {
-		return err
+	err = waits.Wait()
+	for i, cluster := range clusters {
+		if !stamped[i] {
+			silent = append(silent, cluster.Cluster)
+		}
 	}
-	return v.checkExported(ctx, id)
+	return silent, err
+}
+
+// wasCleared reports whether an operator has cleared a cluster away, and another went on beside it or after it.
+func (v *Vault) wasCleared(ctx context.Context, cluster, beside uint64) (bool, error) {
+	stored, err := v.List(ctx)
+	if err != nil {
+		return false, err
+	}
+	var newest uint64
+	var backups []stamp.Backup
+	for _, in := range stored {
+		backups = append(backups, stamp.Backup{Cluster: in.ID.Cluster, RestoredAs: in.RestoredAs})
+		if in.ID.Cluster == beside {
+			newest = max(newest, in.ID.Number)
+		}
+	}
+	return v.records(cluster).WasCleared(ctx, newest, backups)
 }
 
 func (v *Vault) checkExported(ctx context.Context, id ID) error {

@@ -152,3 +152,26 @@ func TestACopyDoesNotReturnToAStoreThatTookNoNoteOfItsLeaving(t *testing.T) {
 	r.tamp("config", "set", "--accept-store")
 	r.tamp(back...)
 }
+
+func TestAnExportBesideAGoneClusterFailsIfTheRestoredOneMovesItsStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	id, restored := r.tamp("backup", "create"), servertest.StartNode(t).Address
+	must(t, r.Nodes[0].Stop())
+	r.tamp("init", restored, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	own, other := r.tamp("backup", "create", "-c", restored), r.otherStore()
+	other.copyUnder("tamp/")
+	var once sync.Once
+	old := r.front(func(_ http.ResponseWriter, req *http.Request) bool {
+		if req.Method == http.MethodPut {
+			once.Do(func() { r.tamp(slices.Concat(other.move, []string{"-c", restored})...) })
+		}
+		return false
+	})
+	for _, backup := range []string{id, own} {
+		r.wantFailure(own[:16], "export", "--backup", backup, "--cluster-gone", "--store-endpoint", old)
+	}
+	r.tamp("export", "--backup", id, "--cluster-gone", "-c", restored)
+	if !other.has("tamp/stamps/" + own[:16] + "/0/watched-" + id) {
+		t.Error("the new store has no note of the export")
+	}
+}

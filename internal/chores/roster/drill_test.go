@@ -182,3 +182,40 @@ func TestARestoredClusterNoticesARollbackThatTakesAnExportOfItsGoneParentsBackup
 		c.wantTrouble("rolled back")
 	})
 }
+
+func TestAnExportOfAGoneParentsBackupFailsWhileItsHeirIsStopped(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		c.ingest(2)
+		id, source := c.backUp(), c.backUp()
+		c.stop()
+		c = c.restore(source).settled()
+		c.stop()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		confirm := func(alsoGone ...string) error {
+			return c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id, alsoGone...)
+		}
+		if err := confirm(); !errors.Is(err, backup.ErrSilentRelative) {
+			t.Errorf("the export gave %v", err)
+		}
+		c.must(confirm(tampv1.FormatClusterID(c.genesis.GetClusterId())))
+		c.deleteBackup(source)
+		if err := confirm(); !errors.Is(err, backup.ErrSilentRelative) {
+			t.Errorf("once no backup knew of the heir, the export gave %v", err)
+		}
+	})
+}
+
+func TestAnExportOfAGoneClustersBackupNeedsNoDrillThatWasClearedAway(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		c.ingest(2)
+		source := c.backUp()
+		c.restore(source).settled().stop()
+		id := c.backUp()
+		c.deleteBackup(source)
+		c.stop()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		c.must(c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id))
+	})
+}

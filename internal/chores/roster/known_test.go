@@ -67,24 +67,3 @@ func TestAnOverrideOfACopyThatHasRunTakesWrites(t *testing.T) {
 		c.must(write())
 	})
 }
-
-func TestKnownBugAStoppedHeirMissesARollbackThatTakesAnExportOfItsGoneParentsBackup(t *testing.T) {
-	inCluster(t, func(c *cluster) {
-		c.keepBackups(2)
-		files, id, source := c.ingest(2), c.backUp(), c.backUp()
-		c.stop()
-		c = c.restore(source).settled()
-		c.resumeDeleting()
-		c.merge()
-		time.Sleep(time.Minute)
-		c.stop()
-		before := c.store.copyOfDisk()
-		c.must(c.vault().ClaimForExport(c.Context(), id))
-		c.must(c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id))
-		c.store.mount(before)
-		c = c.run(chores.Machine{}).settled()
-		c.deleteBackup(id)
-		c.deleteBackup(source)
-		known.Bug(c.T, c.unlessAfterAWhile(kept, files[0]))
-	})
-}

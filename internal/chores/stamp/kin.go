@@ -114,10 +114,20 @@ func (r Records) forebears(ctx context.Context, kind string, shard uint32, famil
 	}
 	backups, err := family.Backups(ctx)
 	return slices.DeleteFunc(relatives, func(other relative) bool {
-		cleared := other.newestBackup < family.Source && !slices.ContainsFunc(backups, func(b Backup) bool { return b.knows(other.Cluster) })
+		cleared := other.cleared(family.Source, backups)
 		// A stranger may have a table of the same id and name, but no credential of the same digest. The files of its export are held anyway.
 		return other.Cluster != family.Parent && (cleared || kind == exportsFolder && !other.proven)
 	}), err
+}
+
+func (r relative) cleared(before uint64, backups []Backup) bool {
+	return r.newestBackup < before && !slices.ContainsFunc(backups, func(b Backup) bool { return b.knows(r.Cluster) })
+}
+
+// WasCleared reports whether the cluster began before the backup of this number was made, and no backup knows of it any more.
+func (r Records) WasCleared(ctx context.Context, before uint64, backups []Backup) (bool, error) {
+	from, _, err := r.origin(ctx, catalog.BackupShard)
+	return err == nil && relative{Records: r, origin: from}.cleared(before, backups), err
 }
 
 // othersWith returns the other clusters that have objects in one of this package's folders. It asks for one page of each, at most.
