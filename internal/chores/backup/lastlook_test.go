@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -174,4 +175,15 @@ func TestAnExportBesideAGoneClusterFailsIfTheRestoredOneMovesItsStore(t *testing
 	if !other.has("tamp/stamps/" + own[:16] + "/0/watched-" + id) {
 		t.Error("the new store has no note of the export")
 	}
+}
+
+func TestAMoveOfManyShardsFromASlowStoreEndsWithinItsFence(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 64})
+	r.tamp("config", "set", "--store-endpoint", r.front(func(_ http.ResponseWriter, req *http.Request) bool {
+		if strings.HasPrefix(req.URL.Query().Get("prefix"), "tamp/exports/") {
+			time.Sleep(400 * time.Millisecond)
+		}
+		return false
+	}))
+	r.tamp("config", "set", "--store-endpoint", r.Settings.Store.Endpoint)
 }

@@ -2,10 +2,14 @@ package stamp
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/s3store"
@@ -190,6 +194,40 @@ func (r Records) RelatedExports(ctx context.Context, shard uint32) (exports []Ex
 		}
 	}
 	return exports, err
+}
+
+// NewRelatedExports is RelatedExports for every shard. It passes over the records that are in seen, and adds the others there.
+// Commits may be waiting for it, so it asks nothing about a shard that has no new record.
+func (r Records) NewRelatedExports(ctx context.Context, seen map[string]bool) ([]Export, error) {
+	others, err := r.othersWith(ctx, exportsFolder)
+	fresh, shards := map[string]bool{}, map[uint32]bool{}
+	for _, other := range others {
+		folder := fmt.Sprintf("%s/%s/%016x/", r.Root, exportsFolder, other.Cluster)
+		err = errors.Join(err, r.Store.Walk(ctx, folder, func(object s3store.Entry) {
+			var shard uint32
+			if _, err := fmt.Sscanf(strings.TrimPrefix(object.Path, folder), "%d/", &shard); err == nil && !seen[object.Path] {
+				fresh[object.Path], shards[shard] = true, true
+			}
+		}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	found := make([][]Export, len(shards))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelRecords)
+	for i, shard := range slices.Sorted(maps.Keys(shards)) {
+		reads.Go(func() (err error) {
+			found[i], err = r.RelatedExports(ctx, shard)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	exports := slices.DeleteFunc(slices.Concat(found...), func(e Export) bool { return seen[e.Path] })
+	maps.Copy(seen, fresh)
+	return exports, nil
 }
 
 // Deleting the backup that a cluster was restored from says that only one of it and its parent can run again.

@@ -25,7 +25,7 @@ import (
 type move struct {
 	from, to *tampv1.Settings
 	checked  map[uint64]tableVersion
-	// The records of related clusters' exports whose files were found.
+	// The records of other clusters' exports that were looked at.
 	checkedExports     map[string]bool
 	again, mayBeCopied bool
 	// The old store has not answered, which may be the reason for the move.
@@ -99,21 +99,16 @@ func (s *Service) lackOfExports(ctx context.Context, m *move, store *s3store.Sto
 		return "", err
 	}
 	records := stamp.Records{Store: old, Root: m.from.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	exports, err := records.NewRelatedExports(ctx, m.checkedExports)
+	if err != nil || len(exports) == 0 {
+		return "", err
+	}
 	through, own := map[catalog.TableID]uint64{}, map[uint32]bool{}
+	for _, e := range exports {
+		through[e.Table] = max(through[e.Table], e.Through)
+	}
 	for _, shard := range shards {
 		own[shard.GetIncarnation()] = true
-		exports, err := records.RelatedExports(ctx, shard.GetShard())
-		if err != nil {
-			return "", err
-		}
-		for _, e := range exports {
-			if !m.checkedExports[e.Path] {
-				m.checkedExports[e.Path], through[e.Table] = true, max(through[e.Table], e.Through)
-			}
-		}
-	}
-	if len(through) == 0 {
-		return "", nil
 	}
 	sizes := map[string]uint64{}
 	err = old.Walk(ctx, records.Root+"/", func(object s3store.Entry) {
