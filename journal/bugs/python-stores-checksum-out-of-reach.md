@@ -1,4 +1,4 @@
-# Python missed damage when it could not use the store's checksum
+# Python missed damage when it could not use the store's checksum (partly open)
 
 **Found** by a model, in a test of the real programs. A flipped bit in an imported file that declares no `checksum` gave a wrong value if `AWS_PROFILE` named a missing profile,
 if the filesystem assumed a role or was not pyarrow's S3 client, or if the store's checksum was an xxhash.
@@ -14,6 +14,8 @@ If it is still shut out, or the checksum is an xxhash, the file is refused. The 
 
 **A second try.** A model then found sound files refused that the last release read: through s3fs or a `SubTreeFileSystem` with keys of its own, and from a public bucket with no keys.
 The package now asks through s3fs itself, with the settings of a subtree's S3 client, or unsigned (`test_the_stores_checksum_is_asked_for_through_s3fs`, `test_the_stores_checksum_is_asked_for_as_a_subtree_would`, `test_the_stores_checksum_is_asked_for_with_no_keys`).
-The first of these has a stand-in for s3fs. A filesystem of any other kind still needs keys in the environment.
+The first of these has a stand-in for s3fs.
+
+**Still open.** A sound file is refused if its checksum is an xxhash (`test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash`), or if a filesystem of any other kind comes with no keys in the environment.
 
 **Not chosen.** Computing the xxhash. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.

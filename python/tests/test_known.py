@@ -1,5 +1,6 @@
 """Each of these shows one of the README's known issues, and fails once that is gone."""
 
+import base64
 import contextlib
 import io
 from collections.abc import Callable
@@ -154,3 +155,15 @@ def test_a_scan_tries_as_often_as_its_filesystem_is_set_to(monkeypatch: pytest.M
         with contextlib.suppress(OSError):
             fragment.to_table()
         assert len(tries) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=tamp.Error, reason="none of the package's libraries computes an xxhash")
+def test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash() -> None:
+    one_row = base64.b64decode(
+        "UEFSMRUAFRwVHCwVAhUAFQYVBhwAAAACAAAAAgEBAAAAAAAAABUEGSw1ABgGc2NoZW1hFQIAFQQlAhgBawAWAhkcGRwmABwVBBklBgAZ"
+        "GAFrFQAWAhZCFkImCEkcFQAVABUCADwpBhkmAAIAAAAWQhYCJggWQgAoIHBhcnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGRwc"
+        "AAAAegAAAFBBUjE="
+    )
+    with serving() as store:
+        store.objects["/b/k"], store.checksums["/b/k"], store.algorithm = one_row, "3yBROm0K+E4=", "xxhash64"
+        assert store.open(tamp.File("b/k", len(one_row), 1, "", 0)).to_table()["k"].to_pylist() == [1]
