@@ -10,7 +10,10 @@
 
 **Cost.** If a relative has exported a table, a move lists the old store's whole root once. It also asks for that table's garbage, and for the files of a stranger's table of the same id.
 
-**Limit.** Nothing names the files if the old store is down, or if only the relative imported them. `TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles` shows the first.
-No check can close it. A table that was exported after the bucket was copied leaves nothing in the new store or in the moving cluster, so both look just as if there had been no export, and then the move must go ahead. The move deletes nothing from the old store.
+**If the old store is down,** nothing names the files. So the move is refused if the new store has the record of such an export, and needs `--allow-missing` even if all the files are there.
 
-**Test.** `TestAMoveIsRefusedWithoutTheFilesOfARelativesExportedTable`.
+**Limit.** Files that only the relative imported are not looked for. Nor, if the old store is down, is a table that was exported after the bucket was copied: `TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles`.
+No check can close that. The relative may itself be younger than the copy, and leaves nothing in the new store or in the moving cluster, so both look just as if there had been no export.
+Refusing every move from a store that is down was rejected: it would lead everyone to `--allow-missing`, which checks nothing. The move deletes nothing from the old store.
+
+**Test.** `TestAMoveIsRefusedWithoutTheFilesOfARelativesExportedTable`, `TestAMoveFromAStoreThatIsDownIsRefusedIfARelativeHasExportedATable`.

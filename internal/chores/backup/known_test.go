@@ -27,14 +27,13 @@ func TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles(t *testi
 	r.write([]string{table}, 1)
 	id, inherited, drill := r.tamp("backup", "create"), r.stored()[0], servertest.StartNode(t).Address
 	r.tamp("init", drill, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
 	_, err := run(r.ctx, `{"key": "a", "value": "b"}`, "put", table, "-c", drill)
 	must(t, err)
 	written := slices.DeleteFunc(r.stored(), func(path string) bool { return path == inherited })[0]
 	r.tamp("pause", table, "--merging", "--deleting", "-c", drill)
 	r.tamp("export", table, "-c", drill)
-	other := r.otherStore()
-	other.copyUnder("tamp/")
-	r.remove(other.Store, written)
 	r.wantFailure(written, other.move...)
 
 	down.Store(true)

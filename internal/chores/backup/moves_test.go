@@ -184,3 +184,31 @@ func TestAMoveCarriesAnExportFromDuringItsLastLook(t *testing.T) {
 		t.Fatal("the new store has no note of the export")
 	}
 }
+
+func TestAMoveFromAStoreThatIsDownIsRefusedIfARelativeHasExportedATable(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	var down atomic.Bool
+	r.tamp("config", "set", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		refused := down.Load()
+		if refused {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		return refused
+	}))
+	table := r.createTables(1)[0]
+	r.write([]string{table}, 1)
+	id, inherited, drill := r.tamp("backup", "create"), r.stored()[0], servertest.StartNode(t).Address
+	r.tamp("init", drill, "--restore", id, "--store-endpoint", r.Settings.Store.Endpoint)
+	_, err := run(r.ctx, `{"key": "a", "value": "b"}`, "put", table, "-c", drill)
+	must(t, err)
+	written := slices.DeleteFunc(r.stored(), func(path string) bool { return path == inherited })[0]
+	r.tamp("pause", table, "--merging", "--deleting", "-c", drill)
+	r.tamp("export", table, "-c", drill)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.remove(other.Store, written)
+
+	down.Store(true)
+	r.wantFailure("a related cluster has exported", other.move...)
+	r.tamp(slices.Concat(other.move, []string{"--allow-missing"})...)
+}

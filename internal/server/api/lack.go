@@ -88,7 +88,24 @@ func (s *Service) findLack(ctx context.Context, m *move) (string, error) {
 		return endpoint + " lacks " + lack, nil
 	}
 	m.mayBeCopied = s.mayBeCopied(ctx, overview)
-	return s.prepareStore(ctx, m, store), statusOfFault(ctx.Err())
+	// This comes last, since an operator who overrules it skips every other check too.
+	if lack = s.prepareStore(ctx, m, store); lack == "" && m.oldIsDown {
+		if lack, err = s.doubtOfExports(ctx, m, store); err != nil {
+			return cannot(err)
+		}
+	}
+	return lack, statusOfFault(ctx.Err())
+}
+
+// doubtOfExports objects to a related cluster's export that the new store has a record of, since only the old one could say which its files are.
+func (s *Service) doubtOfExports(ctx context.Context, m *move, store *s3store.Store) (string, error) {
+	records := stamp.Records{Store: store, Root: m.to.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	exports, err := records.NewRelatedExports(ctx, m.checkedExports)
+	if len(exports) == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("%s may lack files of a table that a related cluster has exported, as %s records, and the present store does not answer to say which; "+
+		"bring that back, or look for the manifest's files yourself", m.to.Store.Endpoint, exports[0].Path), nil
 }
 
 // lackOfExports looks for the files of the tables that related clusters have exported. Only those clusters know which they are,
