@@ -10,6 +10,6 @@
 
 **Cost.** Two listings, of up to 2 s each.
 
-**Limit.** Level 1 can store nothing more. The move goes ahead if the copy's own store has lost its note or is down, and the next store too shows no note of the latest change. Refusing that would strand a real cluster whose store is lost.
+**Limit.** Level 1 can store nothing more. The move goes ahead if the copy's own store has lost its note or is down, and the next store too shows no note of the latest change. Refusing that would strand a real cluster whose store is lost. `TestKnownBugAtLevel1ACopyThatLosesItsStoreReturnsThroughAThird` shows it.
 
 **Test.** `TestAtLevel1ACopyIsNotAllowedBackWithFilesMissing`.
