@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/sstable"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
@@ -52,6 +55,26 @@ func TestEveryByteOfAnInputIsComparedWithItsChecksum(t *testing.T) {
 					t.Errorf("%d rows, with a checksum that %s: %v", rows, source, err)
 				}
 			}
+		}
+	}
+}
+
+func TestAScanThatEndsEarlyChecksTheFilesThatItBegan(t *testing.T) {
+	for damaged := range 2 { // The run that gave the row, and one that might have hidden it.
+		tb := newTable(newestWins, 0)
+		tb.ingest(t, numbered(0, 2, 5000, 1000))
+		tb.ingest(t, numbered(1, 2, 5000, 1000))
+		scanOne := func() error {
+			return format.Scan(t.Context(), tb.store, sstable.Format, tb.spec, tb.runs, func(*tampv1.Run, *format.Row) error { return format.ErrEnough })
+		}
+		if err := scanOne(); !errors.Is(err, format.ErrEnough) {
+			t.Fatalf("of sound files: %v", err)
+		}
+		file := tb.runs[damaged].Files[0]
+		*file.Checksum++
+		err := scanOne()
+		if bad, ok := errors.AsType[*worker.BadInputError](err); !ok || bad.Path != file.Path || errors.Is(err, format.ErrEnough) {
+			t.Errorf("with damage to run %d: %v", damaged, err)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package format
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -90,7 +92,23 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	if err := start(m.ctx, cursors, m.width); err != nil {
 		return err
 	}
-	return m.drain(cursors, emit)
+	err := m.drain(cursors, emit)
+	if errors.Is(err, ErrEnough) {
+		return cmp.Or(verifyOpen(cursors), err)
+	}
+	return err
+}
+
+// verifyOpen checks the files that would otherwise be checked at their ends.
+func verifyOpen(cursors []cursor) error {
+	for i := range cursors {
+		if in := cursors[i].in; in != nil {
+			if err := in.verify(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (m *merge) drain(cursors []cursor, emit func(row *Row, hash uint64) error) error {

@@ -2,6 +2,7 @@ package format
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
@@ -9,12 +10,16 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
+// ErrEnough ends a scan early, if visit returns it. The scan then compares the files that it had begun with their
+// checksums, and returns ErrEnough if they match. So it is the only error after which the rows can be trusted.
+var ErrEnough = errors.New("enough rows")
+
 // Scan reads a listing's runs, a cell at a time, and passes their rows to visit in key order with
 // one of the cell's runs. Of a newest-wins table it passes each undeleted key once, with its newest
 // value; of an append-only table, every row. The row's bytes are valid during the call.
 //
 // If the listing was filtered by key, rows outside that range may be stale: use [ScanRange]. A damaged
-// file may be found only at its end, so trust the rows once Scan has returned nil.
+// file may be found only at its end, so trust the rows once Scan has returned nil or [ErrEnough].
 func Scan(ctx context.Context, store worker.Store, f Format, table *tampv1.TableSpec, runs []*tampv1.Run,
 	visit func(cell *tampv1.Run, row *Row) error,
 ) error {

@@ -90,6 +90,10 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 	return nil
 }
 
+// takesNoRows reports whether an empty input means something. A producer's uses up its number, so that the next can
+// follow, and an empty replacement erases.
+func (c *putCmd) takesNoRows() bool { return c.Producer != "" || c.Replace != "" }
+
 type uploader func(worker.Store, *client.Ingest) ([]*tampv1.Run, error)
 
 func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result *putResult) error {

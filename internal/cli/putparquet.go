@@ -37,8 +37,8 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	var runs []*tampv1.Run
 	for i, name := range c.Files {
 		file, err := uploadParquetFile(ctx, task, spec, neighbours, name, fmt.Sprintf("%d.parquet", i))
-		if errors.Is(err, parquet.ErrNoRows) && c.Producer != "" {
-			continue // A producer's empty batch uses up its number, so that the next can follow.
+		if errors.Is(err, parquet.ErrNoRows) && c.takesNoRows() {
+			continue
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)

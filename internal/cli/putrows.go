@@ -92,8 +92,7 @@ func (c *putCmd) readRows(ctx context.Context, out *console, batch *rowBatch) er
 			return err
 		}
 	}
-	// A producer's empty batch uses up its number, so that the next can follow. An empty replacement erases.
-	if batch.rows == 0 && c.Producer == "" && c.Replace == "" {
+	if batch.rows == 0 && !c.takesNoRows() {
 		return errors.New("the input has no rows")
 	}
 	return nil

@@ -157,8 +157,6 @@ func appendField(line []byte, name string, content []byte) []byte {
 	return append(base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), content), '"')
 }
 
-var errEnoughRows = errors.New("enough rows")
-
 func (c *scanCmd) Run(ctx context.Context, out *console) error {
 	if c.Guard != "" {
 		if err := removeGuard(c.Guard); err != nil {
@@ -221,14 +219,14 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 func (c *scanCmd) count(rows *uint64, err error) error {
 	*rows++
 	if err == nil && *rows == c.Limit {
-		return errEnoughRows
+		return format.ErrEnough
 	}
 	return err
 }
 
 func (c *scanCmd) scanError(out *console, snapshot *client.Snapshot, rows uint64, err error) error {
 	switch {
-	case errors.Is(err, errEnoughRows):
+	case errors.Is(err, format.ErrEnough):
 	case err != nil:
 		return fmt.Errorf("the scan failed after %s: %w", plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
 	case rows == 0 && !c.JSON:
