@@ -97,6 +97,15 @@ def test_the_stores_checksum_is_used_with_a_filesystem_of_another_kind(store: St
     reads_only_what_is_sound(store, opener_of(store, written_in_python(store, None)))
 
 
+@pytest.mark.xfail(strict=True, raises=tamp.Error, reason="such a filesystem lends no keys to ask for the checksum")
+def test_a_sound_file_is_read_through_a_filesystem_of_another_kind_with_its_own_keys(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    opener = opener_of(store, written_in_python(store, None))
+    answer_only(monkeypatch, "own")
+    assert opener.open(imported(store), ds.ParquetFileFormat()).to_table() == ROWS
+
+
 def test_the_stores_checksum_is_asked_for_through_s3fs(store: Store, monkeypatch: pytest.MonkeyPatch) -> None:
     def call_s3(method: str, **arguments: Any) -> Any:
         try:
