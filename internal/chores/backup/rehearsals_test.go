@@ -32,9 +32,10 @@ func startCopy(t *testing.T) *rig {
 
 func TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown(t *testing.T) {
 	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
 	var down atomic.Bool
-	// Only --allow-missing lets a proxy stand for another store.
-	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.frontOf(other.move[3], func(w http.ResponseWriter, _ *http.Request) bool {
 		refused := down.Load()
 		if refused {
 			w.WriteHeader(http.StatusForbidden)
@@ -45,13 +46,30 @@ func TestACopyDoesNotReturnToItsOriginalsStoreFromOneThatIsDown(t *testing.T) {
 		status, err := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
 		return err == nil && status.GetShards()[0].GetStoreTrouble() == ""
 	})
-	// Another store would have taken this note with it.
-	must(t, stamp.Records{Store: r.store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}.ForgetCopy(r.ctx))
 	down.Store(true)
 	back := []string{"config", "set", "--store-endpoint", r.Settings.Store.Endpoint}
 	r.wantFailure("may be the store that this cluster left", back...)
 	r.tamp("config", "set", "--accept-store")
 	r.tamp(back...)
+}
+
+// wantToStay tries the ways to name the present store with --allow-missing, none of which may count as an acceptance.
+func (r *rig) wantToStay() {
+	r.t.Helper()
+	alias := r.front(func(http.ResponseWriter, *http.Request) bool { return false })
+	for _, change := range [][]string{{"--store-endpoint", alias}, {"--store-endpoint", r.Settings.Store.Endpoint}, {"--store-region", "eu-west-1"}} {
+		r.wantFailure("may be the same store as now", slices.Concat([]string{"config", "set", "--allow-missing"}, change)...)
+	}
+	if settings, err := r.Client.Configure(r.ctx, nil); err != nil || settings.GetStoreAccepted() != 0 {
+		r.t.Errorf("the settings are %v, with error %v", settings, err)
+	}
+}
+
+func TestACopyIsNotAllowedIntoTheStoreThatItShares(t *testing.T) {
+	r := startCopy(t)
+	r.wantToStay()
+	r.tamp("config", "set", "--accept-store")
+	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
 }
 
 func TestACopyDoesNotFollowItsOriginalFromAStoreThatWasEmptied(t *testing.T) {
@@ -60,6 +78,7 @@ func TestACopyDoesNotFollowItsOriginalFromAStoreThatWasEmptied(t *testing.T) {
 	other.copyUnder("tamp/")
 	r.remove(r.store, r.pathsUnder("tamp/")...)
 	r.wantFailure("has later stamps", other.move...)
+	r.wantFailure("has later stamps", slices.Concat(other.move, []string{"--allow-missing"})...)
 	r.tamp("config", "set", "--accept-store")
 	r.tamp(other.move...)
 }
@@ -214,6 +233,7 @@ func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {
 		return err == nil
 	})
 	r.awaitSettled()
+	r.wantToStay()
 	other := r.otherStore()
 	other.copyUnder("tamp/")
 	r.tamp(slices.Concat(other.move, []string{"--allow-missing"})...)

@@ -24,7 +24,9 @@ import (
 // A move is a change of the store's address. The new store is looked at twice, the second time while commits wait.
 type move struct {
 	from, to *tampv1.Settings
-	checked  map[uint64]tableVersion
+	// What the new store's note of the move is named for. If the old store then has it too, they are one.
+	note    string
+	checked map[uint64]tableVersion
 	// The records of other clusters' exports that were looked at.
 	checkedExports     map[string]bool
 	again, mayBeCopied bool
@@ -229,7 +231,7 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 	old, err := s.recordsIn(m.from)
 	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
 	if err == nil {
-		err = next.NoteMove(ctx, m.to.StoreAccepted, endpoint)
+		err = next.NoteMove(ctx, m.to.StoreAccepted, m.note)
 	}
 	doubt := ""
 	if err == nil {
@@ -291,7 +293,7 @@ func (m *move) doubt(ctx context.Context, old, next stamp.Records) (string, erro
 	if !m.mayBeCopied {
 		return "", nil
 	}
-	if has, err := old.HasMove(ctx, m.to.StoreAccepted, m.to.Store.Endpoint); has || err != nil {
+	if has, err := old.HasMove(ctx, m.to.StoreAccepted, m.note); has || err != nil {
 		return sameStore, err
 	}
 	if ahead, err := next.IsAheadOf(ctx, old); ahead || err != nil {

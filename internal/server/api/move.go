@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -23,10 +24,7 @@ import (
 // and looks again in the tables that have changed. The change that it prepares holds only if that fence still stands.
 // It reports whether the cluster may be a copy, or have one.
 func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) (mayBeCopied bool, err error) {
-	moved := proto.CloneOf(seen)
-	proto.Merge(moved.Store, change.Store)
-	moved.StoreAccepted = change.Revision + 1
-	m := &move{from: seen, to: moved, checked: map[uint64]tableVersion{}, checkedExports: map[string]bool{}}
+	m := newMove(seen, change)
 	if err := s.refuseLack(ctx, m); err != nil {
 		return false, err
 	}
@@ -43,6 +41,74 @@ func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) (m
 	m.again = true
 	err = s.refuseLack(ctx, m)
 	return m.mayBeCopied, err
+}
+
+func newMove(seen, change *tampv1.Settings) *move {
+	moved := proto.CloneOf(seen)
+	proto.Merge(moved, &tampv1.Settings{Store: change.Store, StoreAccepted: change.Revision + 1})
+	return &move{from: seen, to: moved, note: moved.GetStore().GetEndpoint(), checked: map[uint64]tableVersion{}, checkedExports: map[string]bool{}}
+}
+
+// vetLeaving is for a cluster that may be a rehearsal, and is allowed a store with files missing. That ends its shards'
+// trouble as any move does, so it too must leave the store that it may share.
+func (s *Service) vetLeaving(ctx context.Context, seen, change *tampv1.Settings) error {
+	if change.Revision != seen.GetRevision() {
+		return nil // It repeats a change that was made, or is refused as out of date.
+	}
+	doubt, err := s.doubtOfLeaving(ctx, newMove(seen, change))
+	if err != nil || doubt == "" {
+		return err
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, neededByAnother(change.Store.Endpoint, doubt))
+}
+
+func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
+	overview, err := s.Overview(ctx, &tampv1.OverviewRequest{})
+	if err != nil {
+		return "", err
+	}
+	m.mayBeCopied = s.mayBeCopied(ctx, overview)
+	switch {
+	case !m.mayBeCopied && s.acceptanceWaits(ctx):
+		return "", nil
+	case m.to.Store.Endpoint == m.from.GetStore().GetEndpoint():
+		return sameStore, nil
+	}
+	m.note = "unchecked " + m.note // The usual note would keep the backups that this move gives up.
+	old, err := s.recordsIn(m.from)
+	if err != nil {
+		return "", err
+	}
+	store, err := s3store.Open(m.to.Store)
+	if err != nil {
+		return "", badRequest(err)
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*oldStoreTimeout)
+	defer cancel()
+	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
+	err = next.NoteMove(ctx, m.to.StoreAccepted, m.note)
+	if !m.mayBeCopied {
+		// An overridden cluster cannot accept a store that is down, so it must be able to leave one.
+		if same, _ := old.HasMove(ctx, m.to.StoreAccepted, m.note); same {
+			return sameStore, nil
+		}
+		return "", nil
+	}
+	doubt := ""
+	if err == nil {
+		doubt, err = m.doubt(ctx, old, next)
+	}
+	if err != nil {
+		return fmt.Sprintf("%s, since the two cannot be compared (%v)", sameStore, err), nil
+	}
+	return doubt, nil
+}
+
+// acceptanceWaits reports whether this member's replica of shard 0 has a trouble only because it has yet to stamp a store that was accepted.
+func (s *Service) acceptanceWaits(ctx context.Context) (waits bool) {
+	_ = s.node.Inspect(ctx, catalog.ClusterShard, func(c *catalog.Catalog) { waits = c.AcceptanceWaits() })
+	return waits
 }
 
 func (s *Service) clusterRecord(ctx context.Context) (*wire.ClusterRecord, error) {

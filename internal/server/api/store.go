@@ -260,8 +260,11 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) (a
 		if asCopy, err = s.vetMove(ctx, seen, req.Settings); err != nil {
 			return false, err
 		}
-	} else if moves {
-		asCopy = asCopy || s.mayBeRehearsal(ctx)
+	} else if endpoint != "" && !asCopy && s.mayBeRehearsal(ctx) {
+		if err := s.vetLeaving(ctx, seen, req.Settings); err != nil {
+			return false, err
+		}
+		asCopy = moves
 	}
 	req.Settings.StoreAccepted = req.Settings.Revision + 1
 	return asCopy, s.describeMove(ctx, seen, req.Settings, moves, asCopy)
