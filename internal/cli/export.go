@@ -168,7 +168,7 @@ func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.
 	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x, and for any that it was restored from, to confirm the mark. If one can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
 	err := vault.ConfirmExport(ctx, chores.Machine{}, id)
 	if errors.Is(err, backup.ErrUnconfirmed) {
-		return fmt.Errorf(`%w. Start it, or see "tamp status", and repeat this. If it can never run again, add --cluster-gone`, err)
+		return fmt.Errorf(`%w. Start it, or accept its store if "tamp status" asks for that, and repeat this. If it can never run again, add --cluster-gone`, err)
 	}
 	return err
 }

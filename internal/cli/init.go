@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,7 +105,7 @@ func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) err
 
 type restoreFlags struct {
 	Restore        string  `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
-	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names."`
+	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names, or its cluster has moved to another."`
 	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the backup has credentials. With keep, those that the store records as revoked since are revoked again."`
 }
 
@@ -125,6 +126,14 @@ func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv
 	printSurvey(out, in, survey)
 	if err := missingFiles(survey); err != nil && !f.AllowMissing {
 		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
+	}
+	switch left, err := vault.WasLeftBy(ctx, in.ID.Cluster); {
+	case f.AllowMissing:
+	case err != nil:
+		return in, fmt.Errorf("nothing was changed: %w", err)
+	case left:
+		return in, errors.New("nothing was changed: the backup's cluster has moved to another store, which has its later backups, exports and revocations\n" +
+			"Give that store's address. If it is lost too, add --allow-missing, and repeat each export and revocation that was made since the move")
 	}
 	if len(survey.Credentials) > 0 && f.OldCredentials == nil {
 		return in, fmt.Errorf("nothing was changed: these credentials were valid when the backup was made: %s\n"+

@@ -31,6 +31,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
+	collectors.Go(func() { noteLeftStore(ctx, hosted{n, service, catalog.ClusterShard}, log) })
 	collectors.Go(func() { moveSeats(ctx, n, service, log) })
 	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	copySettingsEvery = 3 * time.Second
 	// It lowers a fence that it has seen for so many rounds, since the node that was moving the store may have died.
 	fenceRounds = 6
+	// It tries a store that the cluster has left this often, until that has the note.
+	noteLeftEvery = 10 * time.Second
 )
 
 // copySettings brings up to date the shards that missed a change of the settings, because they were down, or the
@@ -45,4 +48,23 @@ func copySettings(ctx context.Context, shard hosted, log *slog.Logger) {
 		return copySettingsEvery, err
 	}
 	chores.Runner{Env: chores.Machine{}, Shard: shard, Log: log}.Repeat(ctx, chores.Chore{Name: "copying the settings", Step: step, Idle: time.Second})
+}
+
+// CatchUp implements stamp.Member.
+func (h hosted) CatchUp(ctx context.Context) error { return h.service.CatchUpClusterRecord(ctx, h.id) }
+
+// noteLeftStore repeats the note of the last move, since the old store may have been down at the time. It runs where shard 0 leads, until ctx ends.
+func noteLeftStore(ctx context.Context, shard hosted, log *slog.Logger) {
+	var noted uint64
+	step := func(ctx context.Context) (time.Duration, error) {
+		var settings *tampv1.Settings
+		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { settings = c.Settings() }); err != nil {
+			return 0, err
+		}
+		if move := settings.GetStoreMove().GetRevision(); move != noted && shard.service.RepeatLeftNote(ctx, settings) {
+			noted = move
+		}
+		return noteLeftEvery, nil
+	}
+	chores.Runner{Env: chores.Machine{}, Shard: shard, Log: log}.Repeat(ctx, chores.Chore{Name: "noting a move in the old store", Step: step, Idle: time.Second})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -68,4 +69,27 @@ func (v *Vault) LackOfFiles(ctx context.Context, genesis *tampv1.Genesis, stored
 		}
 	}
 	return "", nil
+}
+
+// WasLeftBy reports whether a cluster has moved from this store to another, and has not come back.
+func (v *Vault) WasLeftBy(ctx context.Context, cluster uint64) (bool, error) {
+	records := v.records(cluster)
+	arrived, err := records.LastArrival(ctx)
+	if err != nil {
+		return false, err
+	}
+	if left, err := records.Left(ctx, arrived); !left || err != nil {
+		return false, err
+	}
+	// A move that allows missing files notes no arrival, but a later backup shows it.
+	stored, err := v.List(ctx)
+	for _, in := range slices.Backward(stored) {
+		if in.ID.Cluster != cluster || !in.Complete() {
+			continue
+		}
+		if saved, err := v.Load(ctx, in, catalog.ClusterShard); err == nil {
+			return records.Left(ctx, saved.Settings().GetStoreAccepted())
+		}
+	}
+	return err == nil, err
 }

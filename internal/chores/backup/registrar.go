@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -140,6 +141,11 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 	if !in.Complete() {
 		// It was on offer, so an operator may have deleted it on purpose. Making it again would undo that.
 		return r.fail(ctx, id, errors.New("it went from the store just as it was finished"))
+	}
+	// A move's last look may have missed the mark. Once that is over, the backup is looked for in the store that is then in use.
+	var now view
+	if err := r.shard.Read(ctx, now.take); err != nil || cluster.Fenced(now.settings) || now.settings.GetStoreAccepted() != v.settings.GetStoreAccepted() {
+		return err
 	}
 	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
 	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {

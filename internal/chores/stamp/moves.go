@@ -72,8 +72,10 @@ func (s *Stamper) dropOthersLeaving(ctx context.Context, v view) error {
 //
 //	ROOT/stamps/CLUSTER/moved-STORE_ACCEPTED-HASH   the hash is of the address, so that a move that failed is taken for no later change
 
+func (r Records) moves() string { return fmt.Sprintf("%s/stamps/%016x/moved-", r.Root, r.Cluster) }
+
 func (r Records) moved(storeAccepted uint64, endpoint string) string {
-	return fmt.Sprintf("%s/stamps/%016x/moved-%s", r.Root, r.Cluster, moveName(storeAccepted, endpoint))
+	return r.moves() + moveName(storeAccepted, endpoint)
 }
 
 func moveName(storeAccepted uint64, endpoint string) string {
@@ -89,6 +91,17 @@ func (r Records) NoteMove(ctx context.Context, storeAccepted uint64, endpoint st
 func (r Records) HasMove(ctx context.Context, storeAccepted uint64, endpoint string) (bool, error) {
 	page, err := r.Store.List(ctx, r.moved(storeAccepted, endpoint), "")
 	return len(page) > 0, err
+}
+
+// LastArrival returns the highest store_accepted that such a note has, or 0.
+func (r Records) LastArrival(ctx context.Context) (last uint64, err error) {
+	err = r.Store.Walk(ctx, r.moves(), func(object s3store.Entry) {
+		number, _, _ := strings.Cut(strings.TrimPrefix(object.Path, r.moves()), "-")
+		if at, err := strconv.ParseUint(number, 10, 64); err == nil {
+			last = max(last, at)
+		}
+	})
+	return last, err
 }
 
 // wasMoved reports whether the series that is due follows only a move.

@@ -64,6 +64,8 @@ type Shard interface {
 type Member interface {
 	// FirstShardIsACopy reports whether shard 0 waits as a copy. The answer counts only if it is known.
 	FirstShardIsACopy(context.Context) (copied, known bool)
+	// CatchUp gives the shard the newest settings that any other which answers has.
+	CatchUp(context.Context) error
 }
 
 // A Stamper writes and checks the stamps of one replica of a shard.
@@ -378,6 +380,12 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 		return idleRest, s.reconcileAfterColdStart(ctx, v)
 	}
 	s.hurried.Store(false)
+	// The override may have lost a move of the store, and with it the later exports and revocations.
+	if member, ok := s.shard.(Member); ok && v.overridden && v.lostHistory {
+		if err := cmp.Or(member.CatchUp(ctx), s.shard.Read(ctx, s.into(&v))); err != nil {
+			return 0, err
+		}
+	}
 	v, found, err := s.look(ctx, v)
 	if err != nil {
 		return 0, err

@@ -32,7 +32,7 @@ func (s *Service) refuseInRehearsal(ctx context.Context, table string) error {
 		return statusOfFault(err)
 	}
 	if stamp.WasCopied(trouble) || trouble == stamp.ErrOverridden.Error() && !s.overrideIsAccepted(ctx, shard, table) {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble+`. Until the store is accepted no export holds the files, but "tamp export --backup" does`)
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble+`. Until the store is accepted no export holds the files. In a rehearsal, "tamp export --backup" does, if the original is running`)
 	}
 	if undecided {
 		return status.Error(codes.Unavailable, "a member has started on a copy of its data folder, and the cluster has yet to tell whether it is a copy itself; repeat this in a few seconds")

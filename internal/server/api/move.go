@@ -134,6 +134,26 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 	return nil
 }
 
+// RepeatLeftNote reports whether the store that the last move left has its note now, or needs none. No client can make this call.
+func (s *Service) RepeatLeftNote(ctx context.Context, settings *tampv1.Settings) bool {
+	move := settings.GetStoreMove()
+	// The store that a copy leaves is still its original's.
+	if move.GetFrom() == nil || move.GetAsCopy() != 0 {
+		return true
+	}
+	store, err := s3store.Open(move.GetFrom())
+	if err != nil {
+		return false
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(ctx, oldStoreTimeout)
+	defer cancel()
+	old := stamp.Records{Store: store, Root: settings.GetRoot(), Cluster: s.node.Genesis().GetClusterId()}
+	// A restored cluster has its backup's settings, but was never in that store.
+	stamped, err := old.Stamped(ctx)
+	return err == nil && (!stamped || old.NoteLeft(ctx, move.GetRevision()) == nil)
+}
+
 func movedAsCopy(settings *tampv1.Settings) bool {
 	return settings.GetStoreAccepted() != 0 && settings.GetStoreMove().GetAsCopy() == settings.GetStoreAccepted()
 }

@@ -3,6 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -116,6 +119,32 @@ func (s *Service) CopyClusterRecord(ctx context.Context, record *wire.ClusterRec
 		}
 		record = newest
 	}
+}
+
+// A shard that catches up waits this long for the others, which may be down too.
+const catchUpTimeout = 2 * time.Second
+
+// CatchUpClusterRecord gives one shard the newest record of those that answer. No client can make this call.
+func (s *Service) CatchUpClusterRecord(ctx context.Context, shard uint32) error {
+	offer := func(ctx context.Context, to uint32, record *wire.ClusterRecord) (*wire.ClusterRecord, error) {
+		outcome, err := s.perform(ctx, door.Call{Shard: to, Command: &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}}})
+		return outcome.GetCluster(), err
+	}
+	brief, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	records := make([]*wire.ClusterRecord, s.node.Genesis().GetShards())
+	var asking sync.WaitGroup
+	for id := range records {
+		// An empty record changes nothing, and is answered with the shard's own.
+		asking.Go(func() { records[id], _ = offer(brief, uint32(id), &wire.ClusterRecord{}) })
+	}
+	asking.Wait()
+	newest := slices.MaxFunc(records, func(a, b *wire.ClusterRecord) int { return cmp.Compare(a.GetVersion(), b.GetVersion()) })
+	if newest.GetVersion() <= records[shard].GetVersion() {
+		return nil
+	}
+	_, err := offer(ctx, shard, newest)
+	return err
 }
 
 // copyToShards offers a record to every shard once, and returns the newest of those that they then hold.
