@@ -51,7 +51,7 @@ func unionGeo(out keyValues, inputs []*schema) keyValues {
 	_, entries := columnEntries(inputs, func(s *schema) map[string]object { return geoColumns(s.allMetadata()) })
 	described := object{}
 	for name, columns := range entries {
-		if !sameMembers(columns, "encoding") {
+		if columns = ofTyped(columns, name, inputs); len(columns) == 0 || !sameMembers(columns, "encoding") {
 			continue
 		}
 		column := maps.Clone(columns[0])
@@ -67,6 +67,19 @@ func unionGeo(out keyValues, inputs []*schema) keyValues {
 	geo := maps.Clone(first)
 	geo["columns"] = described
 	return out.withJSON(geoKey, geo)
+}
+
+// ofTyped takes an entry for each input that has a column, and leaves out those of inputs in which it has the type NULL.
+func ofTyped(entries []object, name string, inputs []*schema) (typed []object) {
+	for _, input := range inputs {
+		if n := input.column(name); n != nil {
+			if !n.untyped() {
+				typed = append(typed, entries[0])
+			}
+			entries = entries[1:]
+		}
+	}
+	return typed
 }
 
 // unionGeometryTypes returns an empty list, which means "any", if an input has one.

@@ -37,9 +37,22 @@ func unionPandas(out keyValues, inputs []*schema) keyValues {
 	names, entries := columnEntries(inputs, func(s *schema) map[string]object {
 		return objectsByName(listAt(s.allMetadata().object(pandasKey), "columns"), "field_name")
 	})
-	described := []any{}
+	index := sharedPandasIndex(frames, inputs)
+	described, indexBecameColumn := []any{}, false
 	for _, name := range names {
-		if entry := unionPandasColumn(name, entries[name], inputs); entry != nil {
+		entry := unionPandasColumn(name, entries[name], inputs)
+		switch {
+		case slices.Contains(index, any(name)):
+			if entry == nil {
+				entry = object{"name": entries[name][0]["name"], "field_name": name, "pandas_type": "object", "numpy_type": "object", "metadata": nil}
+			}
+		case slices.ContainsFunc(frames, func(frame object) bool { return slices.Contains(storedIndex(frame), any(name)) }):
+			// An index may have no name, or that of another column.
+			if indexBecameColumn, entry = true, maps.Clone(entry); entry != nil {
+				entry["name"] = name
+			}
+		}
+		if entry != nil {
 			described = append(described, entry)
 		}
 	}
@@ -50,23 +63,44 @@ func unionPandas(out keyValues, inputs []*schema) keyValues {
 		first = object{}
 	}
 	frame := maps.Clone(first)
-	frame["columns"], frame["index_columns"] = described, []any{}
-	// An index that the inputs do not share is read as ordinary columns.
-	index, known := listAt(first, "index_columns"), objectsByName(described, "field_name")
-	unknown := func(entry any) bool {
-		name, isColumn := entry.(string)
-		return !isColumn || known[name] == nil
-	}
-	if len(index) > 0 && sameMembers(frames, "index_columns") && !slices.ContainsFunc(index, unknown) {
-		frame["index_columns"] = index
-	}
-	if !sameMembers(frames, "column_indexes") {
+	frame["columns"], frame["index_columns"] = described, index
+	// pandas casts every label to the type that this names, which a former index's need not fit.
+	if indexBecameColumn || !sameMembers(frames, "column_indexes") {
 		frame["column_indexes"] = []any{}
 	}
 	if !sameMembers(frames, "attributes") {
 		delete(frame, "attributes")
 	}
 	return out.withJSON(pandasKey, frame)
+}
+
+// storedIndex returns the names of the columns that hold a frame's index. A range is in none.
+func storedIndex(frame object) []any {
+	return slices.DeleteFunc(slices.Clone(listAt(frame, "index_columns")), func(entry any) bool {
+		_, isColumn := entry.(string)
+		return !isColumn
+	})
+}
+
+// sharedPandasIndex returns the index that all inputs have, or none. Any other is read as ordinary columns.
+func sharedPandasIndex(frames []object, inputs []*schema) []any {
+	index := storedIndex(frames[0])
+	if len(index) == 0 || len(index) < len(listAt(frames[0], "index_columns")) || !sameMembers(frames, "index_columns") {
+		return []any{}
+	}
+	for _, entry := range index {
+		name := fmt.Sprint(entry)
+		if slices.ContainsFunc(inputs, func(s *schema) bool { return s.column(name) == nil }) {
+			return []any{}
+		}
+		// pandas reads an index that has a null as floats, whatever its declared type.
+		kind, nulls := flatType(name, inputs)
+		wasExact := slices.ContainsFunc(inputs, func(s *schema) bool { n := s.column(name); return !n.untyped() && !n.found.nulls })
+		if nulls && wasExact && kind != nil && (kind.ID() == arrow.INT64 || kind.ID() == arrow.UINT64) {
+			return []any{}
+		}
+	}
+	return index
 }
 
 var (
@@ -115,7 +149,11 @@ func flatType(name string, inputs []*schema) (kind arrow.DataType, nulls bool) {
 		case !n.isLeaf() || n.maxRepetition > 0 || n.extensionMark() != "":
 			return nil, false
 		default:
-			kind, nulls = cmp.Or(n.arrowValueType(), n.arrowLeafType()), nulls || n.found.nulls
+			own := cmp.Or(n.arrowValueType(), n.arrowLeafType())
+			if kind != nil && !arrow.TypeEqual(kind, own) {
+				own = n.arrowLeafType() // Only the stored type holds both.
+			}
+			kind, nulls = own, nulls || n.found.nulls
 		}
 	}
 	return kind, nulls

@@ -148,7 +148,7 @@ func checkTimesKept(input, output *schema) error {
 		}
 		before, after := a.source.int96Type(), leaf.int96Type()
 		cut := a.source.found.fineTimes && after.Unit < before.Unit
-		if cut || before.TimeZone != after.TimeZone && before.TimeZone != "UTC" {
+		if cut || before.TimeZone != after.TimeZone {
 			return fmt.Errorf("%w: its INT96 column %q is %v, and no Arrow type holds both that and the other inputs' times; write them all as one type",
 				format.ErrUnsupported, leaf.path, before)
 		}
