@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -174,13 +175,22 @@ func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(parallelAlters)
+		var resumed atomic.Int64
 		for _, listed := range chosen {
-			group.Go(func() error { return conn.ResumeCredential(ctx, listed) })
+			group.Go(func() error {
+				err := conn.ResumeCredential(ctx, listed)
+				if err == nil {
+					resumed.Add(1)
+				} else if c.All && client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
+					return nil // Its revocation has come back from the store since the listing.
+				}
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Resumed %s.\n", plural(len(chosen), "credential"))
+		fmt.Fprintf(out.stdout, "Resumed %s.\n", plural(resumed.Load(), "credential"))
 		return nil
 	})
 }

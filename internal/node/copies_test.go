@@ -240,8 +240,13 @@ func TestAMembersStatusNamesThePeersThatItCannotReach(t *testing.T) {
 	c.check(c.nodes...)
 	c.crash(c.nodes[2])
 	c.eventually("n1 names n3", func() bool { return slices.Equal(c.nodes[0].Status().Unreached, []uint64{3}) })
+	c.crash(c.nodes[1])
+	c.start(c.nodes[1])
+	if unconnected := c.nodes[1].Status().Unconnected; !slices.Contains(unconnected, 3) {
+		t.Errorf("n2 has just started, and names %v as unconnected", unconnected)
+	}
 	c.start(c.nodes[2])
-	c.eventually("n1 names nobody", func() bool { return len(c.nodes[0].Status().Unreached) == 0 })
+	c.eventually("n1 names nobody", func() bool { s := c.nodes[0].Status(); return len(s.Unreached)+len(s.Unconnected) == 0 })
 }
 
 func TestAWipedMemberRecoversThoughItJoinsThroughAReplacedMachine(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -174,6 +175,42 @@ func TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard(t *testing.T) {
 			wrong = errors.New("shard 0 never ran on the old copy, and yet waits for an override: " + shards[0].Recovery)
 		}
 		return wrong != nil || n.Leads(0)
+	})
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugWithMoreMembersThanReplicasTwoEmptyFoldersCondemnTheRightDisks(t *testing.T) {
+	c := emptyCluster(t, 5, 10, 3).found()
+	c.needMarkers()
+	c.write(c.nodes[0], 40)
+	c.check(c.nodes...)
+	two := c.nodes[:2]
+	c.crash(two...)
+	var right []func()
+	for _, n := range two {
+		right = append(right, c.copyFolder(n))
+		c.wipe(n)
+		c.reboot(n)
+	}
+	c.start(two...)
+	has := func(n *testNode, state func(*tampv1.ShardStatus) bool) bool {
+		return slices.ContainsFunc(n.Status().Shards, state)
+	}
+	for _, n := range two {
+		c.eventually("a shard that has only one of the two has recovered", func() bool {
+			return has(n, func(s *tampv1.ShardStatus) bool { return s.State == tampv1.ReplicaState_REPLICA_STATE_FOLLOWER })
+		})
+	}
+	for _, putBack := range right {
+		putBack()
+	}
+	c.start(two...)
+	var wrong error
+	c.eventually("the disks are judged", func() bool {
+		if has(two[0], func(s *tampv1.ShardStatus) bool { return strings.Contains(s.Recovery, "old copies") }) {
+			wrong = errors.New("a shard that never ran on the empty folders waits for an override")
+		}
+		return wrong != nil || two[0].Status().Ready && two[1].Status().Ready
 	})
 	known.Bug(t, wrong)
 }

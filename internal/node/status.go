@@ -119,7 +119,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	}
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Placement, status.Addresses = m.placement(), n.Addresses().Addresses
-	status.Unreached = m.transport.Unreached()
+	status.Unreached, status.Unconnected = m.transport.Unreached(), m.transport.Unconnected()
 	m.door.describe(status)
 	status.StoredLevel = n.folder.Level()
 	status.Balancer = m.balancer.status.Load()

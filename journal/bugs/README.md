@@ -8,6 +8,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A backup failed just after the store's clock jumped](backup-failed-at-a-jump-of-the-stores-clock.md)
 - [A backup that a lifecycle rule removes does not expire](removed-backup-does-not-expire.md)
 - [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
+- [A backup that was made during a move's last look stayed in the old store](backup-in-a-moves-last-look.md)
 - [A backup with only its mark was taken for deleted in a store with room](emptied-backup-taken-for-deleted.md)
 - [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
@@ -46,11 +47,13 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A copy of a member could pass its placement to the real ones](placement-from-a-copy.md)
 - [A copy of the data folders deleted the original's files](copy-of-a-cluster-deletes-its-files.md)
 - [A copy onto itself recorded the checksum of no bytes](store-copy-onto-itself.md)
+- [A copy that had moved at level 1 could go back with `--allow-missing`](level-1-copy-went-back-with-allow-missing.md)
 - [A copy that started before its network evicted its original](a-copy-that-started-before-its-network-evicted-its-original.md)
 - [A copy that was accepted was stopped again by a member that looked late](accepted-copy-stopped-again.md)
 - [A copy went back to its original's store from one that was down](copy-returned-from-a-store-that-was-down.md)
 - [A copy's shard took an old acceptance from shard 0](copy-passes-on-an-acceptance.md)
 - [A credential that an override had lost worked again](lost-credential-worked-again.md)
+- [A credential worked again after a second override had lost its incarnation](second-override-revived-a-credential.md)
 - [A cut-off reader's snapshot outlived its pin](a-snapshot-outlived-its-pin.md)
 - [A damaged footer was read as nulls, or as no rows](parquet-damaged-footer.md)
 - [A dataset lost NaN rows once it was passed on](python-nan-passed-on.md)
@@ -73,6 +76,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
 - [A forked client read another file's rows](python-forked-client.md)
 - [A forked process crashed or hung at its exit (partly open)](python-forked-child-crashes-at-exit.md)
+- [A forked process hung on a lock that its parent's thread held](python-fork-inherits-a-held-lock.md)
 - [A fresh export doubled rows](second-export-doubles-rows.md)
 - [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
@@ -99,8 +103,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A member that caught up filled its disk](catching-up-filled-the-disk.md)
 - [A member that missed a recovery counted the seat's old holder](a-member-that-missed-a-recovery-counted-the-old-holder.md)
 - [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
+- [A member without a replica lost a shard after a second override (open)](door-deaf-after-a-second-override.md)
 - [A member without shard 0 confirmed records in the wrong store](wrong-store-through-another-member.md)
 - [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
+- [A merge changed a column's Arrow type (partly open)](merge-changed-arrow-types.md)
 - [A merge changed far INT96 dates for polars](parquet-int96-units.md)
 - [A merge dropped the filter and compression of a run's later file](sstable-later-file-loses-its-filter.md)
 - [A merge gave rows an encoding that their reader lacks](parquet-encodings-spread.md)
@@ -111,6 +117,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge made a polars Categorical unreadable for polars](parquet-polars-categorical.md)
 - [A merge rounded integers for pandas, or made floats unreadable](parquet-pandas-types.md)
 - [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
+- [A merge spoilt pandas' indexes and labels (partly open)](merge-spoilt-pandas-indexes.md)
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
 - [A migrated cluster moved into the bucket that its rehearsal had used](migration-into-its-rehearsals-bucket.md)
@@ -118,6 +125,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A move did not look for the files of a related cluster's exported table](move-left-a-relatives-exported-table.md)
 - [A move from a store that was down looked only for the newest backup](move-from-a-dead-store-left-backups.md)
 - [A move in a copy's first second released it](move-in-a-copys-first-second.md)
+- [A move of many shards outlasted its fence](move-of-many-shards-outlasted-its-fence.md)
 - [A move of the store brought back an export that had ended](move-brought-back-an-export.md)
 - [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
@@ -149,6 +157,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
 - [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
 - [A repeated init made a lost shard anew, and could not finish an interrupted restore](init-made-a-lost-shard-anew.md)
+- [A repeated revocation ended a newer credential of the same name](revocation-hit-a-namesake.md)
 - [A replaced machine kept its successor recovering](a-replaced-machine-kept-its-successor-recovering.md)
 - [A replacement across the end of an upgrade missed a write](a-replacement-across-an-upgrade-missed-a-write.md)
 - [A replacement that was read from a first-release backup lost later rows](guard-from-a-first-release-backup.md)
@@ -168,8 +177,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A shard of one replica was stuck after a move, though no disk was lost](lone-seat-stuck-after-a-move.md)
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
+- [A sound GeoParquet file was quarantined beside a column of type NULL](geometry-beside-nulls-was-quarantined.md)
 - [A split among the members strands healthy clients (open)](a-split-among-members-strands-clients.md)
 - [A store that is swapped under a request to delete loses the files](store-swapped-under-a-delete.md)
+- [A store that the cluster had left undid revocations (partly open)](a-store-that-was-left-undid-revocations.md)
 - [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
 - [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
 - [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)
@@ -212,6 +223,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An export or a revocation was recorded in the wrong store, or not at all](record-in-the-wrong-store.md)
 - [An export that an override forgot freed its files when it went missing](forgotten-export-went-missing.md)
 - [An export with `--cluster-gone` did not wait for the restored cluster](export-beside-a-gone-cluster-asked-no-heir.md)
+- [An export with `--cluster-gone` succeeded though the restored cluster was silent](export-beside-a-gone-cluster-ignored-silence.md)
 - [An exported backup past the count freed its files as soon as it went missing](claimed-backup-past-the-count.md)
 - [An exported table confirmed the removal of cells and files](exported-table-took-drops.md)
 - [An exported table took writes just after a restore or an override](exported-table-written-after-a-restore.md)
@@ -226,6 +238,8 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An old drill's missing backup held nothing](old-drills-missing-backup-held-nothing.md)
 - [An older export ended an interrupted import](an-older-export-ended-an-import.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
+- [An overridden cluster was told to export from a backup, which cannot work](overridden-cluster-was-sent-to-a-backup.md)
+- [An overridden shard went back to the old store for a moment](override-used-the-old-store-for-a-moment.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
 - [An override of a copy that has run takes no writes](override-of-a-running-copy-takes-no-writes.md)
 - [An override on a copy deleted the original's files](override-on-a-copy.md)
@@ -286,7 +300,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Python confirmed a spent stream as an empty batch](python-spent-stream.md)
 - [Python could not read DuckDB's version 2 files](python-wide-deltas.md)
 - [Python missed damage that came after its check of a file](python-damage-after-the-check.md)
-- [Python missed damage when it could not use the store's checksum](python-stores-checksum-out-of-reach.md)
+- [Python missed damage when it could not use the store's checksum (partly open)](python-stores-checksum-out-of-reach.md)
 - [Python needed an imported file's size in `TMPDIR` and in memory](python-imported-file-needs-its-size-in-tmpdir.md)
 - [Python opened no table once the main thread had ended](python-pool-closed-with-the-main-thread.md)
 - [Python read a sealed file one request at a time](python-sealed-file-one-request-at-a-time.md)
@@ -299,6 +313,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)
 - [Range deletions that no property counts were passed over](sstable-uncounted-range-deletions.md)
 - [Readers saw part of an import](readers-saw-part-of-an-import.md)
+- [Renewed keys did not reach encrypted appends](python-encrypted-appends-keep-old-keys.md)
 - [Retention believed a clock that ran fast](fast-clock-drops-live-windows.md)
 - [RocksDB could not open what a merge made of its files](rocksdb-cannot-open-outputs.md)
 - [Settings were missing or old, depending on the member that answered](settings-through-any-member.md)
@@ -343,11 +358,14 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [With TLS, members never connected over long round trips](tls-never-connected-over-long-round-trips.md)
 - [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
 - [Writers failed during a move of the store](writers-failed-during-a-move-of-the-store.md)
+- [`--allow-missing` turned a copy loose in its original's store](allow-missing-turned-a-copy-loose.md)
 - [`BeginIngest` denied a table that had just been made](a-refusal-older-than-its-call.md)
 - [`CancelJob` claimed a job that may have committed](a-cancel-claimed-a-job-that-committed.md)
+- [`credential resume --all` failed with "the name is taken"](resume-all-failed-at-a-revocation.md)
 - [`duckdb()` cut nanoseconds](duckdb-nanoseconds.md)
 - [`duckdb()` leaked its connection, and a thread for each core](duckdb-view-leaks.md)
 - [`import --undo --prefix` dropped other folders' imports too](undo-of-one-folder.md)
+- [`ok-to-stop` counted a link that had never connected](ok-to-stop-counted-a-link-that-never-connected.md)
 - [`parquet.Upload` committed a file that changed after its check](parquet-upload-of-a-changing-file.md)
 - [`remove-file` brought back a superseded value without `--force`](remove-file-with-a-version-column.md)
 - [`replace-file` took a Parquet copy with other values](replace-file-changes-values.md)
@@ -358,10 +376,12 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp credential resume` went by the other shards' copies](resume-went-by-the-copies.md)
 - [`tamp import` died of SIGSEGV on a sound file of RocksDB](rocksdb-hash-index.md)
 - [`tamp import` took a file of RocksDB with blob values](rocksdb-blob-values.md)
+- [`tamp put --replace` could not erase a Parquet table's cells](parquet-cells-could-not-be-erased.md)
 - [`tamp put --replace` moved rows that named no cell to window 0](replace-moved-rows-to-window-zero.md)
 - [`tamp put` committed a file that changed during its upload](file-changes-during-upload.md)
 - [`tamp put` held its whole input in memory if rows were large](put-holds-large-rows.md)
 - [`tamp scan --key` found nothing for a key as it was printed](parquet-binary-key.md)
+- [`tamp scan --limit` printed a damaged value and succeeded](scan-with-a-limit-skipped-the-checksum.md)
 - [`tamp scan` ignored the store's checksum](scan-ignores-the-stores-checksum.md)
 - [`tamp scan` printed the time 24:00:00 as 00:00:00](scan-end-of-day.md)
 - [`tamp store` confirmed a cut part, and padded it with zeros](store-padded-a-cut-part.md)

@@ -11,7 +11,8 @@ A first fix named no record after a reboot. A second model showed that old copie
 
 **Still open.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard: `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard`.
 That shard has voted from the old copy, so for it the right disk is indeed behind. The marker names one last record for the whole log, and would need one for each shard to clear the others. That was not tried.
-It stops a shard only if most of its members started on old copies.
+With more members than replicas, two empty folders do the same, since a shard that has only one of the two recovers there: `TestKnownBugWithMoreMembersThanReplicasTwoEmptyFoldersCondemnTheRightDisks`.
+A model found that on five real members. The last release served again, so this is a cost of the earlier fix, which was kept since the bug before it lost commits.
 
 **Why waiting is safe.** The marker shows that the member has run from a record which this disk lacks, but not which shards voted or acknowledged there. So the right disk looks like any old copy.
 If most of a shard's members trusted such disks, they could vote twice in a term, or elect a leader that lacks an acknowledged commit. Waiting discards nothing, and status names the cause and leaves the override to the operator.

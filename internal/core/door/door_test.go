@@ -1,11 +1,14 @@
 package door
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/timing"
+	knownbug "github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -117,6 +120,21 @@ func TestCallsAreReplayedToANewLeaderAndAnsweredOnce(t *testing.T) {
 	if r.expect(0); again.to != 2 || len(r.answers[1]) != 1 || r.answers[1][0].GetId() != 5 {
 		t.Fatal(again, r.answers)
 	}
+}
+
+// A second override can give a lower term than a first that its disks never knew.
+func TestKnownBugADoorNeverFollowsALeaderOfALowerTerm(t *testing.T) {
+	r := newRig(t, 1)
+	r.report(0, recovery.OverrideTerm(1, 9), 0)
+	for range 60 {
+		r.wait(time.Second)
+		r.report(0, recovery.OverrideTerm(1, 3), 0)
+	}
+	var wrong error
+	if r.links[0].silent(r.now) {
+		wrong = errors.New("after a minute of its only leader's reports, the shard counts as silent")
+	}
+	knownbug.Bug(t, wrong)
 }
 
 func TestASlowLeaderGetsNoCopiesUntilAMessageIsLost(t *testing.T) {

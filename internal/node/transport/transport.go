@@ -141,9 +141,18 @@ func (t *Transport) allPeers() map[uint64]*peer { return *t.peers.Load() }
 func (t *Transport) peer(member uint64) *peer { return t.allPeers()[member] }
 
 // Unreached returns the members to which this one has had no connection for a second or more, in order.
-func (t *Transport) Unreached() (members []uint64) {
+func (t *Transport) Unreached() []uint64 {
+	return t.membersWhoseLink(func(l *link) bool { return l.down.Load() })
+}
+
+// Unconnected returns those to which it has none now.
+func (t *Transport) Unconnected() []uint64 {
+	return t.membersWhoseLink(func(l *link) bool { return !l.connected.Load() })
+}
+
+func (t *Transport) membersWhoseLink(is func(*link) bool) (members []uint64) {
 	for id, p := range t.allPeers() {
-		if p.replica.down.Load() {
+		if is(p.replica) {
 			members = append(members, id)
 		}
 	}

@@ -111,12 +111,17 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 // connected reports whether so many of the members all reach each other.
 func (c *cluster) connected(members []uint64, count int) bool {
 	for i, first := range members {
-		linked := slices.DeleteFunc(slices.Clone(members[i+1:]), func(other uint64) bool { return c.cutOff(first, other) || c.cutOff(other, first) })
+		linked := slices.DeleteFunc(slices.Clone(members[i+1:]), func(other uint64) bool { return c.unlinked(first, other) || c.unlinked(other, first) })
 		if c.connected(linked, count-1) {
 			return true
 		}
 	}
 	return count <= 0
+}
+
+// unlinked is cutOff for a decision, which cannot wait a second to be sure.
+func (c *cluster) unlinked(from, to uint64) bool {
+	return c.cutOff(from, to) || slices.Contains(statusOf(c.ClusterStatus, from).GetUnconnected(), to)
 }
 
 // cutOff reports whether a member has no connection to another that is up.

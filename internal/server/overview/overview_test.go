@@ -134,6 +134,14 @@ func TestAStopIsRefusedIfTheMembersThatStayCannotReachEachOther(t *testing.T) {
 	}
 }
 
+func TestALinkThatHasYetToConnectHoldsUpAStopButIsNoWarning(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	all[1].Status.Unconnected = []uint64{3}
+	if status, _ := Join(genesis, placement.Initial(genesis), all, ""); status.Members[0].StopRisk == "" || len(status.Warnings) != 0 {
+		t.Errorf("n1's risk is %q, and the warnings are %q", status.Members[0].StopRisk, status.Warnings)
+	}
+}
+
 func TestNobodyIsSaidToBeCutOffFromAMemberThatIsDown(t *testing.T) {
 	genesis, all := healthy(3, 1, 3)
 	all.down(3)

@@ -1369,6 +1369,8 @@ type NodeStatus struct {
 	UnixMs int64 `protobuf:"varint,198,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The members to which this node has had no connection for a second or more. An earlier release names none.
 	Unreached []uint64 `protobuf:"varint,199,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	// Those to which it has none now, however briefly.
+	Unconnected []uint64 `protobuf:"varint,196,rep,packed,name=unconnected,proto3" json:"unconnected,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
 	RationedCallsWaiting uint64 `protobuf:"varint,181,opt,name=rationed_calls_waiting,json=rationedCallsWaiting,proto3" json:"rationed_calls_waiting,omitempty"`
 	RationedCalls        uint64 `protobuf:"varint,182,opt,name=rationed_calls,json=rationedCalls,proto3" json:"rationed_calls,omitempty"`
@@ -1633,6 +1635,13 @@ func (x *NodeStatus) GetUnixMs() int64 {
 func (x *NodeStatus) GetUnreached() []uint64 {
 	if x != nil {
 		return x.Unreached
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnconnected() []uint64 {
+	if x != nil {
+		return x.Unconnected
 	}
 	return nil
 }
@@ -2517,7 +2526,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x8f\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xb2\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
@@ -2557,7 +2566,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x12$\n" +
 	"\rcopied_folder\x18\xc5\x01 \x01(\bR\fcopiedFolder\x12\x18\n" +
 	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x12\x1d\n" +
-	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x125\n" +
+	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x12!\n" +
+	"\vunconnected\x18\xc4\x01 \x03(\x04R\vunconnected\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
 	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
 	"\bResource\x12\x12\n" +
