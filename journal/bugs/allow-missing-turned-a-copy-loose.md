@@ -10,6 +10,8 @@
 
 **Failed attempt.** The first note was that of a checked move, which would have kept the backups that `--allow-missing` gives up. It has another name now.
 
+**A bug of the fix.** For 5 s after an acceptance was stamped, the folder still counted as a copy, so another name for the store was refused with the advice to accept it. The test met that only under the race detector, where its next command comes later, and it failed CI. An acceptance since the cold start now counts: `TestACopyThatHasJustStampedTheStoreThatItAcceptedMayRenameIt`.
+
 **Cost.** A copy whose store is down needs `--accept-store` by itself before it moves. One test had a proxy of the store stand for another, which is this bug, so it now has a second store.
 
 **Test.** `TestACopyIsNotAllowedIntoTheStoreThatItShares`, `TestACopyDoesNotFollowItsOriginalFromAStoreThatWasEmptied`, `TestARehearsedOverrideDoesNotReturnToItsOriginalsStore`.

@@ -79,7 +79,8 @@ func TestAnOverriddenShardLearnsOfAMoveBeforeItRecallsItsExports(t *testing.T) {
 func TestAStoreThatWasDownAtAMoveGetsItsNoteLater(t *testing.T) {
 	r := start(t, local.Config{Nodes: 3, Shards: 1})
 	r.missMove()()
-	r.await("the note", func() bool { return r.objectsUnder(fmt.Sprintf("tamp/stamps/%016x/left-3", r.backups()[0].ID.Cluster)) > 0 })
+	note := fmt.Sprintf("tamp/stamps/%016x/left-3", r.backups()[0].ID.Cluster)
+	r.await("the note", func() bool { return r.objectsUnder(note) > 0 })
 	r.loseDisks()
 	if r.override() == nil {
 		t.Error("the override went on from before the move")

@@ -72,6 +72,17 @@ func TestACopyIsNotAllowedIntoTheStoreThatItShares(t *testing.T) {
 	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
 }
 
+// Its folder counts as a copy for some seconds more.
+func TestACopyThatHasJustStampedTheStoreThatItAcceptedMayRenameIt(t *testing.T) {
+	r := startCopy(t)
+	r.tamp("config", "set", "--accept-store")
+	r.await("its first stamp", func() bool {
+		status, err := r.Client.NodeStatus(r.ctx, r.Nodes[0].Address)
+		return err == nil && status.GetShards()[0].GetStoreTrouble() == ""
+	})
+	r.tamp("config", "set", "--allow-missing", "--store-endpoint", r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
+}
+
 func TestACopyDoesNotFollowItsOriginalFromAStoreThatWasEmptied(t *testing.T) {
 	r := startCopy(t)
 	other := r.otherStore()

@@ -386,8 +386,10 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	incarnation := v.incarnation
 	v, found, err := s.look(ctx, v)
-	if err != nil {
+	// A new leader may log its override only during the look, and has then yet to catch up.
+	if err != nil || v.incarnation != incarnation {
 		return 0, err
 	}
 	if stands, err := s.acceptanceStands(ctx, v); !stands || err != nil {

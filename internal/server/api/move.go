@@ -69,7 +69,7 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	}
 	m.mayBeCopied = s.mayBeCopied(ctx, overview)
 	switch {
-	case !m.mayBeCopied && s.acceptanceWaits(ctx):
+	case !m.mayBeCopied && s.justAccepted(ctx):
 		return "", nil
 	case m.to.Store.Endpoint == m.from.GetStore().GetEndpoint():
 		return sameStore, nil
@@ -105,10 +105,12 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	return doubt, nil
 }
 
-// acceptanceWaits reports whether this member's replica of shard 0 has a trouble only because it has yet to stamp a store that was accepted.
-func (s *Service) acceptanceWaits(ctx context.Context) (waits bool) {
-	_ = s.node.Inspect(ctx, catalog.ClusterShard, func(c *catalog.Catalog) { waits = c.AcceptanceWaits() })
-	return waits
+// justAccepted reports whether this member's replica of shard 0 knows of an acceptance that troubles and folders' marks may not show yet.
+func (s *Service) justAccepted(ctx context.Context) (accepted bool) {
+	_ = s.node.Read(ctx, catalog.ClusterShard, func(c *catalog.Catalog) {
+		accepted = c.AcceptanceWaits() || c.AfterColdStart() && stamp.AcceptedSinceColdStart(c)
+	})
+	return accepted
 }
 
 func (s *Service) clusterRecord(ctx context.Context) (*wire.ClusterRecord, error) {
