@@ -18,7 +18,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/logstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -176,10 +175,11 @@ func TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard(t *testing.T) {
 		}
 		return wrong != nil || n.Leads(0)
 	})
-	known.Bug(t, wrong)
+	must(t, wrong)
+	c.checkNeedsOverride(n, 1) // It has voted from the old copy.
 }
 
-func TestKnownBugWithMoreMembersThanReplicasTwoEmptyFoldersCondemnTheRightDisks(t *testing.T) {
+func TestWithMoreMembersThanReplicasTheRightDisksServeAfterTwoEmptyFolders(t *testing.T) {
 	c := emptyCluster(t, 5, 10, 3).found()
 	c.needMarkers()
 	c.write(c.nodes[0], 40)
@@ -212,7 +212,8 @@ func TestKnownBugWithMoreMembersThanReplicasTwoEmptyFoldersCondemnTheRightDisks(
 		}
 		return wrong != nil || two[0].Status().Ready && two[1].Status().Ready
 	})
-	known.Bug(t, wrong)
+	must(t, wrong)
+	c.check(c.nodes...)
 }
 
 // startAlone runs some nodes, which are too few for a census, until each has written.

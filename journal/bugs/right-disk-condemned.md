@@ -9,11 +9,17 @@ A first fix named no record after a reboot. A second model showed that old copie
 
 **Test.** `TestTheRightDiskServesAfterAStartOnAWrongOne`, with old copies, empty folders and a reboot, and `TestAfterARebootTheMarkerTellsTheLaterOfTwoDisksThatHaveStarted`.
 
-**Still open.** If one shard of an old copy is idle and so still intact, it starts, and the right disk is then old for every shard: `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard`.
-That shard has voted from the old copy, so for it the right disk is indeed behind. The marker names one last record for the whole log, and would need one for each shard to clear the others. That was not tried.
-With more members than replicas, two empty folders do the same, since a shard that has only one of the two recovers there: `TestKnownBugWithMoreMembersThanReplicasTwoEmptyFoldersCondemnTheRightDisks`.
-A model found that on five real members. The last release served again, so this is a cost of the earlier fix, which was kept since the bug before it lost commits.
+## When another shard ran on the wrong folder
 
-**Why waiting is safe.** The marker shows that the member has run from a record which this disk lacks, but not which shards voted or acknowledged there. So the right disk looks like any old copy.
-If most of a shard's members trusted such disks, they could vote twice in a term, or elect a leader that lacks an acknowledged commit. Waiting discards nothing, and status names the cause and leaves the override to the operator.
-This shows that waiting is right for what the marker holds today, not that no fix is possible.
+**Found** by a model, on five real members with three replicas. Two started on empty folders, and with the right disks back 10 of 24 shards waited for an override. The last release served again. An old copy with an idle shard did the same.
+
+**Cause.** The marker names one record for the whole log. A shard that had only one of the two members recovered on the empty folder, and so the right disk was old for every shard.
+
+**Fix.** A second file beside the marker names, for each shard that has only waited in its census, the record that a disk must have instead. A shard leaves it before it runs, or when its seat moves.
+A disk that has that record is not called old for that shard, but still needs a census, as after a reboot. A shard that ran on the wrong folder still finds the right disk old. With one replica, that shard needs an override.
+The marker's own format is unchanged, since the last release must read it after a rollback. The second file counts only beside a marker of the writer that it names. Without it every shard is judged by the marker, as before.
+
+**Cost.** One more small file in memory, written when a shard's wait ends. A process that is killed between the two files' writes can still leave the right disk needing an override.
+
+**Tests.** `TestWithMoreMembersThanReplicasTheRightDisksServeAfterTwoEmptyFolders` and `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard` were expected failures.
+`TestADiskIsOldOnlyForTheShardsThatRanWithoutIt` has the single cases, and `TestNoDiskCountsForAShardThatRanWithoutIt` swaps disks at random.

@@ -77,6 +77,10 @@ type Log struct {
 	marked    *wire.LogWriter // The one that the marker is to name.
 	syncs     []*wire.SyncMarker
 	buffer    []byte
+	// waiting is nil for each shard that is judged by the marked writer. For the others it holds the record that stands in for that.
+	waiting []*wire.LogWriter
+	// waitingFor is the marked writer for which waiting was last stored, or nil if it has changed since.
+	waitingFor *wire.LogWriter
 	// distrusted holds the states that the boot found to be out of date, until the first record has them.
 	distrusted []*wire.ShardWrite
 	evidence   string
@@ -96,6 +100,7 @@ func openLog(fs vfs.FS, dir string, cfg LogConfig) (*Log, []replica.Boot, error)
 	l := &Log{
 		fs: fs, dir: dir, cfg: cfg, index: &wire.LogIndex{}, shards: make([]stored, cfg.Shards),
 		writer: &wire.LogWriter{Id: rand.Uint64()}, syncs: make([]*wire.SyncMarker, cfg.Shards),
+		waiting: make([]*wire.LogWriter, cfg.Shards),
 	}
 	if cfg.SegmentBytes == 0 {
 		l.cfg.SegmentBytes = maxSegmentBytes
@@ -230,6 +235,9 @@ func (l *Log) Write(writes ...Write) error {
 		}
 		for _, w := range writes {
 			l.syncs[w.Shard] = w.State.GetMarker()
+			if w.State.GetMarker() != nil || w.State.GetTenure() != wire.Tenure_TENURE_HOLDING {
+				l.endWait(w.Shard)
+			}
 		}
 		return l.setMarker()
 	})
@@ -238,7 +246,11 @@ func (l *Log) Write(writes ...Write) error {
 // Forget empties what the log holds of a shard, durably.
 func (l *Log) Forget(shard uint32) error {
 	return l.change(func() error {
-		return l.append(&wire.LogRecord{Writes: []*wire.ShardWrite{{Shard: shard, Whole: true}}})
+		if err := l.append(&wire.LogRecord{Writes: []*wire.ShardWrite{{Shard: shard, Whole: true}}}); err != nil {
+			return err
+		}
+		l.endWait(shard)
+		return l.storeWaiting()
 	})
 }
 

@@ -38,9 +38,14 @@ func (l *Log) Loss() (shards []uint32, evidence string) {
 	return shards, l.evidence
 }
 
-// findLoss keeps the markers that vouch for their shards, and distrusts every other shard if the log has lost records.
+// findLoss keeps the markers that vouch for their shards. If the log has lost records, it distrusts every other shard,
+// unless that is known to have waited through all of them.
 func (l *Log) findLoss() error {
 	writer, syncs, err := l.cfg.Marker.read(l.cfg.Shards)
+	if err != nil {
+		return err
+	}
+	waiting, err := l.cfg.Marker.readWaiting(writer, l.cfg.Shards)
 	if err != nil {
 		return err
 	}
@@ -49,9 +54,7 @@ func (l *Log) findLoss() error {
 		return err
 	}
 	// A disk that has all that the marker names, and does not match it, has been in use on another machine since.
-	place := slices.IndexFunc(l.index.Writers, func(w *wire.LogWriter) bool {
-		return w.Id == writer.GetId() && w.LastRecord >= writer.GetLastRecord()
-	})
+	place := l.placeOf(writer)
 	includesMarked := place >= 0
 	// A marker that a migration has carried over names no writer, and speaks only for single shards.
 	lacksRecords := writer.GetId() != 0 && !includesMarked
@@ -62,7 +65,8 @@ func (l *Log) findLoss() error {
 		l.marked = proto.CloneOf(l.index.Writers[n-1])
 	}
 	l.evidence = "its sync marker names a later write"
-	if synced > l.writer.LastRecord {
+	cutShort := synced > l.writer.LastRecord
+	if cutShort {
 		lacksRecords, l.evidence = true, fmt.Sprintf("its log ends at record %d, but record %d was synced", l.writer.LastRecord, synced)
 	}
 	for shard := range l.cfg.Shards {
@@ -71,17 +75,30 @@ func (l *Log) findLoss() error {
 		if syncs != nil {
 			marker = syncs[shard]
 		}
+		intact := recovery.Intact(state, marker)
+		missedNothing := !cutShort && waiting[shard] != nil && l.has(waiting[shard])
 		switch {
-		case recovery.Intact(state, marker):
+		case intact:
 			l.syncs[shard] = marker
 		case state == nil:
-		case lacksRecords && (l.cfg.Lone || state.Origin != wire.Origin_ORIGIN_INIT), // With peers, a birth is no proof by itself.
+		case lacksRecords && !missedNothing && (l.cfg.Lone || state.Origin != wire.Origin_ORIGIN_INIT), // With peers, a birth is no proof by itself.
 			!includesMarked && marker != nil && state.Marker != nil:
 			l.shards[shard].state = recovery.Distrusted(proto.CloneOf(state))
 			l.distrusted = append(l.distrusted, &wire.ShardWrite{Shard: shard, State: l.shards[shard].state})
 		}
+		// No writer can stand in for what a short log shows, or a marker that a migration has carried over.
+		if !intact && !cutShort && (marker == nil || writer.GetId() != 0) {
+			l.beginWait(shard, cmp.Or(waiting[shard], writer, &wire.LogWriter{}))
+		}
 	}
 	return nil
+}
+
+// placeOf returns the writer's place in the index, or -1 unless the log has that record of it.
+func (l *Log) placeOf(writer *wire.LogWriter) int {
+	return slices.IndexFunc(l.index.Writers, func(w *wire.LogWriter) bool {
+		return w.Id == writer.GetId() && w.LastRecord >= writer.GetLastRecord()
+	})
 }
 
 // setMarker follows the sync of a record. The marker names this process's records only once a replica has started.
@@ -92,6 +109,9 @@ func (l *Log) setMarker() error {
 	}
 	if l.marked != l.writer && slices.ContainsFunc(l.syncs, func(m *wire.SyncMarker) bool { return m != nil }) {
 		l.marked = l.writer
+	}
+	if err := l.storeWaiting(); err != nil {
+		return err
 	}
 	return l.cfg.Marker.set(l.marked, l.syncs)
 }

@@ -38,6 +38,8 @@ type Marker struct {
 	binding []byte
 	file    *os.File
 	buffer  []byte
+	// waiting is the file that names the shards which have not run from the marked writer. See waiting.go.
+	waiting *Marker
 }
 
 // ErrMarker marks a failure to set the sync marker, which is not the data disk's fault.
@@ -49,7 +51,10 @@ func (m *Markers) Marker(identity *wire.Identity, f *Folder) *Marker {
 	if m == nil {
 		return nil
 	}
-	return m.named(fmt.Sprintf("v%d-%016x-%d-%016x", formatVersion, identity.Genesis.GetClusterId(), identity.Id, xxhash.Sum64String(f.realPath())))
+	name := fmt.Sprintf("v%d-%016x-%d-%016x", formatVersion, identity.Genesis.GetClusterId(), identity.Id, xxhash.Sum64String(f.realPath()))
+	marker := m.named(name)
+	marker.waiting = m.named(name + "-waiting")
+	return marker
 }
 
 func (m *Markers) named(name string) *Marker {
@@ -99,6 +104,11 @@ func (m *Marker) set(writer *wire.LogWriter, syncs []*wire.SyncMarker) error {
 	for _, s := range syncs {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.GetBoot()), s.GetSyncs())
 	}
+	return m.finish(b)
+}
+
+// finish adds the checksum, and writes the file.
+func (m *Marker) finish(b []byte) error {
 	m.buffer = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 	if err := m.write(m.buffer); err != nil {
 		return fmt.Errorf("%w: %w", ErrMarker, err)
