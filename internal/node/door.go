@@ -32,10 +32,11 @@ type doorHost struct {
 	tickedAt          atomic.Int64
 	rationing         atomic.Bool
 	held, delayed     atomic.Uint64
+	terms             []atomic.Uint64 // By shard.
 }
 
 func newDoorHost(m *member) *doorHost {
-	h := &doorHost{member: m}
+	h := &doorHost{member: m, terms: make([]atomic.Uint64, m.genesis.Shards)}
 	h.mailbox = m.scheduler.mailbox(h)
 	h.door = door.New(m.id, rand.Uint64()|1, m.genesis.Shards, h)
 	return h
@@ -58,6 +59,18 @@ func (h *doorHost) tick(now time.Duration) {
 	h.rationing.Store(rationing)
 	h.held.Store(uint64(held))
 	h.delayed.Store(delayed)
+	for shard := range h.member.genesis.Shards {
+		h.terms[shard].Store(h.door.Term(shard))
+	}
+}
+
+// heardTerms returns, by shard, the highest term that the door had heard at its last tick.
+func (h *doorHost) heardTerms() []uint64 {
+	terms := make([]uint64, len(h.terms))
+	for shard := range terms {
+		terms[shard] = h.terms[shard].Load()
+	}
+	return terms
 }
 
 // describe adds what the door published at its last tick to a node's status.

@@ -10,12 +10,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 func (c *testCluster) wipe(n *testNode) {
@@ -98,6 +101,37 @@ func TestOverrideResumesWithoutADeadMember(t *testing.T) {
 	if c.nodes[0].Status().Shards[0].Incarnation == c.genesis.Incarnation {
 		t.Error("the override kept the incarnation")
 	}
+}
+
+func TestADoorFollowsAnOverrideFromDisksThatMissedAnEarlierOne(t *testing.T) {
+	c := emptyCluster(t, 4, 1, 3).found()
+	holders, bystander := c.nodes[:3], c.nodes[3]
+	c.write(bystander, 10)
+	c.check(holders...)
+	c.crash(holders...)
+
+	// One override's random step cannot take the disks past this term.
+	missed := recovery.OverrideTerm(recovery.OverrideTerm(0, 4095), 0)
+	d := bystander.Node.member.Load().door
+	reportOfMissed := func(now time.Duration) { d.door.Report(now, holders[2].member.Id, &wire.Report{Term: missed}) }
+	d.mailbox.post(reportOfMissed)
+	c.eventually("the door has heard the first override", func() bool { return d.heardTerms()[0] == missed })
+
+	c.reboot(holders[0])
+	c.reboot(holders[1])
+	c.start(holders[:2]...)
+	c.checkWaits(holders[0], holders[2])
+	must(t, holders[0].Override(t.Context()))
+	c.check(holders[:2]...)
+	if leader, _ := c.roles(); recovery.Timeline(leader.Status().Shards[0].Term) <= recovery.Timeline(missed) {
+		t.Fatalf("the override's term is %d, and a door has heard %d", leader.Status().Shards[0].Term, missed)
+	}
+	c.write(bystander, 10)
+
+	// The leader that was left behind does not draw the door back.
+	d.mailbox.post(reportOfMissed)
+	c.write(bystander, 10)
+	c.check(holders[:2]...)
 }
 
 func TestWritesAfterASnapshotAndARestartSurviveTheNextRestart(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -17,10 +18,17 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// An override goes on without the terms of a member that has not answered by then.
+const termsPatience = 2 * time.Second
+
 // Override makes every recovering replica of this node go on without the members that it waits for.
 func (n *Node) Override(ctx context.Context) error {
 	m, err := n.running()
 	if err != nil {
+		return err
+	}
+	heard := m.termsOfDoors(ctx)
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	recovering := 0
@@ -31,7 +39,7 @@ func (n *Node) Override(ctx context.Context) error {
 				return
 			}
 			recovering++
-			if err := h.shard.Replica().Override(now); err != nil {
+			if err := h.shard.Replica().Override(now, heard[h.id]); err != nil {
 				refusals = errors.Join(refusals, fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, err))
 				return
 			}
@@ -45,6 +53,34 @@ func (n *Node) Override(ctx context.Context) error {
 		return fmt.Errorf("%w: none of its shards is recovering, so there is nothing to override", ErrConflict)
 	}
 	return refusals
+}
+
+// termsOfDoors returns, by shard, the highest term that the door of any member in reach has heard.
+func (m *member) termsOfDoors(ctx context.Context) []uint64 {
+	ctx, cancel := context.WithTimeout(ctx, termsPatience)
+	defer cancel()
+	members := m.placement().Current()
+	answers := make([]*wire.NodeDescription, len(members))
+	var asking sync.WaitGroup
+	for i, other := range members {
+		if other.GetId() == m.id {
+			continue
+		}
+		asking.Go(func() {
+			d, err := wire.NewMembershipClient(m.transport.Conn(other.GetId())).Describe(ctx, &wire.DescribeRequest{})
+			if err == nil && d.GetClusterId() == m.genesis.ClusterId {
+				answers[i] = d
+			}
+		})
+	}
+	asking.Wait()
+	terms := m.door.heardTerms()
+	for _, d := range answers {
+		for shard := range min(len(terms), len(d.GetDoorTerms())) {
+			terms[shard] = max(terms[shard], d.GetDoorTerms()[shard])
+		}
+	}
+	return terms
 }
 
 // PreviewOverride shows visit, one at a time, the catalogs that an override would go on from. It changes nothing.

@@ -199,6 +199,7 @@ func (s membershipService) Describe(context.Context, *wire.DescribeRequest) (*wi
 	description := &wire.NodeDescription{Name: n.cfg.Name, Zone: n.cfg.Zone, Level: wire.Level, Process: n.process}
 	if m := n.member.Load(); m != nil {
 		description.ClusterId, description.Member, description.Unmet = m.genesis.ClusterId, m.id, m.founding.Load().GetUnmet()
+		description.DoorTerms = m.door.heardTerms()
 	}
 	return description, nil
 }

@@ -133,7 +133,9 @@ type NodeDescription struct {
 	// Random for each process, so that one node is not added under two addresses.
 	Process uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
 	// The members that init may not have reached yet.
-	Unmet         []uint64 `protobuf:"varint,7,rep,packed,name=unmet,proto3" json:"unmet,omitempty"`
+	Unmet []uint64 `protobuf:"varint,7,rep,packed,name=unmet,proto3" json:"unmet,omitempty"`
+	// By shard, the highest term that its door has heard. An earlier release gives none.
+	DoorTerms     []uint64 `protobuf:"varint,8,rep,packed,name=door_terms,json=doorTerms,proto3" json:"door_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *NodeDescription) GetProcess() uint64 {
 func (x *NodeDescription) GetUnmet() []uint64 {
 	if x != nil {
 		return x.Unmet
+	}
+	return nil
+}
+
+func (x *NodeDescription) GetDoorTerms() []uint64 {
+	if x != nil {
+		return x.DoorTerms
 	}
 	return nil
 }
@@ -359,7 +368,7 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x120\n" +
 	"\tplacement\x18\x02 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\"\x11\n" +
-	"\x0fDescribeRequest\"\xb6\x01\n" +
+	"\x0fDescribeRequest\"\xd5\x01\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -368,7 +377,9 @@ const file_internal_wire_membership_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05level\x18\x05 \x01(\rR\x05level\x12\x18\n" +
 	"\aprocess\x18\x06 \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05unmet\x18\a \x03(\x04R\x05unmet\"\x10\n" +
+	"\x05unmet\x18\a \x03(\x04R\x05unmet\x12\x1d\n" +
+	"\n" +
+	"door_terms\x18\b \x03(\x04R\tdoorTerms\"\x10\n" +
 	"\x0eInviteResponse\"P\n" +
 	"\vMeetRequest\x12\x1d\n" +
 	"\n" +

@@ -122,7 +122,7 @@ func TestCallsAreReplayedToANewLeaderAndAnsweredOnce(t *testing.T) {
 	}
 }
 
-// A second override can give a lower term than a first that its disks never knew.
+// A second override can give a lower term than a first that its disks never knew, if it reaches no door that did.
 func TestKnownBugADoorNeverFollowsALeaderOfALowerTerm(t *testing.T) {
 	r := newRig(t, 1)
 	r.report(0, recovery.OverrideTerm(1, 9), 0)

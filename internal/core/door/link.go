@@ -112,6 +112,10 @@ func (l *link) remove(o *op) {
 
 func (l *link) silent(now time.Duration) bool { return now-l.heardAt > timing.ShardSilence }
 
+// Term returns the highest term that the door has heard from a shard. It follows no leader of a lower one,
+// however long it waits: that may be a member which an override has left behind.
+func (d *Door) Term(shard uint32) uint64 { return d.links[shard].term }
+
 // Report takes a report from a member that leads a shard, or did.
 func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	if int(r.GetShard()) >= len(d.links) {

@@ -200,7 +200,7 @@ func (s *storm) loseState(n *node) {
 
 func (s *storm) override() {
 	for _, n := range s.nodes {
-		if n.up() && len(n.replica.Status().WaitingFor) > 0 && s.now >= n.pausedUntil && n.replica.Override(s.now) == nil {
+		if n.up() && len(n.replica.Status().WaitingFor) > 0 && s.now >= n.pausedUntil && n.replica.Override(s.now, 0) == nil {
 			s.tally.overrides++
 			return
 		}

@@ -56,7 +56,7 @@ func TestALoneSeatDoesNotGoBackFromAHolderThatLostItsDisk(t *testing.T) {
 		t.Fatalf("it should wait for an override: %s", w.describe())
 	}
 	old.deliver(func() {
-		if err := old.replica.Override(w.now); err != nil {
+		if err := old.replica.Override(w.now, 0); err != nil {
 			t.Error(err)
 		}
 	})

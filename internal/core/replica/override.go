@@ -19,7 +19,10 @@ import (
 //
 // It moves the term into a new timeline. No leader of that timeline lets its machine lead before an override
 // entry is in the log, and no follower goes on before checking that what it applied is still there.
-func (r *Replica) Override(_ time.Duration) error {
+//
+// The timeline is also later than that of heard, the highest term that a door is known to have followed.
+// The trusted disks may have missed the override which began that one.
+func (r *Replica) Override(_ time.Duration, heard uint64) error {
 	if donor, err := r.OverrideDonor(); donor == 0 {
 		return err
 	}
@@ -27,7 +30,7 @@ func (r *Replica) Override(_ time.Duration) error {
 		r.recoverSeat()
 	}
 	r.census.Trust()
-	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term()), r.random.Uint64()), r.seat
+	r.log.term, r.log.vote = recovery.OverrideTerm(max(r.log.term, r.census.Term(), heard), r.random.Uint64()), r.seat
 	r.disk.dirty = true
 	for _, p := range r.peers {
 		if !slices.Contains(r.census.Missing(), p.id) {

@@ -14,7 +14,7 @@ import (
 )
 
 func (n *node) override() (err error) {
-	n.deliver(func() { err = n.replica.Override(n.world.now) })
+	n.deliver(func() { err = n.replica.Override(n.world.now, 0) })
 	return err
 }
 

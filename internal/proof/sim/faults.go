@@ -180,7 +180,7 @@ func (w *world) override(lost *node) func() {
 			// Faults may keep it from taking effect for any time.
 			w.recordFault(&check.Fault{Kind: "override", Effect: check.Effect_EFFECT_OVERRIDE}, w.now, time.Hour)
 			for _, h := range s.hosts {
-				if h != nil && h.shard.Replica().Override(s.clock()) == nil {
+				if h != nil && h.shard.Replica().Override(s.clock(), 0) == nil {
 					s.wake(&h.loop)
 				}
 			}
