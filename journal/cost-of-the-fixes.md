@@ -1,5 +1,19 @@
 # What the fixes cost
 
+Four alternating runs on 32 quiet cores, with fresh seeds and skewed traffic, of 5179be2 and of 2611cf1, which has the checks of memory.
+
+| | 5179be2 | With the fixes |
+| --- | --- | --- |
+| `cycle --duration 8s`, jobs/s | 20,115; 22,767; 23,536; 23,389 | 22,119; 22,238; 22,345; 23,161 |
+| `burst --jobs 10000`, jobs/s | 1,244; 1,343; 1,346; 1,198 | 1,328; 1,275; 1,262; 1,285 |
+| The same, until the garbage is gone | 903; 912; 994; 924 | 866; 915; 976; 974 |
+| Parquet's `BenchmarkSmallJob` on one core, ms | 0.87; 0.91; 0.98; 0.87 | 0.94; 0.87; 0.88; 0.85 |
+| Parquet's `BenchmarkLargeJob` on one core, ms | 230; 236; 239; 224 | 292; 277; 277; 275 |
+
+All ranges overlap but that of the large Parquet merge, which takes 19% longer by the median. The whole runs took 5% more CPU.
+
+## Earlier
+
 Three alternating runs on 32 quiet cores, with fresh seeds and skewed traffic, of 5179be2 and of a later commit: 737d09f for the first two rows, and 793d05f for the rest.
 
 | | 5179be2 | With the fixes |
