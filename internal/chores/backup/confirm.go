@@ -56,6 +56,10 @@ func (v *Vault) ConfirmExportBesideAGoneCluster(ctx context.Context, env chores.
 	if err != nil {
 		return err
 	}
+	// A forebear that was named is not the one that the operator meant.
+	if slices.Contains(silent, id.Cluster) {
+		silent = slices.DeleteFunc(silent, func(c uint64) bool { return c != id.Cluster && slices.Contains(alsoGone, tampv1.FormatClusterID(c)) })
+	}
 	// If several are silent, nothing says which of them the operator meant.
 	if others := slices.DeleteFunc(slices.Clone(silent), func(c uint64) bool { return slices.Contains(line, c) }); len(others) == len(silent)-1 {
 		silent = others

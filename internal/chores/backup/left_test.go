@@ -147,3 +147,14 @@ func (r *rig) awaitStamps(n int) {
 	before := r.objectsUnder(folder)
 	r.await("stamps", func() bool { return r.objectsUnder(folder) >= before+n })
 }
+
+func TestAStoreThatACopyLeftGetsItsNoteOnceTheNewOneIsAccepted(t *testing.T) {
+	r := startCopy(t)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	r.tamp("config", "set", "--accept-store")
+	note := fmt.Sprintf("tamp/stamps/%016x/left-", r.backups()[0].ID.Cluster)
+	r.await("the note", func() bool { return r.objectsUnder(note) > 0 })
+	r.wantFailure("has moved to another store", "init", servertest.StartNode(t).Address, "--restore", "latest", "--store-endpoint", r.Settings.Store.Endpoint)
+}

@@ -233,7 +233,8 @@ func TestARehearsalsRepeatedMoveIsNoAcceptance(t *testing.T) {
 	}
 }
 
-func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {
+// rehearseOverride returns a cluster that was overridden on a copy of one member's folder.
+func rehearseOverride(t *testing.T) *rig {
 	r := start(t, local.Config{Nodes: 3, Shards: 1})
 	r.stopForGood(1)
 	for _, node := range r.Nodes {
@@ -244,6 +245,28 @@ func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {
 		return err == nil
 	})
 	r.awaitSettled()
+	return r
+}
+
+func TestARehearsedOverrideIsNotAllowedBackAfterACheckedMove(t *testing.T) {
+	r := rehearseOverride(t)
+	r.awaitTrouble(r.Nodes[0].Address, func(trouble string) bool { return trouble == stamp.ErrOverridden.Error() })
+	allowed := func(endpoint string) []string {
+		return []string{"config", "set", "--allow-missing", "--store-endpoint", endpoint}
+	}
+	r.wantFailure("cannot be compared", allowed(r.front(func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusForbidden)
+		return true
+	}))...)
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	back := allowed(r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
+	r.wantFailure("may be the store that this cluster left", back...)
+}
+
+func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {
+	r := rehearseOverride(t)
 	r.wantToStay()
 	other := r.otherStore()
 	other.copyUnder("tamp/")

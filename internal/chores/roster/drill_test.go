@@ -219,3 +219,23 @@ func TestAnExportOfAGoneClustersBackupNeedsNoDrillThatWasClearedAway(t *testing.
 		c.must(c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id))
 	})
 }
+
+func TestAnExportOfAGoneClustersBackupNeedsOnlyItsParentNamed(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.keepBackups(2)
+		c.ingest(2)
+		source := c.backUp()
+		c.stop()
+		c = c.restore(source).settled()
+		id := c.backUp()
+		c.stop()
+		c.must(c.vault().ClaimForExport(c.Context(), id))
+		confirm := func(alsoGone uint64) error {
+			return c.vault().ConfirmExportBesideAGoneCluster(c.Context(), chores.Machine{}, id, tampv1.FormatClusterID(alsoGone))
+		}
+		if err := confirm(id.Cluster); !errors.Is(err, backup.ErrSilentRelative) {
+			t.Errorf("with no word of the parent, the export gave %v", err)
+		}
+		c.must(confirm(source.Cluster))
+	})
+}

@@ -69,7 +69,8 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	}
 	m.mayBeCopied = s.mayBeCopied(ctx, overview)
 	switch {
-	case !m.mayBeCopied && s.justAccepted(ctx):
+	// A checked move passes for an acceptance for a moment, but is none after an override.
+	case !m.mayBeCopied && s.justAccepted(ctx) && (!justMoved(m.from) || !s.isOverridden(ctx)):
 		return "", nil
 	case m.to.Store.Endpoint == m.from.GetStore().GetEndpoint():
 		return sameStore, nil
@@ -88,21 +89,52 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	defer cancel()
 	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
 	err = next.NoteMove(ctx, m.to.StoreAccepted, m.note)
-	if !m.mayBeCopied {
-		// An overridden cluster cannot accept a store that is down, so it must be able to leave one.
-		if same, _ := old.HasMove(ctx, m.to.StoreAccepted, m.note); same {
-			return sameStore, nil
-		}
-		return "", nil
-	}
 	doubt := ""
-	if err == nil {
+	if err == nil && m.mayBeCopied {
 		doubt, err = m.doubt(ctx, old, next)
+	} else if err == nil {
+		doubt, err = s.doubtAfterOverride(ctx, m, old, next)
 	}
 	if err != nil {
 		return fmt.Sprintf("%s, since the two cannot be compared (%v)", sameStore, err), nil
 	}
 	return doubt, nil
+}
+
+// doubtAfterOverride is doubt for a cluster that is only known to be overridden. It cannot accept a store that is down,
+// so it must be able to leave one.
+func (s *Service) doubtAfterOverride(ctx context.Context, m *move, old, next stamp.Records) (string, error) {
+	left, err := next.LeftAsCopy(ctx, 0)
+	if err != nil {
+		return "", err
+	}
+	// The store may have been down when that note was due. A move at level 1 is not described.
+	last := m.from.GetStoreMove()
+	back := justMoved(m.from) && (left || last.GetFrom().GetEndpoint() == m.to.Store.Endpoint) || last == nil && m.from.GetStoreAccepted() != 0 && left
+	if back && s.isOverridden(ctx) {
+		return formerStore, nil
+	}
+	if same, _ := old.HasMove(ctx, m.to.StoreAccepted, m.note); same {
+		return sameStore, nil
+	}
+	return "", nil
+}
+
+// justMoved reports whether the settings describe a move that no acceptance has followed.
+func justMoved(settings *tampv1.Settings) bool {
+	return settings.GetStoreAccepted() != 0 && settings.GetStoreMove().GetRevision() == settings.GetStoreAccepted()
+}
+
+// isOverridden reports whether a shard may wait for an acceptance after an override.
+func (s *Service) isOverridden(ctx context.Context) bool {
+	genesis := s.node.Genesis()
+	for shard := range genesis.GetShards() {
+		trouble, err := s.troubleOf(ctx, shard, func(c *catalog.Catalog) string { return stamp.TroubleOf(genesis, c) })
+		if err != nil || trouble == stamp.ErrOverridden.Error() {
+			return true
+		}
+	}
+	return false
 }
 
 // justAccepted reports whether this member's replica of shard 0 knows of an acceptance that troubles and folders' marks may not show yet.
@@ -139,9 +171,12 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 // RepeatLeftNote reports whether the store that the last move left has its note now, or needs none. No client can make this call.
 func (s *Service) RepeatLeftNote(ctx context.Context, settings *tampv1.Settings) bool {
 	move := settings.GetStoreMove()
-	// The store that a copy leaves is still its original's.
-	if move.GetFrom() == nil || move.GetAsCopy() != 0 {
+	if move.GetFrom() == nil {
 		return true
+	}
+	// The store that a copy leaves is still its original's, until an operator accepts the new one.
+	if movedAsCopy(settings) {
+		return false
 	}
 	store, err := s3store.Open(move.GetFrom())
 	if err != nil {

@@ -132,7 +132,7 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, 
 	if !stamp.WasCopied(trouble) && (!repeat || !movedAsCopy(after)) {
 		_ = old.NoteLeft(ctx, after.GetStoreAccepted())
 	}
-	if asCopy || stamp.MeansACopy(trouble) || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
+	if asCopy || stamp.MeansACopy(trouble) || trouble == stamp.ErrOverridden.Error() || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
 		_ = old.NoteCopyLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
 	}
 }
