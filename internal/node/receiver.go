@@ -87,6 +87,11 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 		replica, ticket := h.shard.Replica(), request.Ticket
 		if request.WithTail {
 			ticket = replica.Ticket()
+		} else if refusal := h.shard.RefuseToDonate(); refusal != nil {
+			if c.claim() {
+				c.done <- refusal
+			}
+			return
 		}
 		replica.Donate(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
 			if !c.claim() {

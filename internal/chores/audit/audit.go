@@ -82,15 +82,10 @@ func compare(replicas map[uint64]*tampv1.ShardStatus, holders []uint64, leader u
 	if len(digests) < 2 {
 		return nil
 	}
-	votes := map[uint64]int{}
-	for _, digest := range digests {
-		votes[digest]++
-	}
-	var odd []uint64
-	for member, digest := range digests {
-		if 2*votes[digest] <= len(digests) {
-			odd = append(odd, member)
-		}
+	odd := outsideMajority(digests, nil)
+	// A tie overturns no verdict: those that were named have no vote in it.
+	if len(odd) == len(digests) {
+		odd = outsideMajority(digests, own.GetDiverged())
 	}
 	// A member that was named stays so until it has been compared again, or has given up its seat.
 	for _, member := range own.GetDiverged() {
@@ -103,6 +98,23 @@ func compare(replicas map[uint64]*tampv1.ShardStatus, holders []uint64, leader u
 		return nil
 	}
 	return &wire.Divergence{Members: odd, Checkpoint: number}
+}
+
+// outsideMajority returns the members whose digest is not that of most who have a vote.
+func outsideMajority(digests map[uint64]uint64, voteless []uint64) (odd []uint64) {
+	votes, voters := map[uint64]int{}, 0
+	for member, digest := range digests {
+		if !slices.Contains(voteless, member) {
+			votes[digest]++
+			voters++
+		}
+	}
+	for member, digest := range digests {
+		if 2*votes[digest] <= voters {
+			odd = append(odd, member)
+		}
+	}
+	return odd
 }
 
 // lacksCheckpoint reports whether the leader and a replica that is level with it cannot be compared, since one has loaded

@@ -48,6 +48,22 @@ func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
 	}
 }
 
+func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
+	for kind, makeJob := range map[string]func(*Catalog, *Table, Run){
+		"a job":   func(c *Catalog, t *Table, run Run) { c.reserve(t, 1, run.Cell, []Position{run.Position}) },
+		"a merge": func(c *Catalog, t *Table, run Run) { c.startMerge(t, run.Cell, []Position{run.Position}, nil) },
+	} {
+		c, table := withOneTable()
+		at := Place{Position: 1}
+		table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
+		run := table.Around(at.Span(), 0, nil)[0]
+		unsafe.Slice(unsafe.StringData(run.Record), len(run.Record))[strings.Index(run.Record, "file-1")] ^= 1
+		if got := panicOf(func() { makeJob(c, table, run) }); got != intact.Complaint("a table's runs") {
+			t.Errorf("%s ended with %v", kind, got)
+		}
+	}
+}
+
 // A name that flips may also send the search for another the wrong way.
 func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 	const producers = 200

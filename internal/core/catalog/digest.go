@@ -24,12 +24,15 @@ const (
 	// A checkpoint is taken before the first entry of each such period of shard time.
 	checkpointEveryMs = 5000
 	keptCheckpoints   = 4
+	// Each checkpoint also hashes so many tables again, in turn, or damage to one that is idle would never show.
+	revisitedTables = 256
 )
 
 type digests struct {
 	// The sum over the tables, each as of the last checkpoint. Those in changed have moved on since.
 	tables      uint64
 	changed     []*Table
+	revisited   TableID // The last. Replicas differ in this, since a sound table's hash stays the same.
 	leases      uint64
 	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
 	activity    uint64               // The catalog's, at the last checkpoint.
@@ -126,6 +129,19 @@ func (c *Catalog) visitChanged() {
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
 }
 
+// revisit follows visitChanged.
+func (c *Catalog) revisit() {
+	d, left := &c.digests, revisitedTables
+	for t := range c.TablesAfter(d.revisited) {
+		digest := c.digestOf(t)
+		d.tables, t.digested, d.revisited = d.tables-t.digested+digest, digest, t.table
+		if left--; left == 0 {
+			return
+		}
+	}
+	d.revisited = 0
+}
+
 // Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and from level 2 every lease and job.
 func (c *Catalog) Digest() uint64 {
 	c.visitChanged()
@@ -143,6 +159,11 @@ func (c *Catalog) checkpointBefore(timeMs int64) {
 	number := timeMs / checkpointEveryMs
 	if number <= c.timeMs/checkpointEveryMs {
 		return
+	}
+	// At level 1 a replica may be of a release that does not.
+	if c.AtLevel2() {
+		c.visitChanged()
+		c.revisit()
 	}
 	kept := c.digests.checkpoints[max(0, len(c.digests.checkpoints)+1-keptCheckpoints):]
 	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +45,26 @@ func TestTheDigestShowsADifferenceInALeasesDeadline(t *testing.T) {
 	c.leases.find(pin.GetCounter()).deadlineMs ^= 1 << 12
 	if c.Digest() == sound {
 		t.Error("a replica with a flipped bit has the digest of a sound one")
+	}
+}
+
+func TestDamageToATableThatIsIdleShowsAtACheckpoint(t *testing.T) {
+	c := New(0, 1, nil)
+	for i := range 2 * revisitedTables {
+		applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
+	}
+	sound := reloaded(t, c)
+	for _, name := range []string{"t0", fmt.Sprint("t", 2*revisitedTables-1)} {
+		for _, differs := range []bool{true, false} {
+			c.Table(name).version ^= 1 << 10
+			var same bool
+			for range 3 {
+				same = proto.Equal(lastCheckpoint(c), lastCheckpoint(sound))
+			}
+			if same == differs {
+				t.Errorf("with %s damaged: %v, the digests are the same: %v", name, differs, same)
+			}
+		}
 	}
 }
 

@@ -148,7 +148,9 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 	if len(positions) == 0 {
 		return nil
 	}
-	runs := t.runs.Around(Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}, 1, c.runs)
+	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	t.runs.Check(s)
+	runs := t.runs.Around(s, 1, c.runs)
 	c.runs = runs
 	// The inputs lie in these parts of runs.
 	type part struct{ first, end int }

@@ -90,6 +90,7 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 		return nil
 	}
 	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	t.runs.Check(s)
 	runs := t.runs.Around(s, 1, nil)
 	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
 	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })

@@ -15,8 +15,10 @@ type Census struct {
 	// The latest reply of each member. The member's own disk is among them.
 	standings map[uint64]*wire.Standing
 	// round is that of the latest hellos, and since is what it was at each member's first reply.
-	round    uint64
-	since    map[uint64]uint64
+	round uint64
+	since map[uint64]uint64
+	// How often each member's reply was dropped. Of those with the same log, the donor is one with the fewest.
+	dropped  map[uint64]int
 	trusting bool
 }
 
@@ -31,7 +33,7 @@ type Proof struct {
 
 // NewCensus starts a census with the member's own standing.
 func NewCensus(self uint64, members []uint64, own *wire.Standing) *Census {
-	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}, since: map[uint64]uint64{}}
+	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}, since: map[uint64]uint64{}, dropped: map[uint64]int{}}
 }
 
 // Ask begins a round of hellos.
@@ -50,7 +52,10 @@ func (c *Census) Record(from uint64, s *wire.Standing) {
 }
 
 // Forget drops the reply of a donor that has failed, or of a generation that is superseded, so that it is waited for again.
-func (c *Census) Forget(member uint64) { delete(c.standings, member) }
+func (c *Census) Forget(member uint64) {
+	delete(c.standings, member)
+	c.dropped[member]++
+}
 
 // Missing lists the members that have not replied.
 func (c *Census) Missing() []uint64 {
@@ -79,7 +84,7 @@ func (c *Census) Proof() (Proof, bool) {
 	hasBarrier := false
 	for _, id := range c.members {
 		s := c.standings[id]
-		if last := PositionOf(s.GetLast()); !best.Target.Covers(last) {
+		if last := PositionOf(s.GetLast()); !best.Target.Covers(last) || last == best.Target && c.dropped[id] < c.dropped[best.Donor] {
 			best.Donor, best.Target = id, last
 		}
 		if s.GetBarrier() != nil {

@@ -31,3 +31,23 @@ func TestAnUnknownGenerationCountsOnlyIfItWasAskedAfterTheOthersReplied(t *testi
 		}
 	}
 }
+
+func TestOfDonorsWithTheSameLogTheOneThatHasFailedLeastIsAsked(t *testing.T) {
+	holding := func(index uint64) *wire.Standing {
+		return &wire.Standing{Origin: wire.Origin_ORIGIN_RECOVERED, Last: Position{Index: index, Term: 1}.Wire()}
+	}
+	census := NewCensus(3, []uint64{1, 2, 3}, &wire.Standing{})
+	census.Record(1, holding(5))
+	census.Record(2, holding(5))
+	for _, want := range []uint64{1, 2, 1} {
+		if proof, ok := census.Proof(); !ok || proof.Donor != want {
+			t.Fatalf("got %+v, want the donor %d", proof, want)
+		}
+		census.Forget(want)
+		census.Record(want, holding(5))
+	}
+	census.Record(1, holding(6))
+	if proof, _ := census.Proof(); proof.Donor != 1 {
+		t.Errorf("the donor %d has a shorter log", proof.Donor)
+	}
+}

@@ -43,6 +43,7 @@ func TestARunWithAFlippedBitIsNeverListedSavedOrCopied(t *testing.T) {
 		"saved":    func(l *List) { new(l.Frozen()).FullPages(nil, func([]byte) bool { return true }) },
 		"spliced":  func(l *List) { l.Splice(at(2), at(2), string(record(2, "next", 0))) },
 		"edited":   func(l *List) { l.Put(at(1), string(record(1, "edited", 2*MaxPageBytes))) },
+		"checked":  func(l *List) { l.Check(at(1).Span()) },
 		"flushed":  func(l *List) { add(l, record(2, "next", 0)); l.FlushAll() },
 	}
 	for where, damage := range damages {

@@ -3,13 +3,14 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
 )
 
 // A replica whose state was found to differ from a majority's is wrong, by a bug or by faulty memory. It goes on
-// storing the log and voting, which do not rest on its state. But until it agrees again it serves no read, and
-// while it leads it takes no command and tries to hand over.
+// storing the log and voting, which do not rest on its state. But until it agrees again it serves no read, nobody
+// copies its state, and while it leads it takes no command and tries to hand over.
 
 // errOutvoted is a replica.ErrNoLeader, so that the caller goes to another node.
 var errOutvoted = fmt.Errorf(`this node's replica differs from the others, see "tamp status": %w`, replica.ErrNoLeader)
@@ -19,7 +20,21 @@ func (s *Shard) outvoted() bool {
 	return slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
 }
 
+// With no leader for so long, the other disks may be lost, and an override has no better state to go on from.
+const leaderlessBeforeDonating = 10 * time.Second
+
+// RefuseToDonate returns why no member should copy this replica's state, or nil. The copy would count as a second vote for it.
+func (s *Shard) RefuseToDonate() error {
+	if s.outvoted() && s.now-s.othersServedAt < leaderlessBeforeDonating {
+		return errOutvoted
+	}
+	return nil
+}
+
 func (s *Shard) handOverIfOutvoted() {
+	if !s.outvoted() || s.replica.Status().Leader != 0 {
+		s.othersServedAt = s.now
+	}
 	if s.leader == nil || !s.outvoted() {
 		return
 	}

@@ -39,6 +39,27 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan(t *testing.T) {
+	g := newTrio()
+	for _, m := range g {
+		m.outcomes = map[uint64]*wire.Outcome{}
+	}
+	leader := g[g.run(5*time.Second)-1]
+	named := g[leader.cfg.Replica.ID%3]
+	leader.send(&wire.Command{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{named.cfg.Replica.ID}, Checkpoint: 1}}})
+	g.run(2 * leaderlessBeforeDonating)
+	if named.RefuseToDonate() == nil || leader.RefuseToDonate() != nil {
+		t.Errorf("the named member says %v, and the leader %v", named.RefuseToDonate(), leader.RefuseToDonate())
+	}
+	// The other disks are lost, so this is all that an override has.
+	for end := named.now + 2*leaderlessBeforeDonating; named.now < end; named.now += 10 * time.Millisecond {
+		named.Tick(named.now)
+	}
+	if err := named.RefuseToDonate(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestKnownBugADamagedReplicaAnswersUntilItIsCompared(t *testing.T) {
 	g := newTrio()
 	m := g[g.run(5*time.Second)%3] // A follower.

@@ -55,6 +55,8 @@ type Shard struct {
 	// These outlast a term.
 	declined   declinedClaims
 	shortTerms shortTerms
+	// When this replica last knew of a leader, or was not outvoted.
+	othersServedAt time.Duration
 
 	appliedEntries, appliedCommands, throttledCalls uint64
 	batches                                         histogram.Sizes
@@ -65,7 +67,7 @@ type Shard struct {
 
 // New starts a replica from what its disk holds.
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
-	s := &Shard{cfg: cfg, env: env, now: now}
+	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now}
 	machine{s}.Restore(nil)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))

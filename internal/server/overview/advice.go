@@ -42,6 +42,8 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 		return "is not ready"
 	case member != leader.Leader && (own.Leader != leader.Leader || !slices.Contains(leader.KeepingUp, member)):
 		return isBehind
+	case slices.Contains(leader.Diverged, member):
+		return "differs from the others"
 	}
 	return ""
 }

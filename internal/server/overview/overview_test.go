@@ -134,6 +134,19 @@ func TestAStopIsRefusedIfTheMembersThatStayCannotReachEachOther(t *testing.T) {
 	}
 }
 
+func TestOnlyTheMemberWhoseReplicaDiffersMayStop(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	for _, member := range all {
+		member.Status.Shards[0].Diverged = []uint64{2}
+	}
+	status, _ := Join(genesis, placement.Initial(genesis), all, "")
+	for _, m := range status.Members {
+		if strings.Contains(m.StopRisk, "n2 differs") == (m.Name == "n2") || m.Name == "n2" && m.StopRisk != "" {
+			t.Errorf("the risk of stopping %s is %q", m.Name, m.StopRisk)
+		}
+	}
+}
+
 func TestALinkThatHasYetToConnectHoldsUpAStopButIsNoWarning(t *testing.T) {
 	genesis, all := healthy(3, 1, 3)
 	all[1].Status.Unconnected = []uint64{3}
