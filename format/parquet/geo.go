@@ -70,7 +70,9 @@ func unionGeo(out keyValues, inputs []*schema) keyValues {
 }
 
 // ofTyped takes an entry for each input that has a column, and leaves out those of inputs in which it has the type NULL.
+// If it has that type in all, the entries that describe it are kept.
 func ofTyped(entries []object, name string, inputs []*schema) (typed []object) {
+	described := slices.DeleteFunc(slices.Clone(entries), func(entry object) bool { return entry == nil })
 	for _, input := range inputs {
 		if n := input.column(name); n != nil {
 			if !n.untyped() {
@@ -78,6 +80,9 @@ func ofTyped(entries []object, name string, inputs []*schema) (typed []object) {
 			}
 			entries = entries[1:]
 		}
+	}
+	if len(typed) == 0 {
+		return described
 	}
 	return typed
 }

@@ -95,7 +95,7 @@ func sharedPandasIndex(frames []object, inputs []*schema) []any {
 		}
 		// pandas reads an index that has a null as floats, whatever its declared type.
 		kind, nulls := flatType(name, inputs)
-		wasExact := slices.ContainsFunc(inputs, func(s *schema) bool { n := s.column(name); return !n.untyped() && !n.found.nulls })
+		wasExact := slices.ContainsFunc(inputs, func(s *schema) bool { n := s.column(name); return !n.untyped() && n.found.complete })
 		if nulls && wasExact && kind != nil && (kind.ID() == arrow.INT64 || kind.ID() == arrow.UINT64) {
 			return []any{}
 		}

@@ -16,6 +16,8 @@ import (
 type traits struct {
 	// nulls is set for a leaf that may have some, and for a list of fixed size that has.
 	nulls bool
+	// complete is set for a leaf that has no null in one of the files that share its schema.
+	complete bool
 	// These are set for INT96 times that nanoseconds cannot count in 64 bits, and that microseconds would cut.
 	farTimes, fineTimes bool
 }
@@ -24,8 +26,8 @@ type traits struct {
 func (j *job) inspectValues() error {
 	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: j.maxItems(), reserve: j.task.ReserveMemory}
 	for _, in := range j.inputs {
-		for _, leaf := range in.leaves {
-			leaf.found.nulls = leaf.found.nulls || in.mayHaveNulls(leaf)
+		if err := p.inspectNulls(in); err != nil {
+			return err
 		}
 		lists, err := p.fixedListsWithNulls(in)
 		if err != nil {
@@ -36,6 +38,25 @@ func (j *job) inspectValues() error {
 		}
 	}
 	return inspectTimes(p, j.inputs)
+}
+
+// inspectNulls leaves no doubt about the integers of a pandas index, since one null changes how all of them are read.
+func (p *pass) inspectNulls(in *input) error {
+	index := storedIndex(in.allMetadata().object(pandasKey))
+	for _, leaf := range in.leaves {
+		nulls := in.mayHaveNulls(leaf)
+		isInteger := leaf.Type.V == footer.Int32 || leaf.Type.V == footer.Int64
+		if nulls && isInteger && leaf.parent == in.root && slices.Contains(index, any(leaf.Name)) {
+			nulls = false
+			err := p.visit(in, leaf, func(v *column.Vector) { nulls = nulls || slices.Contains(v.Definitions, 0) })
+			if err != nil {
+				return err
+			}
+		}
+		leaf.found.nulls = leaf.found.nulls || nulls
+		leaf.found.complete = leaf.found.complete || !nulls && in.rows > 0
+	}
+	return nil
 }
 
 func inspectTimes(p *pass, inputs []*input) error {

@@ -12,6 +12,7 @@ import pyarrow.fs
 
 from ._aws import aws_client, aws_keys, aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
+from ._exit import note_use
 from ._forks import between_forks
 from ._nodes import Message
 from ._opening import Opener
@@ -167,6 +168,8 @@ class Stores:
     """Opens the store that each lease names, so that a client follows a store that has moved."""
 
     def __init__(self, filesystem: pa.fs.FileSystem | None) -> None:
+        if filesystem is not None:
+            note_use()
         self._filesystem, self._process, self._variables = filesystem, os.getpid(), aws_variables()
         self._opened: tuple[Message, Store] | None = None
 

@@ -1,6 +1,7 @@
 """pandas reads a merge of files that were put as they were written."""
 
 import io
+import json
 from collections.abc import Callable
 from datetime import UTC, date, datetime
 from pathlib import Path
@@ -90,6 +91,24 @@ def test_an_index_of_large_integers_is_not_rounded_beside_a_null(merge: Merge) -
     assert frame.reset_index()["id"].tolist()[:3] == ids
 
 
+@pytest.mark.parametrize("statistics", [True, False])
+def test_an_index_is_not_rounded_beside_a_null_in_a_file_of_the_same_schema(merge: Merge, statistics: bool) -> None:
+    def indexed(ids: list[int | None]) -> Writer:
+        rows = pd.DataFrame({"k": [1, 2]}, index=pd.Index(ids, dtype="Int64", name="id"))
+        return lambda path: rows.to_parquet(path, write_statistics=statistics)
+
+    frame = pd.read_parquet(merge(indexed([2**60 + 1, 2**60 + 2]), indexed([7, None])))
+    assert sorted(int(n) for n in frame.reset_index()["id"].dropna()) == [7, 2**60 + 1, 2**60 + 2]
+
+
+def test_an_index_with_no_null_and_no_statistics_stays_the_index(merge: Merge) -> None:
+    narrow = pd.DataFrame({10: [1, 2, 3]}, index=pd.Index([7, 1, 9], name="id"))
+    wide = pd.DataFrame({10: [4, 5, 6], 11: [0.1, 0.2, 0.3]}, index=pd.Index([20, 70, 30], name="id"))
+    output = merge(narrow.to_parquet, lambda path: wide.to_parquet(path, write_statistics=["10"]), key="10")
+    frame = pd.read_parquet(output)
+    assert (list(frame.index), list(frame.columns)) == ([7, 1, 9, 20, 70, 30], [10, 11])
+
+
 def test_integers_of_two_arrow_types_are_declared_as_they_are_stored(merge: Merge) -> None:
     signed = pd.DataFrame({"k": [1, 2], "n": pd.array([-5, None], "Int64")})
     unsigned = arrow({"k": [3], "n": pa.array([7], pa.uint32())}, version="1.0")
@@ -108,6 +127,29 @@ def test_a_geometry_merges_with_a_column_that_has_only_nulls(merge: Merge) -> No
             db.sql("SELECT 2::BIGINT k, 'POINT(1 1)'::GEOMETRY c").write_parquet(str(path))
 
     assert b'"c"' in pq.read_metadata(merge(arrow({"k": [1], "c": [None]}), geometry)).metadata[b"geo"]
+
+
+def test_a_geometry_that_is_null_in_every_file_stays_described(merge: Merge) -> None:
+    columns = {"c": {"encoding": "WKB", "geometry_types": []}}
+    geo = {"version": "1.0.0", "primary_column": "c", "columns": columns}
+    rows = pa.table({"k": [1], "c": [None], "other": [None]}, metadata={"geo": json.dumps(geo)})
+    output = merge(lambda path: pq.write_table(rows, path), lambda path: pq.write_table(rows, path))
+    assert json.loads(pq.read_metadata(output).metadata[b"geo"]) == geo
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a stored mark has the whole text of an extension")
+def test_a_coordinate_system_is_accepted_in_other_words(put: Put) -> None:
+    def worded(name: str) -> Writer:
+        crs = {"crs": {"name": name, "id": {"authority": "EPSG", "code": 4326}}}
+        extension = {"ARROW:extension:name": "geoarrow.wkb", "ARROW:extension:metadata": json.dumps(crs)}
+        schema = pa.schema([pa.field("k", pa.int64()), pa.field("c", pa.binary(), metadata=extension)])
+        return lambda path: pq.write_table(pa.table({"k": [1], "c": [None]}, schema=schema), path)
+
+    try:
+        put(worded("WGS 84"), worded("WGS 84 (ensemble)"))
+    except RuntimeError as refusal:
+        assert "has the mark" in str(refusal)
+        raise
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column has one Arrow type")

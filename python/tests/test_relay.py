@@ -138,6 +138,16 @@ print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
     assert run_apart(start + code) == "400000\n7\n"
 
 
+def test_a_process_that_gives_its_filesystem_is_the_first_user_of_s3() -> None:
+    """Otherwise a fork that reads first would wait, at its exit, for threads that only its parent has."""
+    code = """
+import os, pyarrow.fs, tamp, tamp._exit
+tamp.Client(filesystem=pyarrow.fs.S3FileSystem(endpoint_override="http://127.0.0.1:1", region="r", anonymous=True))
+print(tamp._exit._users == [os.getpid()])
+"""
+    assert run_apart(code) == "True\n"
+
+
 def fork_during_a_read(*, is_new: bool) -> None:
     asked, forked, answer = threading.Event(), threading.Event(), Gateway.do_GET
 
