@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -318,6 +319,38 @@ func TestAnOldFolderDoesNotLeadAShardThatHasMoved(t *testing.T) {
 			c.checkNeedsOverride(first, 0)
 		})
 	}
+}
+
+func TestALoneSeatDoesNotMoveOntoAFolderThatIsKnownToBeOld(t *testing.T) {
+	c := emptyCluster(t, 1, 2, 1).found()
+	c.needMarkers()
+	first, second := c.nodes[0], c.grow()
+	c.crash(second)
+	old := c.copyFolder(second)
+	c.start(second)
+	c.write(first, 10)
+	c.crash(second)
+	right := c.copyFolder(second)
+	old()
+	c.start(second)
+	c.checkNeedsOverride(second, 1)
+
+	p := proto.CloneOf(first.Placement())
+	p.Version, p.Shards[0].Seats[0] = 3, &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	must(t, errors.Join(first.LearnPlacement(p), second.LearnPlacement(p)))
+	c.eventually("the new replica has caught up", func() bool {
+		return second.Leads(0) || slices.ContainsFunc(second.Status().Moving, func(s *tampv1.ShardStatus) bool { return strings.Contains(s.Recovery, "to hand over") })
+	})
+	time.Sleep(time.Second) // It would ask several times.
+	if !first.Leads(0) {
+		t.Fatal("the only replica was handed over to the old copy")
+	}
+	c.crash(second)
+	right()
+	c.start(second)
+	c.eventually("the seat has moved to the right disk", func() bool { return second.Leads(0) && second.Leads(1) })
+	c.write(first, 10)
+	c.check(second)
 }
 
 func TestACopyOfAMemberCannotPassOnAPlacement(t *testing.T) {

@@ -35,6 +35,18 @@ func (m *member) seated() []*shardHost {
 	return slices.DeleteFunc(slices.Clone(m.hosted()), func(h *shardHost) bool { return !isSeated(h.view.Load().status) })
 }
 
+// mayBeOnOldCopy reports whether any replica has found its disk to be old, or has yet to look.
+func (m *member) mayBeOnOldCopy() bool {
+	return slices.ContainsFunc(m.hosted(), func(h *shardHost) bool {
+		select {
+		case <-h.loaded:
+			return h.old.Load()
+		default:
+			return true
+		}
+	})
+}
+
 func isSeated(s *tampv1.ShardStatus) bool {
 	return s.State != tampv1.ReplicaState_REPLICA_STATE_ARRIVING && s.State != tampv1.ReplicaState_REPLICA_STATE_DEPARTED
 }

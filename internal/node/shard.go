@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
@@ -39,6 +41,8 @@ type shardHost struct {
 	loaded chan struct{}
 	// founded is true once this replica has taken part in its group.
 	founded atomic.Bool
+	// old is true while it holds a seat on a disk that is known to have missed changes.
+	old atomic.Bool
 	// unvouched is true if it booted from a disk for which no sync marker vouched.
 	unvouched         atomic.Bool
 	view              atomic.Pointer[view]
@@ -172,6 +176,11 @@ func (h *shardHost) isLoaded() bool {
 
 // Send implements replica.Env.
 func (h *shardHost) Send(to uint64, m *wire.ReplicaMessage) {
+	// The only replica must not move to an old copy of the folder, since the right one would then lack it.
+	if m.GetSeatRequest().GetReady() && h.member.genesis.Replicas == 1 && h.member.mayBeOnOldCopy() {
+		m = proto.CloneOf(m)
+		m.GetSeatRequest().Ready = false
+	}
 	h.produced = true
 	h.repeater.note(to, m)
 	h.member.transport.Send(to, h.id, m)

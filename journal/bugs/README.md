@@ -69,11 +69,14 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A drill that was cleared away in a full store still reached a real restore](drill-cleared-in-a-full-store.md)
 - [A drill's export of many tables ran out of time](drills-export-of-many-tables-timed-out.md)
 - [A drill's export waited for a cluster that was long gone](drill-waited-for-a-dead-grandparent.md)
+- [A drill's inherited export refuses a move from a store that is down](a-drills-inherited-export-refuses-a-failover.md)
 - [A drill's revocations and exports reached a real restore](drill-reached-a-real-restore.md)
 - [A dump that ran out of room could pass for a whole one](dump-ends-on-a-row.md)
 - [A fake store judged a request that was not its test's](stray-request-in-a-test.md)
 - [A file that was written for old format options committed under new ones](a-write-under-changed-options.md)
+- [A file with the same coordinate system in other words is refused (open)](one-coordinate-system-in-other-words-is-refused.md)
 - [A follower's files were deleted before `SafeUntil`](files-went-before-safe-until.md)
+- [A fork never exited if its parent had given the client a filesystem](fork-with-a-given-filesystem-never-exited.md)
 - [A forked client read another file's rows](python-forked-client.md)
 - [A forked process crashed or hung at its exit (partly open)](python-forked-child-crashes-at-exit.md)
 - [A forked process hung on a lock that its parent's thread held](python-fork-inherits-a-held-lock.md)
@@ -81,6 +84,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
 - [A full store could not be freed by deleting or expiring backups](full-store-not-freed.md)
+- [A job was made of a run with a flipped bit](a-job-was-made-of-a-flipped-run.md)
 - [A key with nanoseconds selected another row](python-key-cut.md)
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
 - [A large commit choked one door after another](a-large-commit-choked-one-door-after-another.md)
@@ -103,7 +107,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A member that caught up filled its disk](catching-up-filled-the-disk.md)
 - [A member that missed a recovery counted the seat's old holder](a-member-that-missed-a-recovery-counted-the-old-holder.md)
 - [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
-- [A member without a replica lost a shard after a second override (open)](door-deaf-after-a-second-override.md)
+- [A member without a replica lost a shard after a second override (partly open)](door-deaf-after-a-second-override.md)
 - [A member without shard 0 confirmed records in the wrong store](wrong-store-through-another-member.md)
 - [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
 - [A merge changed a column's Arrow type (partly open)](merge-changed-arrow-types.md)
@@ -113,9 +117,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge hid dropped rows from the check of a fresh export](merge-hid-dropped-rows-from-an-import.md)
 - [A merge kept a count of rows that was false of its output](parquet-row-count-in-metadata.md)
 - [A merge left nested categories in two row groups](parquet-nested-categories-in-two-groups.md)
+- [A merge made a column of a shared pandas index that had no null](merge-dropped-an-index-without-statistics.md)
 - [A merge made a pandas category unreadable](parquet-categories-in-deltas.md)
 - [A merge made a polars Categorical unreadable for polars](parquet-polars-categorical.md)
 - [A merge rounded integers for pandas, or made floats unreadable](parquet-pandas-types.md)
+- [A merge rounded the pandas index of files with one schema](merge-rounded-an-index-of-one-schema.md)
 - [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
 - [A merge spoilt pandas' indexes and labels (partly open)](merge-spoilt-pandas-indexes.md)
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
@@ -153,6 +159,8 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
 - [A refused pre-vote cost a whole election timeout](a-refused-pre-vote-cost-an-election-timeout.md)
 - [A rehearsal's move of the store blocked the real cluster's override](rehearsals-move-blocked-an-override.md)
+- [A rehearsed override was allowed back into the real store, and deleted live files](a-rehearsed-override-was-allowed-back-into-the-real-store.md)
+- [A rehearsed override's move blocks the real recovery](a-rehearsed-overrides-move-blocks-the-real-recovery.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
 - [A relative's exported backup held nothing once it went missing](relatives-exported-backup-went-missing.md)
 - [A repeated create over HTTP undid a drop](a-repeated-create-over-http-undid-a-drop.md)
@@ -162,9 +170,12 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A replacement across the end of an upgrade missed a write](a-replacement-across-an-upgrade-missed-a-write.md)
 - [A replacement that was read from a first-release backup lost later rows](guard-from-a-first-release-backup.md)
 - [A replica that differed went on answering](a-replica-that-differs-goes-on-answering.md)
+- [A replica that was known to be wrong was copied to others (partly open)](an-outvoted-replica-was-copied.md)
+- [A replica whose shard time has jumped is never compared (open)](a-replica-whose-time-jumped-is-never-compared.md)
 - [A restart replayed a whole purge](a-restart-replayed-a-whole-purge.md)
 - [A restore deleted the files of a later backup that was listed as missing](restore-beside-a-later-missing-backup.md)
 - [A restore forgot a missing backup](restore-forgot-a-missing-backup.md)
+- [A restore from a store that a migrated cluster had left revived a credential](a-store-that-a-copy-left-never-got-its-note.md)
 - [A restored cluster could not part from one whose backups were all exported](only-backup-was-exported.md)
 - [A resume of retention trusted one fast clock](a-resume-trusted-one-fast-clock.md)
 - [A retried `CreateTable` undid a later drop](a-retried-create-undoes-a-drop.md)
@@ -238,6 +249,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An old drill's missing backup held nothing](old-drills-missing-backup-held-nothing.md)
 - [An older export ended an interrupted import](an-older-export-ended-an-import.md)
 - [An open HTTP call of a revoked credential ended with 499](revoked-http-call-ends-with-499.md)
+- [An outvoted replica served again once a sound member stopped](a-tie-overturned-a-verdict.md)
 - [An overridden cluster was told to export from a backup, which cannot work](overridden-cluster-was-sent-to-a-backup.md)
 - [An overridden shard went back to the old store for a moment](override-used-the-old-store-for-a-moment.md)
 - [An override from a disk that missed a move went back to the old store](override-went-back-to-the-old-store.md)
@@ -258,6 +270,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Clients that followed one restore never followed a second](a-second-restore-lost-its-workers.md)
 - [Clients' leases could leave jobs none](clients-leases-left-jobs-none.md)
 - [Copies queued behind a frozen donor](copies-queued-behind-a-frozen-donor.md)
+- [Damage to an idle table was never compared](an-idle-tables-damage-was-never-compared.md)
 - [Damage to an imported file that was uploaded in parts went unseen](import-uploaded-in-parts-is-never-checked.md)
 - [DataFusion could not filter a merge's outputs](parquet-index-booleans.md)
 - [Deleted rows outlasted the purge period where no merge could reach the oldest run](deleted-rows-beyond-a-purges-reach.md)
@@ -356,9 +369,11 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Two imports into one table shared one guard](two-imports-shared-one-guard.md)
 - [What an override forgot was never deleted](garbage-that-an-override-forgot.md)
 - [With TLS, members never connected over long round trips](tls-never-connected-over-long-round-trips.md)
+- [With one replica, a seat moved onto a folder that was known to be old](a-lone-seat-moved-onto-an-old-copy.md)
 - [Workers with a credential for some tables were lost when the members changed](limited-credential-learns-no-addresses.md)
 - [Writers failed during a move of the store](writers-failed-during-a-move-of-the-store.md)
 - [`--allow-missing` turned a copy loose in its original's store](allow-missing-turned-a-copy-loose.md)
+- [`--also-gone` wanted the backup's own cluster named too](also-gone-wanted-the-backups-own-cluster-too.md)
 - [`BeginIngest` denied a table that had just been made](a-refusal-older-than-its-call.md)
 - [`CancelJob` claimed a job that may have committed](a-cancel-claimed-a-job-that-committed.md)
 - [`credential resume --all` failed with "the name is taken"](resume-all-failed-at-a-revocation.md)
@@ -389,4 +404,5 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [`tamp store` stored a cut upload as a whole object](store-keeps-a-cut-upload.md)
 - [`tamp store` took keys that it never listed, and read `a//b` as `a/b`](store-odd-keys.md)
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
+- [geopandas could not read a merge of files whose geometries were all missing](merge-of-null-geometries-was-unreadable.md)
 - [polars hung on a stream of a snapshot](python-polars-hangs-on-a-stream.md)

@@ -23,3 +23,7 @@ The marker's own format is unchanged, since the last release must read it after 
 
 **Tests.** `TestWithMoreMembersThanReplicasTheRightDisksServeAfterTwoEmptyFolders` and `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard` were expected failures.
 `TestADiskIsOldOnlyForTheShardsThatRanWithoutIt` has the single cases, and `TestNoDiskCountsForAShardThatRanWithoutIt` swaps disks at random.
+
+**Still open.** A model that tried this fix on real members found that after a reboot, a second start on an old copy condemns the right disk again. The last release does not.
+At that boot `beginWait` raises the needed record to the copy's end. Raising it only for a shard that has run was not tried: it may have run from that disk on another machine, and then waited there.
+`TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk`.

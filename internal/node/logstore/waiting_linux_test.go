@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -139,6 +141,22 @@ func TestAShardThatWaitsAfterARebootStillKnowsAnOldCopy(t *testing.T) {
 	if got := m.start(old, "wwww"); got != "nnnn" {
 		t.Errorf("the old copy counts for %s", got)
 	}
+}
+
+func TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk(t *testing.T) {
+	m, right := newMachine(t), vfs.NewCrashableMem()
+	m.start(right, "rrrr")
+	old := copyOf(right)
+	m.start(right, "rrrr")
+	m.reboot()
+	m.latest = [testShards]uint64{1, 2, 3, 4} // After a reboot only a census can tell that a disk is old.
+	m.start(old, "rwww")
+	m.start(old, "rwww")
+	var wrong error
+	if got := m.start(right, "wwww"); got == "nnnn" {
+		wrong = errors.New("the right disk counts for none of the shards that only waited")
+	}
+	known.Bug(t, wrong)
 }
 
 func TestNoDiskCountsForAShardThatRanWithoutIt(t *testing.T) {
