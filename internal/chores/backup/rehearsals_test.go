@@ -263,6 +263,11 @@ func TestARehearsedOverrideIsNotAllowedBackAfterACheckedMove(t *testing.T) {
 	r.tamp(other.move...)
 	back := allowed(r.front(func(http.ResponseWriter, *http.Request) bool { return false }))
 	r.wantFailure("may be the store that this cluster left", back...)
+	r.await("the note", func() bool { return r.objectsUnder(r.notes("left")) > 0 })
+	r.wantFailure("has moved to another store", r.restoreLatest()...)
+	if r.objectsUnder(r.notes("departed")) > 0 {
+		t.Error("it left a copy's note, which would refuse its original's override")
+	}
 }
 
 func TestARehearsedOverrideDoesNotReturnToItsOriginalsStore(t *testing.T) {

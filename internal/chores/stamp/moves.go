@@ -104,6 +104,25 @@ func (r Records) LastArrival(ctx context.Context) (last uint64, err error) {
 	return last, err
 }
 
+// A move that may yet be refused must not pass for an arrival. So it tells two addresses of one store by a note of another kind:
+//
+//	ROOT/stamps/CLUSTER/probe-STORE_ACCEPTED-HASH
+
+func (r Records) probe(storeAccepted uint64, endpoint string) string {
+	return fmt.Sprintf("%s/stamps/%016x/probe-%s", r.Root, r.Cluster, moveName(storeAccepted, endpoint))
+}
+
+// NoteProbe says that a change of settings to these values was considered.
+func (r Records) NoteProbe(ctx context.Context, storeAccepted uint64, endpoint string) error {
+	return putEmpty(ctx, r.Store, r.probe(storeAccepted, endpoint))
+}
+
+// HasProbe reports whether the store has that note.
+func (r Records) HasProbe(ctx context.Context, storeAccepted uint64, endpoint string) (bool, error) {
+	page, err := r.Store.List(ctx, r.probe(storeAccepted, endpoint), "")
+	return len(page) > 0, err
+}
+
 // wasMoved reports whether the series that is due follows only a move.
 func (s *Stamper) wasMoved(ctx context.Context, v view) (bool, error) {
 	store, err := s.open(v.settings.GetStore())
@@ -163,6 +182,33 @@ func (r Records) LeftAsCopy(ctx context.Context, storeAccepted uint64) (left boo
 		}
 	})
 	return left, err
+}
+
+// An overridden cluster may be a rehearsal too. Its note only keeps it from coming back with files missing.
+//
+//	ROOT/stamps/CLUSTER/overridden-STORE_ACCEPTED-HASH
+
+func (r Records) overrideLeft() string {
+	return fmt.Sprintf("%s/stamps/%016x/overridden-", r.Root, r.Cluster)
+}
+
+// NoteOverrideLeft is NoteCopyLeft, for a cluster that is only known to be overridden.
+func (r Records) NoteOverrideLeft(ctx context.Context, storeAccepted uint64, endpoint string) error {
+	return putEmpty(ctx, r.Store, r.overrideLeft()+moveName(storeAccepted, endpoint))
+}
+
+// HasOverrideLeft reports whether the store has that note.
+func (r Records) HasOverrideLeft(ctx context.Context, storeAccepted uint64, endpoint string) (bool, error) {
+	page, err := r.Store.List(ctx, r.overrideLeft()+moveName(storeAccepted, endpoint), "")
+	return len(page) > 0, err
+}
+
+// LeftAsRehearsal reports whether the store has any note of a copy or an override that left it.
+func (r Records) LeftAsRehearsal(ctx context.Context) (bool, error) {
+	if page, err := r.Store.List(ctx, r.overrideLeft(), ""); len(page) > 0 || err != nil {
+		return len(page) > 0, err
+	}
+	return r.LeftAsCopy(ctx, 0)
 }
 
 // IsAheadOf reports whether this store has a later stamp of shard 0 than any in another. It is then no copy of that one's bucket,

@@ -24,9 +24,7 @@ import (
 // A move is a change of the store's address. The new store is looked at twice, the second time while commits wait.
 type move struct {
 	from, to *tampv1.Settings
-	// What the new store's note of the move is named for. If the old store then has it too, they are one.
-	note    string
-	checked map[uint64]tableVersion
+	checked  map[uint64]tableVersion
 	// The records of other clusters' exports that were looked at.
 	checkedExports     map[string]bool
 	again, mayBeCopied bool
@@ -230,8 +228,8 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 	endpoint := m.to.Store.Endpoint
 	old, err := s.recordsIn(m.from)
 	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
-	if err == nil {
-		err = next.NoteMove(ctx, m.to.StoreAccepted, m.note)
+	if err == nil && m.mayBeCopied {
+		err = next.NoteProbe(ctx, m.to.StoreAccepted, endpoint)
 	}
 	doubt := ""
 	if err == nil {
@@ -247,6 +245,10 @@ func (s *Service) prepareStore(ctx context.Context, m *move, store *s3store.Stor
 	if used {
 		return fmt.Sprintf("%s was used by a copy of this cluster, whose backups and deletions would pass for this one's; "+
 			"copy the bucket to an empty one, or if that copy is this very cluster, delete %s there", endpoint, next.CopyNote())
+	}
+	// A restore takes this for the cluster's return, so it follows the refusals.
+	if err == nil {
+		err = next.NoteMove(ctx, m.to.StoreAccepted, endpoint)
 	}
 	if err == nil && !m.oldIsDown {
 		err = old.CarryRelatives(ctx, store)
@@ -293,7 +295,7 @@ func (m *move) doubt(ctx context.Context, old, next stamp.Records) (string, erro
 	if !m.mayBeCopied {
 		return "", nil
 	}
-	if has, err := old.HasMove(ctx, m.to.StoreAccepted, m.note); has || err != nil {
+	if has, err := old.HasProbe(ctx, m.to.StoreAccepted, m.to.Store.Endpoint); has || err != nil {
 		return sameStore, err
 	}
 	if ahead, err := next.IsAheadOf(ctx, old); ahead || err != nil {

@@ -46,7 +46,7 @@ func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) (m
 func newMove(seen, change *tampv1.Settings) *move {
 	moved := proto.CloneOf(seen)
 	proto.Merge(moved, &tampv1.Settings{Store: change.Store, StoreAccepted: change.Revision + 1})
-	return &move{from: seen, to: moved, note: moved.GetStore().GetEndpoint(), checked: map[uint64]tableVersion{}, checkedExports: map[string]bool{}}
+	return &move{from: seen, to: moved, checked: map[uint64]tableVersion{}, checkedExports: map[string]bool{}}
 }
 
 // vetLeaving is for a cluster that may be a rehearsal, and is allowed a store with files missing. That ends its shards'
@@ -75,7 +75,6 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	case m.to.Store.Endpoint == m.from.GetStore().GetEndpoint():
 		return sameStore, nil
 	}
-	m.note = "unchecked " + m.note // The usual note would keep the backups that this move gives up.
 	old, err := s.recordsIn(m.from)
 	if err != nil {
 		return "", err
@@ -88,11 +87,12 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*oldStoreTimeout)
 	defer cancel()
 	next := stamp.Records{Store: store, Root: old.Root, Cluster: old.Cluster}
-	err = next.NoteMove(ctx, m.to.StoreAccepted, m.note)
+	err = next.NoteProbe(ctx, m.to.StoreAccepted, m.to.Store.Endpoint)
 	doubt := ""
 	if err == nil && m.mayBeCopied {
 		doubt, err = m.doubt(ctx, old, next)
-	} else if err == nil {
+	}
+	if err == nil && doubt == "" {
 		doubt, err = s.doubtAfterOverride(ctx, m, old, next)
 	}
 	if err != nil {
@@ -101,20 +101,24 @@ func (s *Service) doubtOfLeaving(ctx context.Context, m *move) (string, error) {
 	return doubt, nil
 }
 
-// doubtAfterOverride is doubt for a cluster that is only known to be overridden. It cannot accept a store that is down,
+// doubtAfterOverride is doubt for a cluster that may be overridden. It cannot accept a store that is down,
 // so it must be able to leave one.
 func (s *Service) doubtAfterOverride(ctx context.Context, m *move, old, next stamp.Records) (string, error) {
-	left, err := next.LeftAsCopy(ctx, 0)
+	last := m.from.GetStoreMove()
+	left, err := next.LeftAsRehearsal(ctx)
+	// A store that was down at the move gets only the usual note, later.
+	if err == nil && !left && justMoved(m.from) {
+		left, err = next.Left(ctx, last.GetRevision()-1)
+	}
 	if err != nil {
 		return "", err
 	}
 	// The store may have been down when that note was due. A move at level 1 is not described.
-	last := m.from.GetStoreMove()
 	back := justMoved(m.from) && (left || last.GetFrom().GetEndpoint() == m.to.Store.Endpoint) || last == nil && m.from.GetStoreAccepted() != 0 && left
 	if back && s.isOverridden(ctx) {
 		return formerStore, nil
 	}
-	if same, _ := old.HasMove(ctx, m.to.StoreAccepted, m.note); same {
+	if same, _ := old.HasProbe(ctx, m.to.StoreAccepted, m.to.Store.Endpoint); same {
 		return sameStore, nil
 	}
 	return "", nil
@@ -220,6 +224,9 @@ func (s *Service) notedAsCopy(ctx context.Context, seen, change *tampv1.Settings
 	defer cancel()
 	next := stamp.Records{Store: store, Root: present.Root, Cluster: present.Cluster}
 	left, _ := next.HasCopyLeft(brief, seen.GetStoreAccepted(), seen.GetStore().GetEndpoint())
+	if !left {
+		left, _ = next.HasOverrideLeft(brief, seen.GetStoreAccepted(), seen.GetStore().GetEndpoint())
+	}
 	return left
 }
 

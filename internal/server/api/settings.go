@@ -66,7 +66,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		if before, err = s.Configure(ctx, &tampv1.ConfigureRequest{}); err != nil {
 			return nil, err
 		}
-		trouble, _ = s.storeTrouble(ctx)
+		trouble = s.troubleBeforeMove(ctx)
 	}
 	decided, err := s.command(ctx, change)
 	if err != nil {

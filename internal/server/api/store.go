@@ -132,9 +132,19 @@ func (s *Service) noteLeft(ctx context.Context, before, after *tampv1.Settings, 
 	if !stamp.WasCopied(trouble) && (!repeat || !movedAsCopy(after)) {
 		_ = old.NoteLeft(ctx, after.GetStoreAccepted())
 	}
-	if asCopy || stamp.MeansACopy(trouble) || trouble == stamp.ErrOverridden.Error() || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
+	if asCopy || stamp.MeansACopy(trouble) || s.CopiedFolder.Load() || repeat && movedAsCopy(after) {
 		_ = old.NoteCopyLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
+	} else if trouble == stamp.ErrOverridden.Error() {
+		_ = old.NoteOverrideLeft(ctx, after.GetStoreAccepted(), after.GetStore().GetEndpoint())
 	}
+}
+
+// troubleBeforeMove is storeTrouble, but knows of an override before the shard has logged that it waits.
+func (s *Service) troubleBeforeMove(ctx context.Context) string {
+	trouble, _ := s.troubleOf(ctx, catalog.BackupShard, func(c *catalog.Catalog) string {
+		return cmp.Or(c.Stamps().GetTrouble(), stamp.TroubleOf(s.node.Genesis(), c))
+	})
+	return trouble
 }
 
 // carryLateExports follows a move. Until it was decided, an export could be confirmed in the old store alone.
