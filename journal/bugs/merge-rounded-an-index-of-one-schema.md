@@ -9,3 +9,5 @@
 **Fix.** A leaf also records that some file has no null in it. An index of integers is read to find out, unless its statistics show that it has none. That costs one more read of that column. The index then becomes a column, as [it does for other schemas](merge-spoilt-pandas-indexes.md).
 
 **Test.** `test_an_index_is_not_rounded_beside_a_null_in_a_file_of_the_same_schema`.
+
+**A cost that a later test found.** The values' size is not looked at, so an index of small integers beside a null becomes a column too, though nothing would have been rounded. 5179be2 kept that index.

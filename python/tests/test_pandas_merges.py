@@ -137,6 +137,15 @@ def test_a_geometry_that_is_null_in_every_file_stays_described(merge: Merge) -> 
     assert json.loads(pq.read_metadata(output).metadata[b"geo"]) == geo
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only files that have values describe a column")
+def test_a_null_geometry_stays_described_beside_plain_bytes(merge: Merge) -> None:
+    geo = {"version": "1.0.0", "primary_column": "c", "columns": {"c": {"encoding": "WKB", "geometry_types": []}}}
+    rows = pa.table({"k": [1], "c": [None]}, metadata={"geo": json.dumps(geo)})
+    output = merge(lambda path: pq.write_table(rows, path), arrow({"k": [2], "c": [b"plain"]}))
+    merged = json.loads(pq.read_metadata(output).metadata[b"geo"])
+    assert merged["primary_column"] in merged["columns"]
+
+
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a stored mark has the whole text of an extension")
 def test_a_coordinate_system_is_accepted_in_other_words(put: Put) -> None:
     def worded(name: str) -> Writer:

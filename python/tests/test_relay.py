@@ -148,6 +148,20 @@ print(tamp._exit._users == [os.getpid()])
     assert run_apart(code) == "True\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells of a filesystem that no Client was given")
+def test_a_fork_knows_that_its_parent_made_a_filesystem() -> None:
+    """Otherwise it waits, at its exit, for threads that only its parent has."""
+    code = """
+import os, pyarrow.fs, tamp, tamp._exit
+filesystem = pyarrow.fs.S3FileSystem(endpoint_override="http://127.0.0.1:1", region="r", anonymous=True)
+if not (child := os.fork()):
+    tamp.Client(filesystem=filesystem)
+    os._exit(int(tamp._exit._users == [os.getpid()]))
+print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+"""
+    assert run_apart(code) == "0\n"
+
+
 def fork_during_a_read(*, is_new: bool) -> None:
     asked, forked, answer = threading.Event(), threading.Event(), Gateway.do_GET
 
