@@ -59,6 +59,7 @@ func (h *shardHost) noteState(state *wire.DiskState) {
 	if state != nil {
 		h.snapshotBytes.Store(state.GetSnapshot().GetBytes())
 		h.old.Store(state.Origin == wire.Origin_ORIGIN_OLD && state.Tenure == wire.Tenure_TENURE_HOLDING)
+		h.unseated.Store(state.Tenure != wire.Tenure_TENURE_HOLDING)
 	}
 	if state.GetOrigin() == wire.Origin_ORIGIN_RECOVERED {
 		h.founded.Store(true)

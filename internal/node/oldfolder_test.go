@@ -334,9 +334,46 @@ func TestALoneSeatDoesNotMoveOntoAFolderThatIsKnownToBeOld(t *testing.T) {
 	old()
 	c.start(second)
 	c.checkNeedsOverride(second, 1)
+	c.checkSeatWaits()
+	c.crash(second)
+	right()
+	c.start(second)
+	c.eventually("the seat has moved to the right disk", func() bool { return second.Leads(0) && second.Leads(1) })
+	c.write(first, 10)
+	c.check(second)
+}
 
+func TestALoneSeatDoesNotMoveOntoACopyFromTheMiddleOfAnEarlierMove(t *testing.T) {
+	c := emptyCluster(t, 1, 2, 1).found()
+	c.needMarkers()
+	first := c.nodes[0]
+	second := c.addMember(func(*tampv1.Placement) {})
+	c.crash(first)
+	p := proto.CloneOf(second.Placement())
+	p.Version, p.Shards[1].Seats[0] = 2, &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	must(t, second.LearnPlacement(p))
+	c.eventually("it has stored its arrival", func() bool { s := second.Status().Moving; return len(s) > 0 && s[0].Syncs > 0 })
+	c.crash(second)
+	old := c.copyFolder(second)
+	c.start(first, second)
+	must(t, first.LearnPlacement(p))
+	c.eventually("the seat has moved", func() bool { return second.Leads(1) })
+	p = proto.CloneOf(p)
+	p.Version, p.Shards[1].Seats[0].Former = 3, nil
+	must(t, errors.Join(first.LearnPlacement(p), second.LearnPlacement(p)))
+	c.eventually("the old replica is gone", func() bool { return len(first.Status().Moving) == 0 })
+	c.write(first, 10)
+	c.crash(second)
+	old()
+	c.start(second)
+	c.checkSeatWaits()
+}
+
+// checkSeatWaits moves shard 0 to the second member, which runs on an old copy.
+func (c *testCluster) checkSeatWaits() {
+	t, first, second := c.t, c.nodes[0], c.nodes[1]
 	p := proto.CloneOf(first.Placement())
-	p.Version, p.Shards[0].Seats[0] = 3, &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
+	p.Version, p.Shards[0].Seats[0] = p.Version+1, &tampv1.Seat{Id: 1, Holder: 2, Epoch: 1, Former: []uint64{1}}
 	must(t, errors.Join(first.LearnPlacement(p), second.LearnPlacement(p)))
 	c.eventually("the new replica has caught up", func() bool {
 		return second.Leads(0) || slices.ContainsFunc(second.Status().Moving, func(s *tampv1.ShardStatus) bool { return strings.Contains(s.Recovery, "to hand over") })
@@ -345,12 +382,6 @@ func TestALoneSeatDoesNotMoveOntoAFolderThatIsKnownToBeOld(t *testing.T) {
 	if !first.Leads(0) {
 		t.Fatal("the only replica was handed over to the old copy")
 	}
-	c.crash(second)
-	right()
-	c.start(second)
-	c.eventually("the seat has moved to the right disk", func() bool { return second.Leads(0) && second.Leads(1) })
-	c.write(first, 10)
-	c.check(second)
 }
 
 func TestACopyOfAMemberCannotPassOnAPlacement(t *testing.T) {

@@ -35,12 +35,13 @@ func (m *member) seated() []*shardHost {
 	return slices.DeleteFunc(slices.Clone(m.hosted()), func(h *shardHost) bool { return !isSeated(h.view.Load().status) })
 }
 
-// mayBeOnOldCopy reports whether any replica has found its disk to be old, or has yet to look.
+// mayBeOnOldCopy reports whether any replica has found its disk to be old, is in the middle of a move that has ended, or has yet to look.
 func (m *member) mayBeOnOldCopy() bool {
 	return slices.ContainsFunc(m.hosted(), func(h *shardHost) bool {
 		select {
 		case <-h.loaded:
-			return h.old.Load()
+			seat := m.placement().SeatOf(h.id, m.id)
+			return h.old.Load() || h.unseated.Load() && seat != nil && !seat.IsMoving()
 		default:
 			return true
 		}

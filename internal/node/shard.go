@@ -41,8 +41,8 @@ type shardHost struct {
 	loaded chan struct{}
 	// founded is true once this replica has taken part in its group.
 	founded atomic.Bool
-	// old is true while it holds a seat on a disk that is known to have missed changes.
-	old atomic.Bool
+	// old is true while it holds a seat on a disk that is known to have missed changes, and unseated while it arrives or has departed.
+	old, unseated atomic.Bool
 	// unvouched is true if it booted from a disk for which no sync marker vouched.
 	unvouched         atomic.Bool
 	view              atomic.Pointer[view]

@@ -84,7 +84,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A fresh export passed for imported though the table had dropped its rows](fresh-export-names-dropped-rows.md)
 - [A fresh manifest turned retention back on, or left a shorter period in force](fresh-manifest-and-retention.md)
 - [A full store could not be freed by deleting or expiring backups](full-store-not-freed.md)
-- [A job was made of a run with a flipped bit](a-job-was-made-of-a-flipped-run.md)
+- [A job was made of a run with a flipped bit (partly open)](a-job-was-made-of-a-flipped-run.md)
 - [A key with nanoseconds selected another row](python-key-cut.md)
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
 - [A large commit choked one door after another](a-large-commit-choked-one-door-after-another.md)
@@ -157,8 +157,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A read waited 2 s at a node that had lost its leader](a-read-outwaited-its-lost-leader.md)
 - [A refused `--cancel` let the backup expire, and a killed restore could keep one for ever](table-restore-claims.md)
 - [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
+- [A refused move back passed for a return](a-refused-move-back-passed-for-a-return.md)
 - [A refused pre-vote cost a whole election timeout](a-refused-pre-vote-cost-an-election-timeout.md)
 - [A rehearsal's move of the store blocked the real cluster's override](rehearsals-move-blocked-an-override.md)
+- [A rehearsed override had three more ways back into the real store](a-rehearsed-override-had-three-more-ways-back.md)
 - [A rehearsed override was allowed back into the real store, and deleted live files](a-rehearsed-override-was-allowed-back-into-the-real-store.md)
 - [A rehearsed override's move blocks the real recovery](a-rehearsed-overrides-move-blocks-the-real-recovery.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
@@ -215,6 +217,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [After a cut connection, Python took another file's footer](python-cut-answer.md)
 - [After a merge, pandas read intervals in rows that had none](parquet-invented-intervals.md)
 - [After a rehearsed override, a Python snapshot took 11 s while the store hung](listing-waited-for-a-hung-store.md)
+- [After an override, a move back from a dead store is refused](a-failback-after-an-override-is-refused.md)
 - [After one start on a wrong folder, the right disk was refused for good](right-disk-condemned.md)
 - [All that showed an export lay in the backup's own folder](export-known-only-in-its-backup.md)
 - [An append committed files that no worker could merge](python-appends-that-cannot-merge.md)
@@ -256,6 +259,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [An override of a copy that has run takes no writes](override-of-a-running-copy-takes-no-writes.md)
 - [An override on a copy deleted the original's files](override-on-a-copy.md)
 - [An override was barely checked on a member without shard 0](override-unchecked-without-shard-0.md)
+- [An override's note passed for a copy's](an-overrides-note-passed-for-a-copys.md)
 - [An unrelated cluster's old export stopped a table's deleting, and its writes after a restore](old-strangers-export.md)
 - [An upload hid the columns of imported files](parquet-upload-hides-columns.md)
 - [Another address of the same store released a copy of the cluster](move-released-a-copy.md)

@@ -1,4 +1,4 @@
-# A job was made of a run with a flipped bit
+# A job was made of a run with a flipped bit (partly open)
 
 **Found by** a model that flipped one bit in the heap of a real member. 5179be2 does the same.
 
@@ -9,3 +9,6 @@
 **Fix.** The pages and the slab that hold a job's or a merge's inputs are checked when it is made. The node exits there, before any worker hears of the job.
 
 **Test.** `TestNoJobIsMadeOfARunWithAFlippedBit`.
+
+**Still open.** A model that tried the fix flipped the bit in a job that was then handed back and granted again, with the same loss. It did not show with a grant 8 or 30 s after the flip.
+A sum of each job's own inputs was not tried. `TestKnownBugAJobThatWaitsIsGrantedAgainWithAFlippedBit`.

@@ -7,9 +7,11 @@
 **Cause.** Each replica asked for its seat without regard to what the member's other replicas knew of the disk.
 
 **Fix.** With one replica, a member does not say that it is ready for a seat while any replica that it holds is old, or has yet to load.
+A model that tried this found a copy from the middle of a move, whose only replica was still arriving. A replica whose move the placement says has ended now counts too.
+That model's script still fails, since [the right disk then needs an override](right-disk-condemned.md), but the seat stays where it was.
 
-**Cost.** The move waits for the right disk, or an override.
+**Cost.** The move waits for the right disk, or an override. Status says that it waits for the former holder.
 
-**What remains.** An old copy that nothing shows to be one, as after a reboot, is a rollback that [a group of one cannot notice](../../internal/core/replica/README.md).
+**What remains.** An old copy that nothing shows to be one, as after a reboot or if it has no seat, is a rollback that [a group of one cannot notice](../../internal/core/replica/README.md).
 
-**Test.** `TestALoneSeatDoesNotMoveOntoAFolderThatIsKnownToBeOld`.
+**Tests.** `TestALoneSeatDoesNotMoveOntoAFolderThatIsKnownToBeOld`, `TestALoneSeatDoesNotMoveOntoACopyFromTheMiddleOfAnEarlierMove`.

@@ -6,11 +6,17 @@
 
 **Cause.** Neither the choice of a donor nor the donor looked at the audit's verdict.
 
-**Fix.** An outvoted replica refuses to give its state, and of donors with the same log a census takes the one that has failed least. After 10 s with no leader it gives it again, since an override may have nothing else.
+**Fix.** An outvoted replica refuses to give its state, and of donors with the same log a census takes the one that has failed least. After 10 s with no other leader it gives it again, since the shard may have nothing else.
 
-**Cost.** If it leads only because the sound member is down, a third that needs a snapshot waits for that member.
+**Bugs of the fix.** Two models that tried it found three hangs.
+
+- It counted its own lead as another's, and so could stop its shard for good, even after an override. That is fixed: `TestAReplicaThatDiffersGivesItsStateOnceItAloneHasLedForAWhile`.
+- In a busy shard the named member's reply can always be the latest, so a recovery keeps asking it. Two of seven had not ended after a minute: `TestKnownBugADonorThatRefusesIsAskedAgainWhileItsLogIsTheLongest`.
+- Its seat cannot move while it runs, since the new holder copies only from it. That has no test.
+
+The fix was kept, since the bug before it lost a commit.
 
 **Tests.** `TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan`, `TestOfDonorsWithTheSameLogTheOneThatHasFailedLeastIsAsked`.
 
-**Still open.** Before a verdict, or in a tie of two, a third can copy the damaged one and so vote for it: `TestKnownBugAMemberThatCopiedOneOfTwoThatDifferOutvotesTheOther`.
+**Still open.** Before a verdict, in a tie of two, or after those 10 s, a third can copy the damaged one and so vote for it: `TestKnownBugAMemberThatCopiedOneOfTwoThatDifferOutvotesTheOther`.
 Refusing in a tie was weighed and not tried: the third could then never catch up, and nothing would end the tie. Denying a copy its vote would need each replica to store whom it copied.

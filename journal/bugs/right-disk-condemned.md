@@ -27,3 +27,6 @@ The marker's own format is unchanged, since the last release must read it after 
 **Still open.** A model that tried this fix on real members found that after a reboot, a second start on an old copy condemns the right disk again. The last release does not.
 At that boot `beginWait` raises the needed record to the copy's end. Raising it only for a shard that has run was not tried: it may have run from that disk on another machine, and then waited there.
 `TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk`.
+
+One start on a copy from the middle of a seat's move does the same for that shard, since a replica that arrives does not count as waiting. An override of the right disk brought every table back.
+The last release needs none. No fix was tried. `TestKnownBugAStartOnACopyFromTheMiddleOfAMoveCondemnsTheRightDisk`.

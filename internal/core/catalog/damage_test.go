@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -62,6 +64,21 @@ func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
 			t.Errorf("%s ended with %v", kind, got)
 		}
 	}
+}
+
+func TestKnownBugAJobThatWaitsIsGrantedAgainWithAFlippedBit(t *testing.T) {
+	c, table := withOneTable()
+	at := Place{Position: 1}
+	table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
+	j := c.reserve(table, 1, at.Cell, []Position{1})
+	c.waiting[j.ID], j.inputs = j, strings.Replace(j.inputs, "file-1", "file-3", 1)
+	var wrong error
+	panicOf(func() {
+		if strings.Contains(c.grant(1, &wire.Grant{Table: uint64(table.table), Job: 1}).GetPackedInputs(), "file-3") {
+			wrong = errors.New("the worker is told to merge another file")
+		}
+	})
+	known.Bug(t, wrong)
 }
 
 // A name that flips may also send the search for another the wrong way.

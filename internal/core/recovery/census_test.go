@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -50,4 +52,20 @@ func TestOfDonorsWithTheSameLogTheOneThatHasFailedLeastIsAsked(t *testing.T) {
 	if proof, _ := census.Proof(); proof.Donor != 1 {
 		t.Errorf("the donor %d has a shorter log", proof.Donor)
 	}
+}
+
+func TestKnownBugADonorThatRefusesIsAskedAgainWhileItsLogIsTheLongest(t *testing.T) {
+	census := NewCensus(3, []uint64{1, 2, 3}, &wire.Standing{})
+	wrong := errors.New("only the member that refuses was asked")
+	// The shard is busy, and member 1's reply is always the later.
+	for index := range uint64(10) {
+		census.Forget(1)
+		for _, member := range []uint64{2, 1} {
+			census.Record(member, &wire.Standing{Origin: wire.Origin_ORIGIN_RECOVERED, Last: Position{Index: 2*index + 3 - member, Term: 1}.Wire()})
+		}
+		if proof, _ := census.Proof(); proof.Donor != 1 {
+			wrong = nil
+		}
+	}
+	known.Bug(t, wrong)
 }

@@ -19,6 +19,7 @@ const (
 	runs    = 'r'
 	waits   = 'w'
 	loads   = '-' // It never writes.
+	arrives = 'a'
 	departs = 'd'
 	dropped = 'x'
 )
@@ -59,6 +60,8 @@ func (m *machine) start(disk *vfs.MemFS, plan string) (counted string) {
 		case dropped:
 			must(m.t, log.Forget(uint32(shard)))
 			continue
+		case arrives:
+			state.Tenure = wire.Tenure_TENURE_ARRIVING
 		case departs:
 			state.Tenure = wire.Tenure_TENURE_DEPARTED
 		case runs:
@@ -155,6 +158,19 @@ func TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk(t *test
 	var wrong error
 	if got := m.start(right, "wwww"); got == "nnnn" {
 		wrong = errors.New("the right disk counts for none of the shards that only waited")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugAStartOnACopyFromTheMiddleOfAMoveCondemnsTheRightDisk(t *testing.T) {
+	m, right := newMachine(t), vfs.NewCrashableMem()
+	m.start(right, "rarr")
+	old := copyOf(right)
+	m.start(right, "rrrr")
+	m.start(old, "raww")
+	var wrong error
+	if got := m.start(right, "wwww"); got == "nnyy" {
+		wrong = errors.New("the right disk does not count for a shard that only waited to arrive")
 	}
 	known.Bug(t, wrong)
 }
