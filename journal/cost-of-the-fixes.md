@@ -12,6 +12,9 @@ Four alternating runs on 32 quiet cores, with fresh seeds and skewed traffic, of
 
 All ranges overlap but that of the large Parquet merge, which takes 19% longer by the median. The whole runs took 5% more CPU.
 
+The backfill through a leader's crash, in three alternating runs of 5179be2 and 139a7d1, took 80.2 to 80.3 s in all six. Commit p99 was 40, 43 and 45 ms before, and 39, 37 and 35 ms after.
+The slowest starts were 250, 295 and 287 ms, and 276, 283 and 290 ms. CPU was 1,037, 1,165 and 997 s, and 1,141, 1,191 and 1,089 s: 10% more by the median.
+
 ## Earlier
 
 Three alternating runs on 32 quiet cores, with fresh seeds and skewed traffic, of 5179be2 and of a later commit: 737d09f for the first two rows, and 793d05f for the rest.

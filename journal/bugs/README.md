@@ -136,6 +136,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
+- [A move straight after `--accept-store` undoes an override's acceptance (open)](a-quick-move-undoes-an-overrides-acceptance.md)
 - [A move that was retried left an export in the old store](retried-move-skipped-exports.md)
 - [A move was refused for a backup that was made meanwhile](move-refused-for-a-new-backup.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
@@ -159,8 +160,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
 - [A refused move back passed for a return](a-refused-move-back-passed-for-a-return.md)
 - [A refused pre-vote cost a whole election timeout](a-refused-pre-vote-cost-an-election-timeout.md)
+- [A rehearsal's move back hides its original's later move (open)](a-rehearsals-move-back-hides-its-originals-move.md)
 - [A rehearsal's move of the store blocked the real cluster's override](rehearsals-move-blocked-an-override.md)
 - [A rehearsed override had three more ways back into the real store](a-rehearsed-override-had-three-more-ways-back.md)
+- [A rehearsed override is allowed into its original's new store (open)](a-rehearsed-override-is-allowed-into-its-originals-new-store.md)
 - [A rehearsed override was allowed back into the real store, and deleted live files](a-rehearsed-override-was-allowed-back-into-the-real-store.md)
 - [A rehearsed override's move blocks the real recovery](a-rehearsed-overrides-move-blocks-the-real-recovery.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
@@ -349,6 +352,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
 - [The balancer undid a starved leader's handover](balancer-undid-a-starved-handover.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
+- [The checker calls a start late behind an attempt that nobody heard of (open)](the-checker-misses-an-attempt-that-nobody-heard-of.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
 - [The checker missed the removal of a file that had moved](checker-missed-the-removal-of-a-moved-file.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)

@@ -180,3 +180,37 @@ func TestKnownBugAMoveBackThatFailsInItsLastLookPassesForAReturn(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestKnownBugAnOverrideIsAllowedIntoTheStoreThatItsOriginalMovedTo(t *testing.T) {
+	r := startOverridden(t)
+	own, originals := r.otherStore(), r.otherStore()
+	own.copyUnder("tamp/")
+	originals.copyUnder("tamp/")
+	r.tamp(own.move...)
+	arrival := stamp.Records{Store: originals.Store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}
+	must(t, arrival.NoteMove(r.ctx, 3, originals.move[3]))
+	var wrong error
+	if _, err := run(r.ctx, "", moveUnchecked(originals.move[3])...); err == nil {
+		wrong = errors.New("an override that nobody has accepted takes a store that its original has moved to")
+	} else if !strings.Contains(err.Error(), "a copy of this cluster") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugARehearsalsMoveBackHidesItsOriginalsMove(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1})
+	r.tamp("backup", "create")
+	rehearsal := stamp.Records{Store: r.store, Root: "tamp", Cluster: r.backups()[0].ID.Cluster}
+	must(t, rehearsal.NoteMove(r.ctx, 3, r.Settings.Store.Endpoint))
+	other := r.otherStore()
+	other.copyUnder("tamp/")
+	r.tamp(other.move...)
+	var wrong error
+	if _, err := run(r.ctx, "", r.restoreLatest()...); err == nil {
+		wrong = errors.New("a restore went ahead from a store that the cluster has left")
+	} else if !strings.Contains(err.Error(), "has moved to another store") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}
