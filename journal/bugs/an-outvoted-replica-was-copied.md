@@ -6,11 +6,13 @@
 
 **Cause.** Neither the choice of a donor nor the donor looked at the audit's verdict.
 
-**Fix.** An outvoted replica refuses to give its state, and of donors with the same log a census takes the one that has failed least. After 10 s with no other leader it gives it again, since the shard may have nothing else.
+**Fix.** An outvoted replica refuses to give its state, and of donors with the same log a census takes the one that has failed least. After 10 s with no leader it gives it again, since the shard may have nothing else.
 
-**Bugs of the fix.** Two models that tried it found three hangs.
+**Bugs of the fix.** Models that tried it found three hangs.
 
-- It counted its own lead as another's, and so could stop its shard for good, even after an override. That is fixed: `TestAReplicaThatDiffersGivesItsStateOnceItAloneHasLedForAWhile`.
+- If it is elected while the third is far behind, nobody can catch up and the shard stops, even after an override: `TestKnownBugAReplicaThatDiffersAndLeadsLetsNobodyCatchUp`.
+  A first attempt let it donate after leading for 10 s. Its test passed, but real members still hung, since a leader that cannot commit never counts as one there. That was undone.
+  A second, in a patched build, ended the hang and lost the acknowledged commit in both runs, once with the sound disk intact. So the shard waits.
 - In a busy shard the named member's reply can always be the latest, so a recovery keeps asking it. Two of seven had not ended after a minute: `TestKnownBugADonorThatRefusesIsAskedAgainWhileItsLogIsTheLongest`.
 - Its seat cannot move while it runs, since the new holder copies only from it. That has no test.
 

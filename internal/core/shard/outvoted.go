@@ -20,7 +20,7 @@ func (s *Shard) outvoted() bool {
 	return slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
 }
 
-// With no other leader for so long, the other disks may be lost, and an override has no better state to go on from.
+// With no leader for so long, the other disks may be lost, and an override has no better state to go on from.
 const leaderlessBeforeDonating = 10 * time.Second
 
 // RefuseToDonate returns why no member should copy this replica's state, or nil. The copy would count as a second vote for it.
@@ -32,7 +32,7 @@ func (s *Shard) RefuseToDonate() error {
 }
 
 func (s *Shard) handOverIfOutvoted() {
-	if !s.outvoted() || s.leader == nil && s.replica.Status().Leader != 0 {
+	if !s.outvoted() || s.replica.Status().Leader != 0 {
 		s.othersServedAt = s.now
 	}
 	if s.leader == nil || !s.outvoted() {

@@ -61,17 +61,14 @@ func TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan(t *te
 }
 
 // It goes on leading if no sound member keeps up, and none can then catch up from another.
-func TestAReplicaThatDiffersGivesItsStateOnceItAloneHasLedForAWhile(t *testing.T) {
+func TestKnownBugAReplicaThatDiffersAndLeadsLetsNobodyCatchUp(t *testing.T) {
 	g := newTrio()
 	id := g.run(5 * time.Second)
 	s := g[id-1].Shard
 	s.catalog.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{id}, Checkpoint: 1}}}}})
-	refusal := s.RefuseToDonate()
-	s.now += leaderlessBeforeDonating
+	s.now += time.Hour
 	s.handOverIfOutvoted()
-	if refusal == nil || s.RefuseToDonate() != nil {
-		t.Errorf("at first it says %v, and later %v", refusal, s.RefuseToDonate())
-	}
+	known.Bug(t, s.RefuseToDonate())
 }
 
 func TestKnownBugADamagedReplicaAnswersUntilItIsCompared(t *testing.T) {

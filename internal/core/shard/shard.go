@@ -55,7 +55,7 @@ type Shard struct {
 	// These outlast a term.
 	declined   declinedClaims
 	shortTerms shortTerms
-	// When this replica last knew of another that led, or was not outvoted.
+	// When this replica last knew of a leader, or was not outvoted.
 	othersServedAt time.Duration
 
 	appliedEntries, appliedCommands, throttledCalls uint64
