@@ -133,7 +133,12 @@ func getDocument[T any](ctx context.Context, s *Store, c call, query url.Values)
 
 // Walk visits every object under prefix, in order.
 func (s *Store) Walk(ctx context.Context, prefix string, visit func(Entry)) error {
-	for after := ""; ; {
+	return s.WalkAfter(ctx, prefix, "", visit)
+}
+
+// WalkAfter is Walk for the objects whose paths sort after the given one.
+func (s *Store) WalkAfter(ctx context.Context, prefix, after string, visit func(Entry)) error {
+	for {
 		page, err := s.List(ctx, prefix, after)
 		for _, object := range page {
 			visit(object)

@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+)
+
+// maxSearches bounds how often a search starts again because an object went while it ran.
+const maxSearches = 5
+
+// A Head is the highest whole link of a listing. Its Link and Path are zero if no link is whole.
+type Head struct {
+	*Listing
+	Link Link
+	Path Path
+}
+
+// A search finds paths in one listing. It takes damaged objects out of that as it comes upon them.
+type search struct {
+	Folder
+	*Listing
+	// Links that are known not to be whole.
+	broken map[Name]bool
+}
+
+// search runs find on a new listing for as long as objects go from under it.
+func (f Folder) search(ctx context.Context, find func(*search) error) (err error) {
+	for range maxSearches {
+		s := &search{Folder: f, broken: map[Name]bool{}}
+		if s.Listing, err = f.list(ctx, ""); err != nil {
+			return err
+		}
+		if err = find(s); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	// The cause is kept as text, so that it cannot pass for an absent chain.
+	return fmt.Errorf("the store lists an object that it cannot give: %s", err.Error())
+}
+
+// setAside reports whether an error is damage, and then makes its object count as absent.
+func (s *search) setAside(err error) bool {
+	fault, damaged := errors.AsType[*Fault](err)
+	if damaged {
+		s.Faults = append(s.Faults, fault)
+		delete(s.sizes, strings.TrimPrefix(fault.Path, s.Prefix()))
+	}
+	return damaged
+}
+
+// pathTo returns the shortest path to a link, or the zero Path if it is not whole.
+// It reads one manifest, and the header of each turn's first link on the way.
+func (s *search) pathTo(ctx context.Context, end Name) (Path, error) {
+	var links []listed
+	for name := end; s.has(string(name)) && !s.broken[name]; {
+		links = append(links, listed{name, s.sizes[string(name)]})
+		c, err := s.checkpointOf(ctx, name)
+		if err != nil {
+			return Path{}, err
+		}
+		if c.Manifest != nil {
+			slices.Reverse(links)
+			return Path{c, links}, nil
+		}
+		if name, err = s.parentOf(ctx, name); err != nil {
+			return Path{}, err
+		}
+	}
+	for _, l := range links {
+		s.broken[l.name] = true
+	}
+	return Path{}, nil
+}
+
+// parentOf returns "" for a link that has none or is damaged.
+func (s *search) parentOf(ctx context.Context, name Name) (Name, error) {
+	if name.Number() > 1 {
+		return name.previous(), nil
+	}
+	h, err := s.Header(ctx, name)
+	if s.setAside(err) {
+		return "", nil
+	}
+	return Name(h.GetParent()), err
+}
+
+// checkpointOf returns the zero Checkpoint unless a link has one with all its pieces.
+func (s *search) checkpointOf(ctx context.Context, name Name) (Checkpoint, error) {
+	if !s.has(name.checkpoint()) {
+		return Checkpoint{}, nil
+	}
+	c, err := s.readManifest(ctx, name)
+	if err == nil {
+		if lacks := s.lacks(Path{c, []listed{{name, s.sizes[string(name)]}}}); lacks != "" {
+			err = s.damaged(name.checkpoint(), fmt.Errorf("%s is absent or damaged", lacks))
+		}
+	}
+	if s.setAside(err) {
+		return Checkpoint{}, nil
+	}
+	return c, err
+}
+
+// readPath returns the shortest path to a link on which read finds no damage, or the zero Path.
+func (s *search) readPath(ctx context.Context, end Name, read func(Path) error) (Path, error) {
+	for {
+		p, err := s.pathTo(ctx, end)
+		if err != nil || p.End() == "" {
+			return Path{}, err
+		}
+		if err = read(p); !s.setAside(err) {
+			return p, err
+		}
+	}
+}
+
+// head passes over the links on whose every path read finds damage. That returns the path's last link.
+func (f Folder) head(ctx context.Context, read func(Path) (Link, error)) (head *Head, err error) {
+	err = f.search(ctx, func(s *search) error {
+		head = &Head{Listing: s.Listing}
+		for _, name := range slices.Backward(s.links) {
+			var link Link
+			p, err := s.readPath(ctx, name, func(p Path) (err error) {
+				link, err = read(p)
+				return err
+			})
+			if err != nil || p.End() != "" {
+				head.Link, head.Path = link, p
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return head, nil
+}
+
+// Head lists the folder and finds its head. It verifies that link and its path's manifest, and takes the word of the
+// listing for the rest. LoadHead verifies all.
+func (f Folder) Head(ctx context.Context) (*Head, error) {
+	return f.head(ctx, func(p Path) (Link, error) { return f.Link(ctx, p.End()) })
+}

@@ -1,0 +1,157 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A Listing is what a folder holds.
+type Listing struct {
+	// Last is the highest claim or link, whole or not, or "".
+	Last Name
+	// Faults are the strays, and the damaged objects that were come upon.
+	Faults []*Fault
+
+	// All but the strays, and the links among them. Both rise.
+	objects []string
+	links   []Name
+	// The size of each that is not known to be damaged.
+	sizes map[string]int64
+}
+
+func (l *Listing) has(object string) bool {
+	_, found := l.sizes[object]
+	return found
+}
+
+// list leaves out what lies below from.
+func (f Folder) list(ctx context.Context, from Name) (*Listing, error) {
+	l, prefix, after := &Listing{sizes: map[string]int64{}}, f.Prefix(), ""
+	if from != "" {
+		// Every name has the same length, so this comes after all that belongs to the name before.
+		after = prefix + string(from.previous()) + "~"
+	}
+	return l, f.Store.WalkAfter(ctx, prefix, after, func(entry s3store.Entry) {
+		object := strings.TrimPrefix(entry.Path, prefix)
+		owner, ours := ownerOf(object)
+		switch {
+		case object == "": // Some tools mark a folder so.
+			return
+		case !ours:
+			l.Faults = append(l.Faults, &Fault{entry.Path, ErrStray})
+			return
+		case object == string(owner):
+			l.Last = max(l.Last, owner)
+			if owner.Number() > 0 {
+				l.links = append(l.links, owner)
+			}
+		}
+		l.objects, l.sizes[object] = append(l.objects, object), entry.Bytes
+	})
+}
+
+// A Path is a checkpoint and the links from its own to some later one. The zero Path is that of an empty chain.
+type Path struct {
+	Checkpoint Checkpoint
+	links      []listed
+}
+
+type listed struct {
+	name  Name
+	bytes int64
+}
+
+// End returns the last link, or "".
+func (p Path) End() Name {
+	if len(p.links) == 0 {
+		return ""
+	}
+	return p.links[len(p.links)-1].name
+}
+
+// Links returns the names of the links, oldest first.
+func (p Path) Links() []Name {
+	names := make([]Name, len(p.links))
+	for i, l := range p.links {
+		names[i] = l.name
+	}
+	return names
+}
+
+// LogBytes returns the size of the links that follow the checkpoint.
+func (p Path) LogBytes() (sum int64) {
+	for _, l := range p.links {
+		if l.name != p.Checkpoint.Name() {
+			sum += l.bytes
+		}
+	}
+	return sum
+}
+
+// Then returns the path to a child of End. A link with no parent starts a new path, which lacks a checkpoint until From.
+func (p Path) Then(link Link) Path {
+	if link.Header.GetParent() == "" {
+		p = Path{}
+	}
+	p.links = append(p.links[:len(p.links):len(p.links)], listed{link.Name, link.Bytes})
+	return p
+}
+
+// From returns what is left of the path after a newer checkpoint of one of its links. Any other changes nothing.
+func (p Path) From(c Checkpoint) Path {
+	for i, l := range p.links {
+		if l.name == c.Name() {
+			return Path{c, p.links[i:]}
+		}
+	}
+	return p
+}
+
+// The reasons for which a look fails, though the store answered.
+var (
+	ErrOvertaken = errors.New("the store has a later claim or link")
+	ErrBroken    = errors.New("the store lacks part of the chain")
+)
+
+// Look lists the folder once, from a path's checkpoint on. It fails unless the store has the whole path and mine, which
+// is the last claim or link that the caller wrote, and has nothing after that. The listing is valid with either reason.
+func (f Folder) Look(ctx context.Context, p Path, mine Name) (*Listing, error) {
+	l, err := f.list(ctx, p.Checkpoint.Name())
+	switch {
+	case err != nil:
+		return nil, err
+	case l.Last > mine:
+		return l, fmt.Errorf("%w: %s%s", ErrOvertaken, f.Prefix(), l.Last)
+	case l.Last < mine:
+		return l, fmt.Errorf("%w: %s%s is absent", ErrBroken, f.Prefix(), mine)
+	}
+	if lacks := l.lacks(p); lacks != "" {
+		return l, fmt.Errorf("%w: %s%s is absent, or has another size", ErrBroken, f.Prefix(), lacks)
+	}
+	return l, nil
+}
+
+// lacks returns an object of a path that the listing does not show as it should, or "".
+func (l *Listing) lacks(p Path) string {
+	if len(p.links) == 0 {
+		return ""
+	}
+	if manifest := p.links[0].name.checkpoint(); p.Checkpoint.Manifest == nil || l.sizes[manifest] != p.Checkpoint.bytes {
+		return manifest
+	}
+	for _, piece := range p.Checkpoint.Pieces {
+		if l.sizes[piece.Object] != piece.Bytes {
+			return piece.Object
+		}
+	}
+	for _, link := range p.links {
+		if l.sizes[string(link.name)] != link.bytes {
+			return string(link.name)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,160 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A replay reads ahead by up to this many links, and bytes of them.
+const (
+	parallelLinks  = 16
+	readAheadBytes = 64 << 20
+)
+
+// A Loader makes a catalog of a snapshot: catalog.Load, or catalog.LoadPast beside a cluster that has gone on.
+type Loader func(io.Reader) (*catalog.Catalog, error)
+
+// LoadHead replays the highest link that is whole and has no damage on its way. The catalog is nil if there is none.
+func (f Folder) LoadHead(ctx context.Context, load Loader) (c *catalog.Catalog, head *Head, err error) {
+	head, err = f.head(ctx, func(p Path) (end Link, err error) {
+		c, end, err = f.replay(ctx, p, load, nil)
+		return end, err
+	})
+	if err != nil || head.Link.Name == "" {
+		return nil, head, err
+	}
+	return c, head, nil
+}
+
+// Load returns the state after a link's last entry. It goes back to an earlier checkpoint if one is damaged.
+// The error matches ErrBroken if the link is not whole.
+func (f Folder) Load(ctx context.Context, name Name, load Loader) (c *catalog.Catalog, end Link, err error) {
+	err = f.search(ctx, func(s *search) error {
+		p, err := s.readPath(ctx, name, func(p Path) (err error) {
+			c, end, err = f.replay(ctx, p, load, nil)
+			return err
+		})
+		if err == nil && p.End() == "" {
+			return s.notWhole(name)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, Link{}, err
+	}
+	return c, end, nil
+}
+
+func (s *search) notWhole(name Name) error {
+	err := fmt.Errorf("%w: %s%s, or a link or checkpoint before it", ErrBroken, s.Prefix(), name)
+	for _, fault := range s.Faults {
+		if !errors.Is(fault, ErrStray) {
+			return fmt.Errorf("%w (%s)", err, fault.Error())
+		}
+	}
+	return err
+}
+
+// Whole returns those of some links that are whole by one listing. It takes that listing's word, as Head does.
+func (f Folder) Whole(ctx context.Context, names []Name) (whole map[Name]bool, err error) {
+	err = f.search(ctx, func(s *search) error {
+		whole = map[Name]bool{}
+		for _, name := range names {
+			p, err := s.pathTo(ctx, name)
+			if err != nil {
+				return err
+			}
+			whole[name] = p.End() != ""
+		}
+		return nil
+	})
+	return whole, err
+}
+
+type readLink struct {
+	Link
+	entries [][]byte
+}
+
+// replay verifies every object of a path. If stop is set, it ends before the first entry for which that is true.
+func (f Folder) replay(ctx context.Context, p Path, load Loader, stop func(Link, *wire.EntryReader) bool) (*catalog.Catalog, Link, error) {
+	last, err := f.Link(ctx, p.Checkpoint.Name())
+	if err != nil {
+		return nil, Link{}, err
+	}
+	c, err := f.loadCheckpoint(ctx, p.Checkpoint, last, load)
+	if err != nil {
+		return nil, Link{}, err
+	}
+	for rest := p.links[1:]; len(rest) > 0; {
+		links, err := f.readAhead(ctx, rest)
+		if err != nil {
+			return nil, Link{}, err
+		}
+		rest = rest[len(links):]
+		for _, link := range links {
+			if !bytes.Equal(link.Header.GetParentHash(), last.Hash) {
+				return nil, Link{}, f.damaged(string(link.Name), errors.New("its parent is not the link that has that name"))
+			}
+			last = link.Link
+			if stopped, err := f.apply(c, link, stop); stopped || err != nil {
+				return c, last, err
+			}
+		}
+	}
+	return c, last, nil
+}
+
+func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, load Loader) (*catalog.Catalog, error) {
+	if !bytes.Equal(from.LinkHash, link.Hash) {
+		return nil, f.damaged(link.Name.checkpoint(), errors.New("it is of another link with that name"))
+	}
+	r := f.snapshot(ctx, from)
+	c, err := load(r)
+	if err != nil && r.err == nil {
+		// Its pieces are as they were written, so an earlier state would hide a bug or a newer format.
+		err = fmt.Errorf("%s%s: %w", f.Prefix(), link.Name.checkpoint(), err)
+	}
+	return c, cmp.Or(r.err, err)
+}
+
+func (f Folder) apply(c *catalog.Catalog, link readLink, stop func(Link, *wire.EntryReader) bool) (stopped bool, err error) {
+	for _, data := range link.entries {
+		entry, err := wire.ReadEntry(data)
+		if err == nil {
+			if stop != nil && stop(link.Link, &entry) {
+				return true, nil
+			}
+			_, err = c.Replay(&entry)
+		}
+		if err != nil {
+			return false, fmt.Errorf("an entry of %s%s: %w", f.Prefix(), link.Name, err)
+		}
+	}
+	return false, nil
+}
+
+// readAhead reads the first of some links, and a few more.
+func (f Folder) readAhead(ctx context.Context, next []listed) ([]readLink, error) {
+	n := 1
+	for size := next[0].bytes; n < min(len(next), f.Env.Parallel(parallelLinks)) && size+next[n].bytes <= readAheadBytes; n++ {
+		size += next[n].bytes
+	}
+	links, errs := make([]readLink, n), make([]error, n)
+	read := func(i int) { links[i].Link, links[i].entries, errs[i] = f.Entries(ctx, next[i].name) }
+	var others sync.WaitGroup
+	for i := 1; i < n; i++ {
+		others.Go(func() { read(i) })
+	}
+	read(0)
+	others.Wait()
+	return links, cmp.Or(errs...)
+}
