@@ -32,7 +32,7 @@ type savedBackup struct {
 }
 
 func (w *world) vault() *backup.Vault {
-	return backup.NewVault(bucket{w, true}, w.plan.genesis.GetSettings())
+	return backup.NewVault(bucket{w.store, w, true}, w.plan.genesis.GetSettings())
 }
 
 func startArchivist(c *client) {
@@ -147,7 +147,7 @@ func (w *world) pathsIn(in backup.Info) map[string]bool {
 // excuseUnmarked lets a backup expire in a round that began while the store had lost the mark of an unfinished export.
 func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
 	for id, saved := range w.store.backups {
-		if wasComplete[id] && !saved.complete && saved.exported && !saved.confirmed && w.store.requestedBy.wokeAt <= saved.unmarkedUntil {
+		if wasComplete[id] && !saved.complete && saved.exported && !saved.confirmed && w.store.roundBegan <= saved.unmarkedUntil {
 			w.reach("export lost with its mark")
 			saved.exported = false
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,34 +13,50 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
 
-var errStoreDown = errors.New("the store is down")
+var (
+	errStoreDown = errors.New("the store is down")
+	errNoStore   = errors.New("no store has that address")
+)
 
-// A bucket is the store as the shipped chores see it: a collector.Store and a backup.Store. Requests from a routine
-// take time and can fail. The simulator's own, from outside any routine, are answered at once.
+// longestLateness bounds how long after its failure a request may still land.
+const longestLateness = 4 * time.Second
+
+// A bucket is a store as the shipped code sees it. Requests from a routine take time and can fail. The simulator's
+// own, from outside any routine, are answered at once.
 type bucket struct {
+	*store
+	// w is the history that makes the requests.
 	w *world
 	// An operator's bucket shows the real store, even during a storeLoss.
 	operator bool
 }
 
-// own returns one of the coordinators' own objects.
-func (b bucket) own(path string) (data []byte, found bool) {
-	data, found = b.loss().revived[path]
+func (w *world) openBucket(address *tampv1.Store) (bucket, error) {
+	if s := w.storeAt(address); s != nil {
+		return bucket{store: s, w: w}, nil
+	}
+	return bucket{}, errNoStore
+}
+
+// record returns one of the coordinators' own objects.
+func (b bucket) record(path string) (data []byte, found bool) {
+	data, found = b.unseen().revived[path]
 	if found {
 		return data, true
 	}
-	data, found = b.w.store.own[path]
-	return data, found && !b.loss().hidden[path]
+	data, found = b.own[path]
+	return data, found && !b.unseen().hidden[path]
 }
 
-func (b bucket) loss() storeLoss {
-	if b.operator || b.w.store.loss == nil {
+func (b bucket) unseen() storeLoss {
+	if b.operator || b.loss == nil {
 		return storeLoss{}
 	}
-	return *b.w.store.loss
+	return *b.loss
 }
 
 // request carries out one request, between two waits. Any time may pass in either, as for a process that is
@@ -53,20 +70,52 @@ func (b bucket) request(do func()) error {
 	if err := b.dawdle(); err != nil {
 		return err
 	}
-	if w.store.outages > 0 {
+	if b.outages > 0 || b.flaky > 0 && w.oneIn(6) {
 		return errStoreDown
 	}
 	w.running = nil
-	w.store.requestedBy = r
+	b.roundBegan = r.wokeAt
 	do()
 	w.running = r
 	if err := b.dawdle(); err != nil {
 		return err
 	}
-	if w.store.outages > 0 {
+	if b.outages > 0 || b.flaky > 0 && w.oneIn(6) {
 		return errStoreDown
 	}
 	return nil
+}
+
+// change is request for a put or a delete. While the store is flaky, one may fail at once and land much later,
+// when its sender may be dead.
+func (b bucket) change(do func()) error {
+	w, r := b.w, b.w.running
+	if r == nil {
+		do()
+		return nil
+	}
+	// No design survives a request that spans a rollback, so those fail.
+	began, refused := r.wokeAt, false
+	land := func() {
+		if refused = began <= b.rolledBackAt; !refused {
+			b.roundBegan = began
+			do()
+		}
+	}
+	if b.flaky == 0 || r.stopped || !w.oneIn(3) {
+		err := b.request(land)
+		if err == nil && refused {
+			return errStoreDown
+		}
+		return err
+	}
+	b.inFlight++
+	w.later(w.between(0, pick(w, 20*ms, 500*ms, longestLateness)), func() {
+		w.reach("a failed request lands late")
+		b.inFlight--
+		land()
+	})
+	return cmp.Or(b.dawdle(), errStoreDown)
 }
 
 func (b bucket) dawdle() error {
@@ -88,7 +137,7 @@ func (b bucket) Stat(_ context.Context, path string) (size int64, err error) {
 // Verify goes by the size and by whether an object is damaged, since these objects have no bytes.
 func (b bucket) Verify(ctx context.Context, path string, size int64, _ uint32) error {
 	stored, err := b.Stat(ctx, path)
-	if o := b.w.store.objects[path]; err == nil && (stored != size || o != nil && o.damaged) {
+	if o := b.objects[path]; err == nil && (stored != size || o != nil && o.damaged) {
 		return s3store.ErrDiffers
 	}
 	return err
@@ -99,41 +148,46 @@ func (b bucket) VerifyRecorded(ctx context.Context, path string, size int64) err
 }
 
 func (b bucket) sizeOf(path string) (size int64, found bool) {
-	if o := b.w.store.objects[path]; o != nil {
-		return int64(o.size()), !b.loss().hidden[path]
+	if o := b.objects[path]; o != nil {
+		return int64(o.size()), !b.unseen().hidden[path]
 	}
-	data, found := b.own(path)
+	data, found := b.record(path)
 	return int64(len(data)), found
 }
 
 func (b bucket) Get(_ context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	var data []byte
 	found := false
-	if err := b.request(func() { data, found = b.own(path) }); err != nil {
+	if err := b.request(func() { data, found = b.record(path) }); err != nil {
 		return nil, err
 	}
 	if !found {
 		return nil, fs.ErrNotExist
 	}
-	return io.NopCloser(io.LimitReader(bytes.NewReader(data[offset:]), length)), nil
+	return io.NopCloser(io.LimitReader(bytes.NewReader(data[min(offset, int64(len(data))):]), length)), nil
 }
 
-func (b bucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, err error) {
+func (b bucket) List(ctx context.Context, prefix, after string) ([]s3store.Entry, error) {
+	return b.page(ctx, prefix, after, s3store.PageSize)
+}
+
+func (b bucket) page(_ context.Context, prefix, after string, size int) (page []s3store.Entry, err error) {
 	err = b.request(func() {
-		s := &b.w.store
 		var paths []string
 		add := func(path string) bool {
-			if path > after && strings.HasPrefix(path, prefix) && !b.loss().hidden[path] {
+			if path > after && strings.HasPrefix(path, prefix) && !b.unseen().hidden[path] {
 				paths = append(paths, path)
 			}
 			return true
 		}
-		maps.Keys(s.objects)(add)
-		maps.Keys(s.own)(add)
-		maps.Keys(b.loss().revived)(add)
+		if !check.IsOwnRecord(root, prefix) || prefix == root+"/" {
+			maps.Keys(b.objects)(add)
+		}
+		maps.Keys(b.own)(add)
+		maps.Keys(b.unseen().revived)(add)
 		slices.Sort(paths)
 		paths = slices.Compact(paths)
-		for _, path := range paths[:min(len(paths), s3store.PageSize)] {
+		for _, path := range paths[:min(len(paths), size)] {
 			size, _ := b.sizeOf(path)
 			page = append(page, s3store.Entry{Path: path, Bytes: size})
 		}
@@ -142,8 +196,13 @@ func (b bucket) List(_ context.Context, prefix, after string) (page []s3store.En
 }
 
 func (b bucket) Walk(ctx context.Context, prefix string, visit func(s3store.Entry)) error {
-	for after := ""; ; {
-		page, err := b.List(ctx, prefix, after)
+	return b.WalkAfter(ctx, prefix, "", visit)
+}
+
+// WalkAfter takes pages as small as the plan says, so that much can happen during one listing.
+func (b bucket) WalkAfter(ctx context.Context, prefix, after string, visit func(s3store.Entry)) error {
+	for size := b.w.plan.pageSize; ; b.w.reach("a listing takes several pages") {
+		page, err := b.page(ctx, prefix, after, size)
 		if err != nil {
 			return err
 		}
@@ -151,7 +210,7 @@ func (b bucket) Walk(ctx context.Context, prefix string, visit func(s3store.Entr
 			visit(entry)
 			after = entry.Path
 		}
-		if len(page) < s3store.PageSize {
+		if len(page) < size {
 			return nil
 		}
 	}
@@ -166,18 +225,26 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 	if err != nil {
 		return err
 	}
-	return b.request(func() {
-		b.w.logf("%s is put", path)
-		b.w.store.own[path] = data
-		b.w.noteChange(path, nil)
+	var refusal error
+	err = b.change(func() {
+		if !b.hasRoomFor(len(data)) {
+			b.w.reach("a full store refuses a put")
+			refusal = s3store.ErrFull
+			return
+		}
+		b.w.logf("%v gets %s", b.store, path)
+		b.own[path] = data
+		b.noteChange(path, nil)
 		b.w.reviewBackups(path)
 	})
+	return cmp.Or(err, refusal)
 }
 
 func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]error) {
-	err := b.request(func() {
+	paths = slices.Clone(paths)
+	err := b.change(func() {
 		for _, path := range paths {
-			if b.loss().hidden[path] {
+			if b.unseen().hidden[path] {
 				// The object comes back with the real store, but the request is judged like any other.
 				if !check.IsOwnRecord(root, path) {
 					b.w.reach("delete lost with the store")
@@ -186,14 +253,14 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 				continue
 			}
 			if !check.IsOwnRecord(root, path) {
-				b.w.remove(path)
+				b.w.remove(b.store, path)
 				continue
 			}
 			b.w.logf("%s is deleted", path)
-			if data, found := b.own(path); found {
-				b.w.noteChange(path, append([]byte{}, data...))
+			if data, found := b.record(path); found {
+				b.noteChange(path, append([]byte{}, data...))
 			}
-			delete(b.w.store.own, path)
+			delete(b.own, path)
 			b.w.reviewBackups(path)
 		}
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // The chores' clock runs this many times as fast as the world's, since they rest for longer than a run lasts.
@@ -26,8 +25,8 @@ var (
 type choreHost struct{ h *host }
 
 func startChores(h *host) {
-	c, log, store := choreHost{h}, slog.New(slog.DiscardHandler), bucket{w: h.world}
-	for _, chore := range roster.Chores(c, h.plan.genesis, h.group.id, c, func(*tampv1.Store) (bucket, error) { return store, nil }, log) {
+	c, log := choreHost{h}, slog.New(slog.DiscardHandler)
+	for _, chore := range roster.Chores(c, h.plan.genesis, h.group.id, c, h.openBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
 }

@@ -69,6 +69,8 @@ func faultKinds() []faultKind {
 		{"paused client", check.Effect_EFFECT_NONE, (*world).pauseClient},
 		{"half-dead stream", check.Effect_EFFECT_NONE, (*world).breakStream},
 		{"store outage", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.outages) }},
+		{"lost and late requests", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.flaky) }},
+		{"full store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.store.fill() }},
 		{"empty store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.now) }},
 		{"rolled-back store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.between(0, 3*time.Second)) }},
 		{"damaged file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().damaged = true; return func() {} }},

@@ -102,7 +102,7 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 
 // acceptOverrides leaves the record that package api does, for each shard whose status asks for it.
 func (o *operator) acceptOverrides() {
-	records := stamp.Records{Store: bucket{w: o.world, operator: true}, Root: root, Cluster: o.plan.genesis.GetClusterId()}
+	records := stamp.Records{Store: bucket{o.store, o.world, true}, Root: root, Cluster: o.plan.genesis.GetClusterId()}
 	for _, g := range o.groups {
 		if h := o.leaderOf(g); h != nil && h.shard.Catalog().Stamps().GetTrouble() == stamp.ErrOverridden.Error() {
 			if !o.plan.overrides {

@@ -153,7 +153,8 @@ func (h *holder) attempt() {
 	} else if len(job.GetCutKeys()) > 0 {
 		h.reach(map[bool]string{true: "cuts honoured", false: "cuts ignored"}[h.build.honoursCuts])
 	}
-	if h.store.outages > 0 {
+	s := h.storeOf(h.lease)
+	if s.outages > 0 {
 		h.after(50*ms, func() { h.release(tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "") })
 		return
 	}
@@ -170,7 +171,7 @@ func (h *holder) attempt() {
 	var rows []*check.Row
 	for _, run := range slices.Backward(job.GetInputs()) {
 		for _, f := range run.GetFiles() {
-			switch o := h.store.objects[f.GetPath()]; {
+			switch o := s.objects[f.GetPath()]; {
 			case o == nil || o.damaged:
 				h.release(tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, f.GetPath())
 				return

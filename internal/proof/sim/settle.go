@@ -218,6 +218,9 @@ func (w *world) unfinished() string {
 	if w.weather.operating > 0 {
 		return "the operator's call has no answer"
 	}
+	if w.store.inFlight > 0 {
+		return "a request has yet to reach the store"
+	}
 	for _, g := range w.groups {
 		leader, hosts := w.leaderOf(g), w.hostsOf(g)
 		if leader == nil || len(hosts) < len(g.members) {

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -16,11 +19,19 @@ const (
 	rowBytes = 100
 )
 
-// A store is the bucket.
+// A store is one bucket, which several histories may share.
 type store struct {
+	*universe
+	address *tampv1.Store
 	objects map[string]*object
 	newest  string
-	outages int
+	// These count the faults that fail every request, and those that fail or delay some.
+	outages, flaky int
+	// inFlight counts the failed requests that have yet to land.
+	inFlight int
+	// capacity is how many bytes it can hold, or 0 for any number.
+	capacity     int
+	rolledBackAt time.Duration
 	// lost holds outputs that were committed but never stored. They turn up when the faults end.
 	lost map[string]*object
 	// sole holds the inputs of those jobs, which are the only copy of their rows until then.
@@ -35,8 +46,8 @@ type store struct {
 	backups map[backup.ID]*savedBackup
 	changes []change
 	loss    *storeLoss
-	// requestedBy is the routine that made the latest request.
-	requestedBy *routine
+	// roundBegan is when the sender of the latest request had last rested.
+	roundBegan time.Duration
 }
 
 type object struct {
@@ -49,11 +60,52 @@ type object struct {
 
 func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 
+func (u *universe) addStore(address *tampv1.Store) *store {
+	s := &store{
+		universe: u, address: address, objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
+		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, backups: map[backup.ID]*savedBackup{},
+	}
+	u.stores = append(u.stores, s)
+	return s
+}
+
+func (u *universe) storeAt(address *tampv1.Store) *store {
+	for _, s := range u.stores {
+		if s.address.GetEndpoint() == address.GetEndpoint() {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *store) String() string { return strings.TrimPrefix(s.address.GetEndpoint(), "http://") }
+
+func (s *store) usedBytes() (sum int) {
+	for _, o := range s.objects {
+		sum += len(o.rows) * rowBytes
+	}
+	for _, data := range s.own {
+		sum += len(data)
+	}
+	return sum
+}
+
+func (s *store) hasRoomFor(bytes int) bool {
+	return s.capacity == 0 || s.usedBytes()+bytes <= s.capacity
+}
+
+// fill leaves a store room only for as much as is then deleted.
+func (s *store) fill() (enlarge func()) {
+	if s.capacity != 0 {
+		return nil
+	}
+	s.capacity = s.usedBytes() + 1
+	return func() { s.capacity = 0 }
+}
+
 func (w *world) startStore() {
-	s := &w.store
-	s.objects, s.lost, s.sole = map[string]*object{}, map[string]*object{}, map[string]bool{}
-	s.imported, s.released = map[string]uint64{}, map[string]bool{}
-	s.own, s.backups = map[string][]byte{}, map[backup.ID]*savedBackup{}
+	s := w.addStore(w.plan.genesis.GetSettings().GetStore())
+	w.store = s
 	// The first table of the first shard has this id.
 	const table = rules.MaxShards
 	own := w.plan.genesis.GetIncarnation()
@@ -93,7 +145,7 @@ func (w *world) noteLostOutputs(listing *check.Read) {
 }
 
 func (w *world) mendStore() {
-	s := &w.store
+	s := w.store
 	for _, path := range slices.Sorted(maps.Keys(s.lost)) {
 		s.objects[path] = s.lost[path]
 		w.recordAccess("operator", check.Access_ACCESS_PUT, path, nil)
@@ -112,17 +164,22 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 	})
 }
 
-func (w *world) remove(path string) {
+func (w *world) remove(s *store, path string) {
 	w.checkNotBackedUp(path)
 	name, _ := rules.ParsePath(root, path)
-	if since, paused := w.pausedSince[uint64(name.Table)]; paused && w.store.requestedBy.wokeAt > since {
+	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}
-	if w.store.sole[path] && !w.dropped[uint64(name.Table)] && !w.dropped[w.store.imported[path]] {
+	if s.sole[path] && !w.dropped[uint64(name.Table)] && !w.dropped[s.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is missing or damaged", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
-	delete(w.store.objects, path)
+	delete(s.objects, path)
+}
+
+// storeOf returns the store in which a lease's files are read and written.
+func (w *world) storeOf(lease *tampv1.Lease) *store {
+	return cmp.Or(w.storeAt(lease.GetStore()), w.store)
 }
 
 // An upload is the files of one result.
@@ -162,22 +219,26 @@ func (u *upload) run(rows []*check.Row) *tampv1.Run {
 }
 
 func (u *upload) put(then func()) {
-	if u.store.outages > 0 {
+	s, bytes := u.storeOf(u.lease), 0
+	for _, o := range u.objects {
+		bytes += len(o.rows) * rowBytes
+	}
+	if s.outages > 0 || !s.hasRoomFor(bytes) {
 		u.release(tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN, "")
 		return
 	}
-	into := u.store.objects
+	into := s.objects
 	if u.damaged {
 		u.reach("outputs damaged")
 	}
 	if u.lost {
 		u.reach("outputs lost")
-		into = u.store.lost
+		into = s.lost
 	}
 	for i, path := range u.paths {
-		into[path], u.store.newest = u.objects[i], path
+		into[path], s.newest = u.objects[i], path
 		u.objects[i].damaged = u.damaged
-		u.noteChange(path, nil)
+		s.noteChange(path, nil)
 		u.recordAccess(u.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)
 	}
 	longest := pick(u.world, 10*ms, 10*ms, 300*ms)

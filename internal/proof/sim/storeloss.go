@@ -24,7 +24,7 @@ type change struct {
 
 // loseStore undoes, for the coordinators, the changes of the last so long.
 func (w *world) loseStore(age time.Duration) func() {
-	s := &w.store
+	s := w.store
 	if s.loss != nil {
 		return nil
 	}
@@ -55,9 +55,8 @@ func (w *world) loseStore(age time.Duration) func() {
 }
 
 // noteChange follows a put, or the deletion of an object that held these bytes.
-func (w *world) noteChange(path string, deleted []byte) {
-	s := &w.store
-	s.changes = append(s.changes, change{w.now, path, deleted})
+func (s *store) noteChange(path string, deleted []byte) {
+	s.changes = append(s.changes, change{s.now, path, deleted})
 	if s.loss != nil {
 		delete(s.loss.hidden, path)
 		delete(s.loss.revived, path)
