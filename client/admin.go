@@ -195,7 +195,11 @@ func (c *Client) Overview(ctx context.Context, address, table string) (*tampv1.C
 
 // NodeStatus asks one node for its view, once. The address need not be among the client's.
 func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
-	return direct(ctx, c, address, tampv1.TampClient.Status, &tampv1.StatusRequest{})
+	state, err := direct(ctx, c, address, tampv1.TampClient.Status, &tampv1.StatusRequest{})
+	if genesis, own := state.GetGenesis(), c.membership.id.Load(); genesis != nil && genesis.ClusterId != own {
+		c.membership.meetStranger(genesis.Succeeds(own))
+	}
+	return state, err
 }
 
 // direct makes one try on one node.

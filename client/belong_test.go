@@ -182,6 +182,21 @@ func TestAClientFollowsARestoredClusterOnceItsOwnIsGone(t *testing.T) {
 	})
 }
 
+// A worker that waits for its cluster only asks single nodes, and so is never refused as another cluster's.
+func TestAClientThatOnlyAsksForStatusFollowsARestoredCluster(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		id := func() uint64 { return must(t, func() (uint64, error) { return c.ClusterID(t.Context()) }) }
+		old, n := id(), cluster.Nodes[0]
+		for _, next := range []struct{ source, want uint64 }{{old + 1, old}, {old, 9}} {
+			n.State.Store(&tampv1.NodeStatus{Genesis: &tampv1.Genesis{ClusterId: 9, RestoredFrom: tampv1.FormatClusterID(next.source) + "-latest"}})
+			must(t, func() (*tampv1.NodeStatus, error) { return c.NodeStatus(t.Context(), n.Address) })
+			if id() != next.want {
+				t.Fatalf("beside a cluster restored from %d, the client is with %d", next.source, id())
+			}
+		}
+	})
+}
+
 func TestAClientFollowsARestoreThatIsDoneAgain(t *testing.T) {
 	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		n := cluster.Nodes[0]

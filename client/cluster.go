@@ -86,10 +86,15 @@ func (c *Client) isOtherCluster(err error) bool {
 	if refusalOf(err).GetCode() != tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER {
 		return false
 	}
-	if refusalOf(err).GetSuccessor() || c.membership.restored.Load() {
-		c.membership.doubted.Store(true)
-	}
+	c.membership.meetStranger(refusalOf(err).GetSuccessor())
 	return true
+}
+
+// meetStranger follows an answer from a node of another cluster, which may have taken this one's place.
+func (m *membership) meetStranger(successor bool) {
+	if successor || m.restored.Load() {
+		m.doubted.Store(true)
+	}
 }
 
 // survey asks the nodes which cluster they are in, notes their answers in found, and returns the one that the client should belong to.
