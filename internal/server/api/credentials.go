@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -149,9 +150,13 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 	go func() { original <- s.credentialsOf(ctx, catalog.CredentialShard, req) }()
 	askCopies := time.After(shardPatience)
 	members := s.node.Placement().Current()
-	heard := make(chan *tampv1.CredentialList, len(members))
+	type witness struct {
+		member uint64
+		list   *tampv1.CredentialList
+	}
+	heard := make(chan witness, len(members))
 	var answered []credentialCopy
-	var witnesses []*tampv1.CredentialList
+	witnesses := map[uint64]*tampv1.CredentialList{}
 	var enough <-chan time.Time
 	for waiting := int(genesis.Shards); waiting > 0; {
 		select {
@@ -170,9 +175,9 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 			if copied.list != nil {
 				answered = append(answered, copied)
 			}
-		case list := <-heard:
+		case w := <-heard:
 			waiting--
-			witnesses = append(witnesses, list)
+			witnesses[w.member] = w.list
 		case <-enough:
 			waiting = 0
 		case <-ctx.Done():
@@ -181,13 +186,16 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 		if len(answered) > 0 && enough == nil {
 			enough, waiting = time.After(shardPatience), waiting+len(members)
 			for _, member := range members {
-				go func() { heard <- s.lastOriginalsOf(ctx, member.Id) }()
+				go func() { heard <- witness{member.Id, s.lastOriginalsOf(ctx, member.Id)} }()
 			}
 		}
 	}
+	if latest := latestWitnesses(slices.Collect(maps.Values(witnesses))); len(latest) > 0 {
+		s.originals.CompareAndSwap(nil, latest[0]) // The member that knows of the override may stop.
+	}
 	var joined *tampv1.CredentialList
 	for _, copied := range answered {
-		joined = join(joined, s.withLostSuspended(ctx, copied, witnesses))
+		joined = join(joined, s.withoutLost(ctx, copied, witnesses))
 	}
 	return joined
 }

@@ -95,11 +95,30 @@ func (s *Service) suspendCopy(ctx context.Context, id uint32, c *tampv1.Credenti
 	return err
 }
 
-// withLostSuspended stands in for shard 0's leader, for a shard that has come back while there is none. It tells the shard
-// too, since the witnesses may stop.
-func (s *Service) withLostSuspended(ctx context.Context, copied credentialCopy, witnesses []*tampv1.CredentialList) *tampv1.CredentialList {
+// mayVouch reports whether a shard's copies may let anyone in, given the witnesses by member. With a store they may, since a
+// credential is copied only once it is settled. Without one, a shard whose members have restarted cannot tell by itself
+// whether there was an override while they were down.
+func (s *Service) mayVouch(shard uint32, witnesses map[uint64]*tampv1.CredentialList) bool {
+	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() != "" || len(latestWitnesses(slices.Collect(maps.Values(witnesses)))) > 0 {
+		return true
+	}
+	hosts, informed := s.node.Placement().Hosts(shard), 0
+	for _, member := range hosts {
+		if witnesses[member].GetHeardSinceStart() {
+			informed++
+		}
+	}
+	return 2*informed > len(hosts)
+}
+
+// withoutLost stands in for shard 0's leader, for a shard that has come back while there is none. It tells the shard
+// of what it suspends, since the witnesses may stop.
+func (s *Service) withoutLost(ctx context.Context, copied credentialCopy, witnesses map[uint64]*tampv1.CredentialList) *tampv1.CredentialList {
 	list := slices.Clone(copied.list.Credentials)
-	for _, i := range lostAmong(list, witnesses, rules.FirstIncarnation(s.node.Genesis(), catalog.CredentialShard)) {
+	if !s.mayVouch(copied.shard, witnesses) {
+		return &tampv1.CredentialList{Credentials: slices.DeleteFunc(list, func(c *tampv1.Credential) bool { return !c.Revoked && !c.Suspended })}
+	}
+	for _, i := range lostAmong(list, slices.Collect(maps.Values(witnesses)), rules.FirstIncarnation(s.node.Genesis(), catalog.CredentialShard)) {
 		lost := suspended(list[i])
 		list[i] = lost
 		go func() {
@@ -160,17 +179,19 @@ func (s *Service) rememberOriginals(list *tampv1.CredentialList, req *tampv1.Lis
 			return
 		}
 	}
-	s.originals.Store(&tampv1.CredentialList{Credentials: whole.Credentials, Stamp: list.Stamp, Incarnation: list.Incarnation, EndedIncarnations: list.EndedIncarnations})
+	s.originals.Store(&tampv1.CredentialList{
+		Credentials: whole.Credentials, Stamp: list.Stamp, Incarnation: list.Incarnation, EndedIncarnations: list.EndedIncarnations, HeardSinceStart: true,
+	})
 }
 
-// lastOriginals returns this node's witness, or nil if it knows of no lost history. Its own replica outlasts a restart.
+// lastOriginals returns this node's witness, or nil. Its own replica outlasts a restart.
 func (s *Service) lastOriginals(ctx context.Context) *tampv1.CredentialList {
 	list := s.originals.Load()
 	if list == nil {
 		list = s.LocalCredentials(ctx)
 	}
-	if len(list.GetEndedIncarnations()) == 0 {
-		return nil
+	if list != nil && len(list.EndedIncarnations) == 0 {
+		return &tampv1.CredentialList{HeardSinceStart: list.HeardSinceStart} // Until history is lost, it counts against no copy.
 	}
 	return list
 }

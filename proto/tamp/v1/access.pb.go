@@ -350,9 +350,11 @@ type CredentialList struct {
 	// of one of these that the list lacks is lost.
 	EndedIncarnations []uint32 `protobuf:"fixed32,4,rep,packed,name=ended_incarnations,json=endedIncarnations,proto3" json:"ended_incarnations,omitempty"`
 	// For the members' own use: the incarnation that the list is of.
-	Incarnation   uint32 `protobuf:"fixed32,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint32 `protobuf:"fixed32,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For the members' own use: the member has had the list from shard 0 since its process started.
+	HeardSinceStart bool `protobuf:"varint,6,opt,name=heard_since_start,json=heardSinceStart,proto3" json:"heard_since_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CredentialList) Reset() {
@@ -420,6 +422,13 @@ func (x *CredentialList) GetIncarnation() uint32 {
 	return 0
 }
 
+func (x *CredentialList) GetHeardSinceStart() bool {
+	if x != nil {
+		return x.HeardSinceStart
+	}
+	return false
+}
+
 var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
@@ -443,14 +452,15 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +
 	"\vknown_stamp\x18\x01 \x01(\x06R\n" +
-	"knownStamp\"\xcf\x01\n" +
+	"knownStamp\"\xfb\x01\n" +
 	"\x0eCredentialList\x125\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x13.tamp.v1.CredentialR\vcredentials\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x1f\n" +
 	"\vfrom_copies\x18\x03 \x01(\bR\n" +
 	"fromCopies\x12-\n" +
 	"\x12ended_incarnations\x18\x04 \x03(\aR\x11endedIncarnations\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\aR\vincarnation*_\n" +
+	"\vincarnation\x18\x05 \x01(\aR\vincarnation\x12*\n" +
+	"\x11heard_since_start\x18\x06 \x01(\bR\x0fheardSinceStart*_\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0f\n" +

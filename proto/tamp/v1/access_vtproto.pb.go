@@ -276,6 +276,16 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardSinceStart {
+		i--
+		if m.HeardSinceStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Incarnation != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Incarnation))
@@ -431,6 +441,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 5
+	}
+	if m.HeardSinceStart {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1121,6 +1134,26 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnation = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardSinceStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeardSinceStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
