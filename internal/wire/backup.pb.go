@@ -145,7 +145,7 @@ func (x BackupStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupStep_Kind.Descriptor instead.
 func (BackupStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // A shard's part in backups. Shard 0's is the register, and the others follow it.
@@ -260,7 +260,9 @@ type BackupHold struct {
 	LastCounter uint64   `protobuf:"varint,5,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
 	Open        []uint64 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
 	// Nor of the tokens of blocks that were unspent. Rising: the first of each range, and then the one after its last.
-	Unspent       []uint64 `protobuf:"varint,7,rep,packed,name=unspent,proto3" json:"unspent,omitempty"`
+	Unspent []uint64 `protobuf:"varint,7,rep,packed,name=unspent,proto3" json:"unspent,omitempty"`
+	// Where the store has this shard's state, once a link is named for it.
+	At            *TagLink `protobuf:"bytes,8,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,76 @@ func (x *BackupHold) GetUnspent() []uint64 {
 	return nil
 }
 
+func (x *BackupHold) GetAt() *TagLink {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+// Finds a tag's state in a shard's chain.
+type TagLink struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state is that after this link's last entry, unless first is set.
+	Link string `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	// If set, it is that after the entry in which the shard took the hold with this number, and this link was the first to be named after that.
+	First         string `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TagLink) Reset() {
+	*x = TagLink{}
+	mi := &file_internal_wire_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TagLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TagLink) ProtoMessage() {}
+
+func (x *TagLink) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TagLink.ProtoReflect.Descriptor instead.
+func (*TagLink) Descriptor() ([]byte, []int) {
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TagLink) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+func (x *TagLink) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
+func (x *TagLink) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type BackupStep struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
@@ -363,7 +435,7 @@ type BackupStep struct {
 
 func (x *BackupStep) Reset() {
 	*x = BackupStep{}
-	mi := &file_internal_wire_backup_proto_msgTypes[2]
+	mi := &file_internal_wire_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +447,7 @@ func (x *BackupStep) String() string {
 func (*BackupStep) ProtoMessage() {}
 
 func (x *BackupStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[2]
+	mi := &file_internal_wire_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +460,7 @@ func (x *BackupStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStep.ProtoReflect.Descriptor instead.
 func (*BackupStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BackupStep) GetKind() BackupStep_Kind {
@@ -452,7 +524,7 @@ type KeptRuns struct {
 
 func (x *KeptRuns) Reset() {
 	*x = KeptRuns{}
-	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	mi := &file_internal_wire_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +536,7 @@ func (x *KeptRuns) String() string {
 func (*KeptRuns) ProtoMessage() {}
 
 func (x *KeptRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[3]
+	mi := &file_internal_wire_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +549,7 @@ func (x *KeptRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRuns.ProtoReflect.Descriptor instead.
 func (*KeptRuns) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeptRuns) GetFirst() uint64 {
@@ -514,7 +586,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_internal_wire_backup_proto_msgTypes[4]
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +598,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_backup_proto_msgTypes[4]
+	mi := &file_internal_wire_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +611,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupHeader) GetCluster() uint64 {
@@ -584,7 +656,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"attempt_ms\x18\x05 \x01(\x03R\tattemptMs\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12%\n" +
-	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\"\xd7\x01\n" +
+	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\"\xfb\x01\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -593,7 +665,12 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\arequest\x18\x04 \x01(\x06R\arequest\x12!\n" +
 	"\flast_counter\x18\x05 \x01(\x04R\vlastCounter\x12\x12\n" +
 	"\x04open\x18\x06 \x03(\x04R\x04open\x12\x18\n" +
-	"\aunspent\x18\a \x03(\x04R\aunspent\"\xaa\x03\n" +
+	"\aunspent\x18\a \x03(\x04R\aunspent\x12\"\n" +
+	"\x02at\x18\b \x01(\v2\x12.tamp.wire.TagLinkR\x02at\"K\n" +
+	"\aTagLink\x12\x12\n" +
+	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\tR\x05first\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xaa\x03\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x16\n" +
@@ -643,26 +720,28 @@ func file_internal_wire_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_backup_proto_goTypes = []any{
 	(BackupState)(0),     // 0: tamp.wire.BackupState
 	(BackupStep_Kind)(0), // 1: tamp.wire.BackupStep.Kind
 	(*Backups)(nil),      // 2: tamp.wire.Backups
 	(*BackupHold)(nil),   // 3: tamp.wire.BackupHold
-	(*BackupStep)(nil),   // 4: tamp.wire.BackupStep
-	(*KeptRuns)(nil),     // 5: tamp.wire.KeptRuns
-	(*BackupHeader)(nil), // 6: tamp.wire.BackupHeader
+	(*TagLink)(nil),      // 4: tamp.wire.TagLink
+	(*BackupStep)(nil),   // 5: tamp.wire.BackupStep
+	(*KeptRuns)(nil),     // 6: tamp.wire.KeptRuns
+	(*BackupHeader)(nil), // 7: tamp.wire.BackupHeader
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	3, // 0: tamp.wire.Backups.holds:type_name -> tamp.wire.BackupHold
 	0, // 1: tamp.wire.BackupHold.state:type_name -> tamp.wire.BackupState
-	1, // 2: tamp.wire.BackupStep.kind:type_name -> tamp.wire.BackupStep.Kind
-	3, // 3: tamp.wire.BackupStep.holds:type_name -> tamp.wire.BackupHold
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: tamp.wire.BackupHold.at:type_name -> tamp.wire.TagLink
+	1, // 3: tamp.wire.BackupStep.kind:type_name -> tamp.wire.BackupStep.Kind
+	3, // 4: tamp.wire.BackupStep.holds:type_name -> tamp.wire.BackupHold
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }
@@ -676,7 +755,7 @@ func file_internal_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_backup_proto_rawDesc), len(file_internal_wire_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

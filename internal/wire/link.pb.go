@@ -41,7 +41,9 @@ type LinkHeader struct {
 	// Who wrote it, for people to read.
 	Writer string `protobuf:"bytes,9,opt,name=writer,proto3" json:"writer,omitempty"`
 	// The clock by which runs age, at the last entry. It dates the others.
-	AgeMs         int64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// With no parent: the head that it took the place of, if any. The log between the two is not in the store.
+	Previous      string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *LinkHeader) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *LinkHeader) GetPrevious() string {
+	if x != nil {
+		return x.Previous
+	}
+	return ""
 }
 
 // A shard's state after the last entry of a link.
@@ -274,7 +283,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\x94\x02\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xb0\x02\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -289,7 +298,8 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"sealed_for\x18\b \x01(\v2\x0e.tamp.v1.StoreR\tsealedFor\x12\x16\n" +
 	"\x06writer\x18\t \x01(\tR\x06writer\x12\x15\n" +
 	"\x06age_ms\x18\n" +
-	" \x01(\x03R\x05ageMs\"e\n" +
+	" \x01(\x03R\x05ageMs\x12\x1a\n" +
+	"\bprevious\x18\v \x01(\tR\bprevious\"e\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +
 	"\tlink_hash\x18\x02 \x01(\fR\blinkHash\x12(\n" +

@@ -51,7 +51,11 @@ var (
 )
 
 func frame(magic string, header, plainBody []byte) (object, hash []byte) {
-	b := binary.BigEndian.AppendUint32([]byte(magic), formatVersion)
+	return frameAs(formatVersion, magic, header, plainBody)
+}
+
+func frameAs(version uint32, magic string, header, plainBody []byte) (object, hash []byte) {
+	b := binary.BigEndian.AppendUint32([]byte(magic), version)
 	b = append(binary.BigEndian.AppendUint32(b, uint32(len(header))), header...)
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	if len(plainBody) > 0 {

@@ -110,3 +110,14 @@ func (f Folder) damaged(object string, cause error) error {
 	}
 	return &Fault{f.Prefix() + object, fmt.Errorf("it is damaged: %w", cause)}
 }
+
+// Delete removes objects, and returns the first failure.
+func Delete(ctx context.Context, store Store, paths []string) error {
+	failed := store.Delete(ctx, paths)
+	for _, path := range paths {
+		if failed[path] != nil {
+			return failed[path]
+		}
+	}
+	return nil
+}

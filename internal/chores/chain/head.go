@@ -24,13 +24,14 @@ type search struct {
 	Folder
 	*Listing
 	// Links that are known not to be whole.
-	broken map[Name]bool
+	broken    map[Name]bool
+	manifests map[Name]Checkpoint
 }
 
 // search runs find on a new listing for as long as objects go from under it.
 func (f Folder) search(ctx context.Context, find func(*search) error) (err error) {
 	for range maxSearches {
-		s := &search{Folder: f, broken: map[Name]bool{}}
+		s := &search{Folder: f, broken: map[Name]bool{}, manifests: map[Name]Checkpoint{}}
 		if s.Listing, err = f.list(ctx, ""); err != nil {
 			return err
 		}
@@ -52,15 +53,22 @@ func (s *search) setAside(err error) bool {
 	return damaged
 }
 
-// pathTo returns the shortest path to a link, or the zero Path if it is not whole.
+// A goal is a link to find a path to. If below is set, only the checkpoint of a link below that will do.
+type goal struct{ end, below Name }
+
+func (g goal) mayStartAt(name Name) bool { return g.below == "" || name < g.below }
+
+// pathTo returns the shortest path to a goal, or the zero Path if there is none.
 // It reads one manifest, and the header of each turn's first link on the way.
-func (s *search) pathTo(ctx context.Context, end Name) (Path, error) {
+func (s *search) pathTo(ctx context.Context, g goal) (_ Path, err error) {
 	var links []listed
-	for name := end; s.has(string(name)) && !s.broken[name]; {
+	for name := g.end; s.has(string(name)) && !s.broken[name]; {
 		links = append(links, listed{name, s.sizes[string(name)]})
-		c, err := s.checkpointOf(ctx, name)
-		if err != nil {
-			return Path{}, err
+		var c Checkpoint
+		if g.mayStartAt(name) {
+			if c, err = s.checkpointOf(ctx, name); err != nil {
+				return Path{}, err
+			}
 		}
 		if c.Manifest != nil {
 			slices.Reverse(links)
@@ -71,7 +79,7 @@ func (s *search) pathTo(ctx context.Context, end Name) (Path, error) {
 		}
 	}
 	for _, l := range links {
-		s.broken[l.name] = true
+		s.broken[l.name] = g.mayStartAt(l.name)
 	}
 	return Path{}, nil
 }
@@ -93,8 +101,13 @@ func (s *search) checkpointOf(ctx context.Context, name Name) (Checkpoint, error
 	if !s.has(name.checkpoint()) {
 		return Checkpoint{}, nil
 	}
-	c, err := s.readManifest(ctx, name)
+	var err error
+	c, known := s.manifests[name]
+	if !known {
+		c, err = s.readManifest(ctx, name)
+	}
 	if err == nil {
+		s.manifests[name] = c
 		if lacks := s.lacks(Path{c, []listed{{name, s.sizes[string(name)]}}}); lacks != "" {
 			err = s.damaged(name.checkpoint(), fmt.Errorf("%s is absent or damaged", lacks))
 		}
@@ -105,10 +118,10 @@ func (s *search) checkpointOf(ctx context.Context, name Name) (Checkpoint, error
 	return c, err
 }
 
-// readPath returns the shortest path to a link on which read finds no damage, or the zero Path.
-func (s *search) readPath(ctx context.Context, end Name, read func(Path) error) (Path, error) {
+// readPath returns the shortest path to a goal on which read finds no damage, or the zero Path.
+func (s *search) readPath(ctx context.Context, g goal, read func(Path) error) (Path, error) {
 	for {
-		p, err := s.pathTo(ctx, end)
+		p, err := s.pathTo(ctx, g)
 		if err != nil || p.End() == "" {
 			return Path{}, err
 		}
@@ -119,30 +132,33 @@ func (s *search) readPath(ctx context.Context, end Name, read func(Path) error) 
 }
 
 // head passes over the links on whose every path read finds damage. That returns the path's last link.
-func (f Folder) head(ctx context.Context, read func(Path) (Link, error)) (head *Head, err error) {
-	err = f.search(ctx, func(s *search) error {
-		head = &Head{Listing: s.Listing}
-		for _, name := range slices.Backward(s.links) {
-			var link Link
-			p, err := s.readPath(ctx, name, func(p Path) (err error) {
-				link, err = read(p)
-				return err
-			})
-			if err != nil || p.End() != "" {
-				head.Link, head.Path = link, p
-				return err
-			}
+func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head, error) {
+	for _, name := range slices.Backward(s.links) {
+		var link Link
+		p, err := s.readPath(ctx, goal{end: name}, func(p Path) (err error) {
+			link, err = read(p)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+		if p.End() != "" {
+			return &Head{s.Listing, link, p}, nil
+		}
 	}
-	return head, nil
+	return &Head{Listing: s.Listing}, nil
+}
+
+func (s *search) listedHead(ctx context.Context) (*Head, error) {
+	return s.head(ctx, func(p Path) (Link, error) { return s.Link(ctx, p.End()) })
 }
 
 // Head lists the folder and finds its head. It verifies that link and its path's manifest, and takes the word of the
 // listing for the rest. LoadHead verifies all.
-func (f Folder) Head(ctx context.Context) (*Head, error) {
-	return f.head(ctx, func(p Path) (Link, error) { return f.Link(ctx, p.End()) })
+func (f Folder) Head(ctx context.Context) (head *Head, err error) {
+	err = f.search(ctx, func(s *search) (err error) {
+		head, err = s.listedHead(ctx)
+		return err
+	})
+	return head, err
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,11 @@ type Link struct {
 // Seal reports whether the chain goes on in another store.
 func (l Link) Seal() bool { return l.Header.GetSealedFor() != nil }
 
+// before returns the link that was the head when a link was named, or "".
+func before(h *wire.LinkHeader) Name { return Name(cmp.Or(h.GetParent(), h.GetPrevious())) }
+
 func (f Folder) checkHeader(h *wire.LinkHeader, want Name) error {
-	name, parent := Name(h.GetName()), Name(h.GetParent())
+	name, parent, before := Name(h.GetName()), Name(h.GetParent()), before(h)
 	switch {
 	case h.GetChain() != f.ID || h.GetShard() != f.Shard || name != want:
 		return errors.New("it belongs in another place")
@@ -29,8 +33,8 @@ func (f Folder) checkHeader(h *wire.LinkHeader, want Name) error {
 		return fmt.Errorf("%q is not the name of a link", name)
 	case name.Number() > 1 && parent != name.previous():
 		return errors.New("only a turn's first link may follow another than the one before it")
-	case parent != "" && (!parent.Valid() || parent.Number() == 0 || parent >= name):
-		return fmt.Errorf("%q cannot be its parent", parent)
+	case before != "" && (!before.Valid() || before.Number() == 0 || before >= name):
+		return fmt.Errorf("%q cannot come before it", before)
 	}
 	return nil
 }

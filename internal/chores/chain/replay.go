@@ -22,70 +22,16 @@ const (
 // A Loader makes a catalog of a snapshot: catalog.Load, or catalog.LoadPast beside a cluster that has gone on.
 type Loader func(io.Reader) (*catalog.Catalog, error)
 
-// LoadHead replays the highest link that is whole and has no damage on its way. The catalog is nil if there is none.
-func (f Folder) LoadHead(ctx context.Context, load Loader) (c *catalog.Catalog, head *Head, err error) {
-	head, err = f.head(ctx, func(p Path) (end Link, err error) {
-		c, end, err = f.replay(ctx, p, load, nil)
-		return end, err
-	})
-	if err != nil || head.Link.Name == "" {
-		return nil, head, err
-	}
-	return c, head, nil
-}
-
-// Load returns the state after a link's last entry. It goes back to an earlier checkpoint if one is damaged.
-// The error matches ErrBroken if the link is not whole.
-func (f Folder) Load(ctx context.Context, name Name, load Loader) (c *catalog.Catalog, end Link, err error) {
-	err = f.search(ctx, func(s *search) error {
-		p, err := s.readPath(ctx, name, func(p Path) (err error) {
-			c, end, err = f.replay(ctx, p, load, nil)
-			return err
-		})
-		if err == nil && p.End() == "" {
-			return s.notWhole(name)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, Link{}, err
-	}
-	return c, end, nil
-}
-
-func (s *search) notWhole(name Name) error {
-	err := fmt.Errorf("%w: %s%s, or a link or checkpoint before it", ErrBroken, s.Prefix(), name)
-	for _, fault := range s.Faults {
-		if !errors.Is(fault, ErrStray) {
-			return fmt.Errorf("%w (%s)", err, fault.Error())
-		}
-	}
-	return err
-}
-
-// Whole returns those of some links that are whole by one listing. It takes that listing's word, as Head does.
-func (f Folder) Whole(ctx context.Context, names []Name) (whole map[Name]bool, err error) {
-	err = f.search(ctx, func(s *search) error {
-		whole = map[Name]bool{}
-		for _, name := range names {
-			p, err := s.pathTo(ctx, name)
-			if err != nil {
-				return err
-			}
-			whole[name] = p.End() != ""
-		}
-		return nil
-	})
-	return whole, err
-}
-
 type readLink struct {
 	Link
 	entries [][]byte
 }
 
-// replay verifies every object of a path. If stop is set, it ends before the first entry for which that is true.
-func (f Folder) replay(ctx context.Context, p Path, load Loader, stop func(Link, *wire.EntryReader) bool) (*catalog.Catalog, Link, error) {
+// A stopper says whether a replay ends before an entry of a link.
+type stopper func(*catalog.Catalog, Link, *wire.EntryReader) bool
+
+// replay verifies every object of a path that it comes to, and returns the last link that it read. stop may be nil.
+func (f Folder) replay(ctx context.Context, p Path, load Loader, stop stopper) (*catalog.Catalog, Link, error) {
 	last, err := f.Link(ctx, p.Checkpoint.Name())
 	if err != nil {
 		return nil, Link{}, err
@@ -126,11 +72,11 @@ func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, 
 	return c, cmp.Or(r.err, err)
 }
 
-func (f Folder) apply(c *catalog.Catalog, link readLink, stop func(Link, *wire.EntryReader) bool) (stopped bool, err error) {
+func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped bool, err error) {
 	for _, data := range link.entries {
 		entry, err := wire.ReadEntry(data)
 		if err == nil {
-			if stop != nil && stop(link.Link, &entry) {
+			if stop != nil && stop(c, link.Link, &entry) {
 				return true, nil
 			}
 			_, err = c.Replay(&entry)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // Keep says what trimming must leave.
@@ -12,8 +14,8 @@ type Keep struct {
 	Settled Name
 	// Every state of its past from this time on, in Unix ms by the store's clock, stays within reach.
 	SinceMs int64
-	// Tagged are the links of the tags in the settled state and in any later one.
-	Tagged []Name
+	// Tags are those of the settled state and of any later one. See TagsOf.
+	Tags []*wire.TagLink
 }
 
 // Trimmable returns the paths of the objects that nothing needs, newest first, so that whatever a failure leaves of
@@ -26,7 +28,7 @@ func (f Folder) Trimmable(ctx context.Context, keep Keep) (paths []string, fault
 			if err != nil {
 				return err
 			}
-			if paths, err = s.below(ctx, floor.Name(), keep.Tagged); err == nil && len(paths) > 0 {
+			if paths, err = s.below(ctx, floor.Name(), keep.Tags); err == nil && len(paths) > 0 {
 				_, err = io.Copy(io.Discard, f.snapshot(ctx, floor))
 			}
 			if faults = s.Faults; !s.setAside(err) {
@@ -43,7 +45,7 @@ func (f Folder) Trimmable(ctx context.Context, keep Keep) (paths []string, fault
 // floor returns the newest checkpoint of the settled link's past that is old enough, or else the oldest. It is zero if there is none.
 func (s *search) floor(ctx context.Context, keep Keep) (floor Checkpoint, err error) {
 	for name := keep.Settled; name != ""; {
-		p, err := s.pathTo(ctx, name)
+		p, err := s.pathTo(ctx, goal{end: name})
 		if err != nil || p.End() == "" {
 			return floor, err
 		}
@@ -53,27 +55,28 @@ func (s *search) floor(ctx context.Context, keep Keep) (floor Checkpoint, err er
 		} else if err != nil {
 			return floor, err
 		}
-		if floor, name = p.Checkpoint, Name(h.GetParent()); h.GetTimeMs() <= keep.SinceMs {
+		if floor, name = p.Checkpoint, before(h); h.GetTimeMs() <= keep.SinceMs {
 			break
 		}
 	}
 	return floor, nil
 }
 
-func (s *search) below(ctx context.Context, floor Name, tagged []Name) (paths []string, err error) {
+func (s *search) below(ctx context.Context, floor Name, tags []*wire.TagLink) (paths []string, err error) {
 	needed := map[string]bool{}
 	// Of a tag that is not whole, someone may put back what is missing. So all that could be its past stays.
 	var brokenTag Name
-	for _, name := range tagged {
-		if name >= floor {
+	for _, tag := range tags {
+		g := goalOf(tag)
+		if g.end >= floor && g.mayStartAt(floor) {
 			continue
 		}
-		p, err := s.pathTo(ctx, name)
+		p, err := s.pathTo(ctx, g)
 		if err != nil {
 			return nil, err
 		}
 		if p.End() == "" {
-			brokenTag = max(brokenTag, name)
+			brokenTag = max(brokenTag, g.end)
 			continue
 		}
 		needed[p.Checkpoint.Name().checkpoint()] = true

@@ -1,0 +1,168 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// LoadHead replays the highest link that is whole and has no damage on its way. The catalog is nil if there is none.
+func (f Folder) LoadHead(ctx context.Context, load Loader) (c *catalog.Catalog, head *Head, err error) {
+	err = f.search(ctx, func(s *search) (err error) {
+		head, err = s.head(ctx, func(p Path) (end Link, err error) {
+			c, end, err = f.replay(ctx, p, load, nil)
+			return end, err
+		})
+		return err
+	})
+	if err != nil || head.Link.Name == "" {
+		return nil, head, err
+	}
+	return c, head, nil
+}
+
+// Load returns the state after a link's last entry. It goes back to an earlier checkpoint if one is damaged.
+// The error matches ErrBroken if the link is not whole.
+func (f Folder) Load(ctx context.Context, name Name, load Loader) (c *catalog.Catalog, end Link, err error) {
+	err = f.search(ctx, func(s *search) (err error) {
+		c, end, err = s.load(ctx, goal{end: name}, load, nil)
+		return err
+	})
+	return c, end, err
+}
+
+func (s *search) load(ctx context.Context, g goal, load Loader, stop stopper) (c *catalog.Catalog, last Link, err error) {
+	p, err := s.readPath(ctx, g, func(p Path) (err error) {
+		c, last, err = s.replay(ctx, p, load, stop)
+		return err
+	})
+	if err == nil && p.End() == "" {
+		err = s.notWhole(g.end)
+	}
+	if err != nil {
+		return nil, Link{}, err
+	}
+	return c, last, nil
+}
+
+func (s *search) notWhole(name Name) error {
+	err := fmt.Errorf("%w: %s%s, or a link or checkpoint before it", ErrBroken, s.Prefix(), name)
+	for _, fault := range s.Faults {
+		if !errors.Is(fault, ErrStray) {
+			return fmt.Errorf("%w (%s)", err, fault.Error())
+		}
+	}
+	return err
+}
+
+// TagsOf returns where the store has, or will have, the states of a shard's tags.
+func TagsOf(c *catalog.Catalog) (tags []*wire.TagLink) {
+	for _, h := range c.Backups().GetHolds() {
+		if h.At != nil {
+			tags = append(tags, h.At)
+		}
+	}
+	return tags
+}
+
+func goalOf(tag *wire.TagLink) goal { return goal{Name(tag.GetLink()), Name(tag.GetFirst())} }
+
+// LoadTag is Load for the state of a tag.
+func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink, load Loader) (c *catalog.Catalog, err error) {
+	taken := func(c *catalog.Catalog, _ Link, _ *wire.EntryReader) bool {
+		return tag.GetFirst() != "" && c.Backups().GetLast() >= tag.GetNumber()
+	}
+	err = f.search(ctx, func(s *search) (err error) {
+		c, _, err = s.load(ctx, goalOf(tag), load, taken)
+		return err
+	})
+	return c, err
+}
+
+// TagSizes returns how many bytes LoadTag would read for each of some tags, or 0 for one that is not whole.
+// It takes the word of one listing, as Head does.
+func (f Folder) TagSizes(ctx context.Context, tags []*wire.TagLink) (sizes []int64, err error) {
+	err = f.search(ctx, func(s *search) error {
+		sizes = make([]int64, len(tags))
+		for i, tag := range tags {
+			p, err := s.pathTo(ctx, goalOf(tag))
+			if err != nil {
+				return err
+			}
+			sizes[i] = p.Checkpoint.Bytes() + p.LogBytes()
+		}
+		return nil
+	})
+	return sizes, err
+}
+
+// ErrOutOfReach means that the chain cannot give the state of some time.
+var ErrOutOfReach = errors.New("the store does not have the state of that time")
+
+// LoadAt returns the state of the head's past at a time, in Unix ms by the store's clock. After the head, that is the head's.
+//
+// An entry is dated back from its link by the age clock, which stands still while the shard has no leader. So the
+// state has no later change, and may lack those that a leader made just before it was lost.
+func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catalog.Catalog, err error) {
+	later := func(_ *catalog.Catalog, link Link, entry *wire.EntryReader) bool {
+		return link.Header.GetTimeMs()-max(0, link.Header.GetAgeMs()-max(entry.AgeMs, entry.TimeMs)) > timeMs
+	}
+	err = f.search(ctx, func(s *search) error {
+		head, err := s.listedHead(ctx)
+		if err != nil {
+			return err
+		}
+		if head.Link.Name == "" {
+			return fmt.Errorf("%w: %s has no whole link", ErrOutOfReach, f.Prefix())
+		}
+		g, err := s.goalAt(ctx, head.Link.Name, timeMs)
+		if err == nil {
+			c, _, err = s.load(ctx, g, load, later)
+		}
+		return err
+	})
+	return c, err
+}
+
+// goalAt goes back from a whole link, a checkpoint at a time, to a path that starts no later than a time and ends no earlier.
+func (s *search) goalAt(ctx context.Context, head Name, timeMs int64) (goal, error) {
+	// The link of the earliest checkpoint that has been found so far.
+	var earliest *wire.LinkHeader
+	for g := (goal{end: head}); ; {
+		p, err := s.pathTo(ctx, g)
+		if err != nil {
+			return g, err
+		}
+		if p.End() == "" {
+			return g, fmt.Errorf("%w: the earliest is of %s", ErrOutOfReach, showTime(earliest.GetTimeMs()))
+		}
+		from, err := s.Header(ctx, p.Checkpoint.Name())
+		if err != nil {
+			return g, err
+		}
+		if from.GetTimeMs() <= timeMs {
+			if earliest.GetPrevious() == string(g.end) && earliest.GetParent() == "" {
+				return g, s.checkGap(ctx, earliest, timeMs)
+			}
+			return g, nil
+		}
+		if earliest, g = from, (goal{Name(from.GetName()), Name(from.GetName())}); from.GetParent() == "" {
+			g = goal{end: Name(from.GetPrevious())}
+		}
+	}
+}
+
+// checkGap refuses a time between a link with no parent and the head before it.
+func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int64) error {
+	previous, err := s.Header(ctx, Name(link.GetPrevious()))
+	if err == nil && previous.GetTimeMs() < timeMs {
+		err = fmt.Errorf("%w: it has none between %s and %s", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))
+	}
+	return err
+}
+
+func showTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }
