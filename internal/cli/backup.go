@@ -13,7 +13,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 // How many missing files a message names.
@@ -374,12 +373,6 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 	}
 	for _, in := range kept {
-		// Without the note an export only waits for the old cluster, so a full store may do without it.
-		if c.Restored {
-			if err := vault.Part(ctx, in); err != nil && !errors.Is(err, s3store.ErrFull) {
-				return err
-			}
-		}
 		if in.Missing() {
 			fmt.Fprintf(out.stdout, "Kept the files of %s, which is missing and may have been exported. Delete it once nothing needs them.\n", in.ID)
 		} else {

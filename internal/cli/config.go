@@ -27,6 +27,7 @@ type settingFlags struct {
 	VerdictMemory milliseconds `placeholder:"TIME" help:"How long a retry can learn what became of a closed lease. At first 10m."`
 	NoProgress    milliseconds `placeholder:"TIME" help:"End an attempt or an ingest that makes no progress for this long. At first 10m."`
 	MaxPin        milliseconds `placeholder:"TIME" help:"The longest that a reader may pin a table. At first 1h."`
+	ShipEvery     milliseconds `placeholder:"TIME" help:"How often a shard that has changed saves its log to the store. At first 5s."`
 	BackupEvery   milliseconds `placeholder:"TIME" help:"The time between scheduled backups. At first 1h."`
 	BackupsKept   uint32       `placeholder:"N" nonzero:"" help:"How many backups are kept. At first 24."`
 }
@@ -38,6 +39,7 @@ func (f settingFlags) settings() *tampv1.Settings {
 		VerdictMemoryMs: uint64(f.VerdictMemory),
 		NoProgressMs:    uint64(f.NoProgress),
 		MaxPinMs:        uint64(f.MaxPin),
+		ShipEveryMs:     uint64(f.ShipEvery),
 		BackupEveryMs:   uint64(f.BackupEvery),
 		BackupsKept:     f.BackupsKept,
 	}
@@ -80,7 +82,6 @@ type configSetCmd struct {
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
 	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
-	AcceptStore     bool `commandLineOnly:"" help:"Take the store for this cluster's own as it is now, after an override, a rollback or its use by a copy of the cluster, and delete from it again. Never give it to a rehearsal."`
 	connectFlags
 	jsonFlag
 }
@@ -88,7 +89,7 @@ type configSetCmd struct {
 func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 	change := c.settings()
 	changesStore := cmp.Or(c.StoreEndpoint, c.StoreRegion, c.StoreEncryption, c.StoreEncryptionKey) != ""
-	if proto.Size(change) == 0 && !changesStore && !c.AcceptStore {
+	if proto.Size(change) == 0 && !changesStore {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
 	return c.stream(ctx, func(conn *connection) error {
@@ -105,16 +106,13 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 				return err
 			}
 		}
-		configure := conn.Configure
-		if c.AcceptStore || c.AllowMissing && changesStore {
-			configure = conn.AcceptStore
-		} else if c.StoreEndpoint != "" {
+		if c.StoreEndpoint != "" {
 			// The cluster looks for every live file first.
 			conn.timeout = max(conn.timeout, moveTimeout)
 		}
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		settings, err := configure(ctx, change)
+		settings, err := conn.Configure(ctx, change)
 		if c.StoreEndpoint != "" && client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
 			// Such a refusal names its own way out, and --allow-missing would put the other cluster's files at risk.
 			if strings.Contains(err.Error(), "a copy of this cluster") {
@@ -139,6 +137,7 @@ func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
 	g.row("verdict-memory", milliseconds(s.GetVerdictMemoryMs()))
 	g.row("no-progress", milliseconds(s.GetNoProgressMs()))
 	g.row("max-pin", milliseconds(s.GetMaxPinMs()))
+	g.row("ship-every", milliseconds(s.GetShipEveryMs()))
 	g.row("backup-every", milliseconds(s.GetBackupEveryMs()))
 	g.row("backups-kept", s.GetBackupsKept())
 	g.row("store-endpoint", cmp.Or(s.GetStore().GetEndpoint(), "none (metadata only)"))

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -141,7 +138,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	until := "only until it expires"
 	if !c.Unpaused {
-		if err := c.keepBackup(ctx, out, vault.Vault, in.ID); err != nil {
+		if err := vault.ClaimForExport(ctx, in.ID); err != nil {
 			return fmt.Errorf("the manifest is incomplete: cannot keep the backup from expiring: %w\nIf nothing will read the files, add --unpaused", err)
 		}
 		until = "until you delete it"
@@ -151,26 +148,6 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID, until)
 	return nil
-}
-
-// keepBackup marks a backup as exported.
-func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.Vault, id backup.ID) error {
-	if err := vault.ClaimForExport(ctx, id); err != nil {
-		return err
-	}
-	if c.ClusterGone {
-		err := vault.ConfirmExportBesideAGoneCluster(ctx, chores.Machine{}, id, c.AlsoGone...)
-		if errors.Is(err, backup.ErrSilentRelative) {
-			return fmt.Errorf(`%w. Start it, or see "tamp status", and repeat this with the store that it uses now. If it can never run again, name it with --also-gone`, err)
-		}
-		return err
-	}
-	fmt.Fprintf(out.stderr, "Waiting up to %v for cluster %016x, and for any that it was restored from, to confirm the mark. If one can never run again, add --cluster-gone.\n", stamp.LongestSilence, id.Cluster)
-	err := vault.ConfirmExport(ctx, chores.Machine{}, id)
-	if errors.Is(err, backup.ErrUnconfirmed) {
-		return fmt.Errorf(`%w. Start it, or accept its store if "tamp status" asks for that, and repeat this. If it can never run again, add --cluster-gone`, err)
-	}
-	return err
 }
 
 func exportImage(image *catalog.Image, w *manifest.Writer) error {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -126,14 +125,6 @@ func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv
 	printSurvey(out, in, survey)
 	if err := missingFiles(survey); err != nil && !f.AllowMissing {
 		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
-	}
-	switch left, err := vault.WasLeftBy(ctx, in.ID.Cluster); {
-	case f.AllowMissing:
-	case err != nil:
-		return in, fmt.Errorf("nothing was changed: %w", err)
-	case left:
-		return in, errors.New("nothing was changed: the backup's cluster has moved to another store, which has its later backups, exports and revocations\n" +
-			"Give that store's address. If it is lost too, add --allow-missing, and repeat each export and revocation that was made since the move")
 	}
 	if len(survey.Credentials) > 0 && f.OldCredentials == nil {
 		return in, fmt.Errorf("nothing was changed: these credentials were valid when the backup was made: %s\n"+

@@ -55,7 +55,6 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
 	fmt.Fprintln(out.stdout, `Deleting and retention will be paused in every table of its shards. Check them with "tamp verify", then: tamp resume --all --deleting; tamp resume --all --retention`)
-	fmt.Fprintln(out.stdout, `Nothing is deleted or backed up until you say that the missing members can never run as a cluster again. Unless this is a rehearsal: tamp config set --accept-store`)
 	if c.Credential != "" {
 		fmt.Fprintln(out.stdout, `Credentials will be suspended. Revocations come back from the store, if there is one. Check "tamp credential list", then: tamp credential resume --all`)
 	}

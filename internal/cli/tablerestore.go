@@ -15,10 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -343,16 +341,11 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 func (r *tableRestore) outlastMove(ctx context.Context) error {
 	ctx, cancel := r.conn.bound(ctx)
 	defer cancel()
-	for {
-		settings, err := r.conn.Configure(ctx, nil)
-		if err != nil {
-			return err
-		}
-		if !cluster.Fenced(settings) {
-			return r.follow(ctx, settings.GetStore())
-		}
-		chores.Machine{}.Sleep(ctx, fenceRest)
+	settings, err := r.conn.Configure(ctx, nil)
+	if err != nil {
+		return err
 	}
+	return r.follow(ctx, settings.GetStore())
 }
 
 // follow claims the backup in a store that the cluster has moved to, so that the claim ends there too.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
 )
 
@@ -39,6 +40,15 @@ func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Catalo
 		return err
 	}
 	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog()) })
+}
+
+// Outbox is Inspect, and also shows what waits to be shipped to the store.
+func (n *Node) Outbox(ctx context.Context, shard uint32, f func(*catalog.Catalog, *outbox.Outbox)) error {
+	h, err := n.hosting(shard)
+	if err != nil {
+		return err
+	}
+	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog(), h.shard.Outbox()) })
 }
 
 func (n *Node) hosting(shard uint32) (*shardHost, error) {

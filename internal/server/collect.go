@@ -2,14 +2,18 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/audit"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -23,15 +27,17 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	case <-ctx.Done():
 		return
 	}
+	shipping := shipper.DefaultConfig()
+	host, _ := os.Hostname() // It is only for people to read.
+	shipping.Writer = fmt.Sprintf("%s of cluster %s, on %s", n.Placement().Name(n.ID()), tampv1.FormatClusterID(n.Genesis().GetClusterId()), host)
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })
 		runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
-		all := roster.Chores(runner.Env, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
+		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
-	collectors.Go(func() { noteLeftStore(ctx, hosted{n, service, catalog.ClusterShard}, log) })
 	collectors.Go(func() { moveSeats(ctx, n, service, log) })
 	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()
@@ -55,16 +61,16 @@ func (h hosted) Read(ctx context.Context, f func(*catalog.Catalog)) error {
 	return h.node.Read(ctx, h.id, f)
 }
 
-func (h hosted) Log(ctx context.Context, reports []*wire.Collected) error {
-	return h.service.LogCollected(ctx, h.id, reports)
+func (h hosted) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
+	return h.node.Outbox(ctx, h.id, f)
+}
+
+func (h hosted) Log(ctx context.Context, shard uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	return h.service.Log(ctx, shard, commands...)
 }
 
 func (h hosted) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
 	return h.service.LogBackupStep(ctx, shard, step)
-}
-
-func (h hosted) Stamp(ctx context.Context, step *wire.StampStep) error {
-	return h.service.LogStamp(ctx, h.id, step)
 }
 
 func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error {

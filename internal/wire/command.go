@@ -61,7 +61,7 @@ func (x *Command) TableName() string {
 
 // TableID returns the table of a command that may be for a dropped one, or 0.
 func (x *Command) TableID() TableID {
-	return TableID(max(x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId()))
+	return TableID(max(x.GetCondemn().GetTable(), x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId()))
 }
 
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.

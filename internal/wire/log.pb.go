@@ -109,11 +109,12 @@ type Command struct {
 	//	*Command_Narrow
 	//	*Command_RecordLives
 	//	*Command_MergeStep
+	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
 	//	*Command_Backup
 	//	*Command_Divergence
-	//	*Command_Stamp
+	//	*Command_Chain
 	//	*Command_PromiseDelay
 	//	*Command_CreateCredential
 	//	*Command_RevokeCredential
@@ -309,6 +310,15 @@ func (x *Command) GetMergeStep() *MergeStep {
 	return nil
 }
 
+func (x *Command) GetCondemn() *Condemn {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Condemn); ok {
+			return x.Condemn
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCollected() *Collected {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Collected); ok {
@@ -345,10 +355,10 @@ func (x *Command) GetDivergence() *Divergence {
 	return nil
 }
 
-func (x *Command) GetStamp() *StampStep {
+func (x *Command) GetChain() *ChainStep {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Stamp); ok {
-			return x.Stamp
+		if x, ok := x.Op.(*Command_Chain); ok {
+			return x.Chain
 		}
 	}
 	return nil
@@ -549,8 +559,12 @@ type Command_MergeStep struct {
 	MergeStep *MergeStep `protobuf:"bytes,70,opt,name=merge_step,json=mergeStep,proto3,oneof"`
 }
 
-type Command_Collected struct {
+type Command_Condemn struct {
 	// From the collector.
+	Condemn *Condemn `protobuf:"bytes,201,opt,name=condemn,proto3,oneof"`
+}
+
+type Command_Collected struct {
 	Collected *Collected `protobuf:"bytes,12,opt,name=collected,proto3,oneof"`
 }
 
@@ -569,9 +583,9 @@ type Command_Divergence struct {
 	Divergence *Divergence `protobuf:"bytes,61,opt,name=divergence,proto3,oneof"`
 }
 
-type Command_Stamp struct {
-	// From the writer of stamps.
-	Stamp *StampStep `protobuf:"bytes,100,opt,name=stamp,proto3,oneof"`
+type Command_Chain struct {
+	// From the shipper.
+	Chain *ChainStep `protobuf:"bytes,200,opt,name=chain,proto3,oneof"`
 }
 
 type Command_PromiseDelay struct {
@@ -666,6 +680,8 @@ func (*Command_RecordLives) isCommand_Op() {}
 
 func (*Command_MergeStep) isCommand_Op() {}
 
+func (*Command_Condemn) isCommand_Op() {}
+
 func (*Command_Collected) isCommand_Op() {}
 
 func (*Command_Reincarnate) isCommand_Op() {}
@@ -674,7 +690,7 @@ func (*Command_Backup) isCommand_Op() {}
 
 func (*Command_Divergence) isCommand_Op() {}
 
-func (*Command_Stamp) isCommand_Op() {}
+func (*Command_Chain) isCommand_Op() {}
 
 func (*Command_PromiseDelay) isCommand_Op() {}
 
@@ -1301,7 +1317,7 @@ func (x *Narrow) GetPath() string {
 	return ""
 }
 
-// Reports on a table's garbage records, which are numbered from 1 in the order made.
+// Reports on a table's garbage records, which are numbered from 1 in the order made. Only condemned ones count.
 type Collected struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1497,11 +1513,9 @@ type ClusterRecord struct {
 	// What may be logged and stored. A shard takes the higher of its own and a copy's, whatever their versions.
 	Level uint32 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
 	// Unset in a record that only raises the level.
-	Settings *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	// From level 2: the sender has had a cold start since it got the settings' store_accepted.
-	AcceptanceLapsed bool `protobuf:"varint,4,opt,name=acceptance_lapsed,json=acceptanceLapsed,proto3" json:"acceptance_lapsed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Settings      *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -1553,13 +1567,6 @@ func (x *ClusterRecord) GetSettings() *v1.Settings {
 		return x.Settings
 	}
 	return nil
-}
-
-func (x *ClusterRecord) GetAcceptanceLapsed() bool {
-	if x != nil {
-		return x.AcceptanceLapsed
-	}
-	return false
 }
 
 // The result of comparing the replicas' digests.
@@ -1719,11 +1726,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xa3\x0f\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xdb\x0f\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1743,14 +1750,15 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x12;\n" +
 	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x125\n" +
 	"\n" +
-	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x124\n" +
+	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12/\n" +
+	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
-	"divergence\x12,\n" +
-	"\x05stamp\x18d \x01(\v2\x14.tamp.wire.StampStepH\x00R\x05stamp\x12&\n" +
+	"divergence\x12-\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.wire.ChainStepH\x00R\x05chain\x12&\n" +
 	"\rpromise_delay\x18\xaa\x01 \x01(\bH\x00R\fpromiseDelay\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
 	"\x11revoke_credential\x18) \x01(\v2 .tamp.v1.RevokeCredentialRequestH\x00R\x10revokeCredential\x12>\n" +
@@ -1770,7 +1778,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03\"n\n" +
+	"\x02opJ\x04\b\x02\x10\x03J\x04\bd\x10e\"n\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
@@ -1830,12 +1838,11 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\":\n" +
 	"\fReservePaths\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"\x9b\x01\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"t\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
-	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12+\n" +
-	"\x11acceptance_lapsed\x18\x04 \x01(\bR\x10acceptanceLapsed\"F\n" +
+	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsJ\x04\b\x04\x10\x05\"F\n" +
 	"\n" +
 	"Divergence\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +
@@ -1885,23 +1892,24 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.PinRequest)(nil),              // 20: tamp.v1.PinRequest
 	(*v1.DeclineRequest)(nil),          // 21: tamp.v1.DeclineRequest
 	(*v1.TakeBlockRequest)(nil),        // 22: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 23: tamp.wire.BackupStep
-	(*StampStep)(nil),                  // 24: tamp.wire.StampStep
-	(*v1.CreateCredentialRequest)(nil), // 25: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 26: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 27: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 28: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 29: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 30: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 31: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 32: tamp.v1.ConfigureRequest
-	(*v1.Placement)(nil),               // 33: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 34: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 35: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 36: tamp.v1.SubmitJobRequest
-	(*v1.Replacement)(nil),             // 37: tamp.v1.Replacement
-	(*v1.PollRequest)(nil),             // 38: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 39: tamp.v1.Settings
+	(*Condemn)(nil),                    // 23: tamp.wire.Condemn
+	(*BackupStep)(nil),                 // 24: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 25: tamp.wire.ChainStep
+	(*v1.CreateCredentialRequest)(nil), // 26: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 27: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 28: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 29: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 30: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 31: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 32: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 33: tamp.v1.ConfigureRequest
+	(*v1.Placement)(nil),               // 34: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 35: tamp.v1.ImportRequest
+	(*v1.ReleaseUnneededRequest)(nil),  // 36: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 37: tamp.v1.SubmitJobRequest
+	(*v1.Replacement)(nil),             // 38: tamp.v1.Replacement
+	(*v1.PollRequest)(nil),             // 39: tamp.v1.PollRequest
+	(*v1.Settings)(nil),                // 40: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1918,36 +1926,37 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	9,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	15, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
 	5,  // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	10, // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	11, // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	23, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	14, // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	24, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	25, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	26, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	27, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	28, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	29, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	30, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	31, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	32, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	13, // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	33, // 28: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	34, // 29: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	12, // 30: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	35, // 31: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	36, // 32: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	37, // 33: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
-	38, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	39, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 14: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	10, // 15: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	11, // 16: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	24, // 17: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	14, // 18: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	25, // 19: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	26, // 20: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	27, // 21: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	28, // 22: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	29, // 23: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	30, // 24: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	31, // 25: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	32, // 26: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	33, // 27: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	13, // 28: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	34, // 29: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	35, // 30: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	12, // 31: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	36, // 32: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	37, // 33: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	38, // 34: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
+	39, // 35: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	6,  // 36: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
+	6,  // 37: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
+	7,  // 38: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
+	40, // 39: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1956,7 +1965,7 @@ func file_internal_wire_log_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
-	file_internal_wire_stamp_proto_init()
+	file_internal_wire_chain_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
@@ -1971,11 +1980,12 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Narrow)(nil),
 		(*Command_RecordLives)(nil),
 		(*Command_MergeStep)(nil),
+		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
-		(*Command_Stamp)(nil),
+		(*Command_Chain)(nil),
 		(*Command_PromiseDelay)(nil),
 		(*Command_CreateCredential)(nil),
 		(*Command_RevokeCredential)(nil),

@@ -521,7 +521,8 @@ type Outcome struct {
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
 	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// With a refusal's dropped_id: the shard still remembers a drop of this very name.
-	NameDropped   bool `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
+	NameDropped   bool   `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
+	Chain         *Chain `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,11 +683,18 @@ func (x *Outcome) GetNameDropped() bool {
 	return false
 }
 
+func (x *Outcome) GetChain() *Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -728,7 +736,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x88\x05\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xb1\x05\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -752,7 +760,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"totals_lag\x18\xaa\x01 \x01(\bR\ttotalsLag\x12-\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtful\x12\"\n" +
-	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDroppedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDropped\x12'\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chainB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -783,6 +792,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*ClusterRecord)(nil), // 12: tamp.wire.ClusterRecord
 	(*v1.Placement)(nil),  // 13: tamp.v1.Placement
 	(*BackupHold)(nil),    // 14: tamp.wire.BackupHold
+	(*Chain)(nil),         // 15: tamp.wire.Chain
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -798,11 +808,12 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
 	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
 	14, // 12: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 13: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -811,6 +822,7 @@ func file_internal_wire_peer_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_chain_proto_init()
 	file_internal_wire_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -606,6 +606,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Resign
 	//	*ReplicaMessage_SeatRequest
 	//	*ReplicaMessage_SeatReply
+	//	*ReplicaMessage_Digest
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
@@ -749,6 +750,15 @@ func (x *ReplicaMessage) GetSeatReply() *SeatReply {
 	return nil
 }
 
+func (x *ReplicaMessage) GetDigest() *LinkDigest {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Digest); ok {
+			return x.Digest
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
@@ -810,6 +820,10 @@ type ReplicaMessage_SeatReply struct {
 	SeatReply *SeatReply `protobuf:"bytes,141,opt,name=seat_reply,json=seatReply,proto3,oneof"`
 }
 
+type ReplicaMessage_Digest struct {
+	Digest *LinkDigest `protobuf:"bytes,200,opt,name=digest,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hello) isReplicaMessage_Body() {}
@@ -827,6 +841,8 @@ func (*ReplicaMessage_Resign) isReplicaMessage_Body() {}
 func (*ReplicaMessage_SeatRequest) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_SeatReply) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Digest) isReplicaMessage_Body() {}
 
 // The fields of a raftpb.Message that travel, with an offer in place of a snapshot's data.
 type RaftMessage struct {
@@ -1581,7 +1597,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\ttamp.wire\"H\n" +
+	"\x1binternal/wire/replica.proto\x12\ttamp.wire\x1a\x19internal/wire/chain.proto\"H\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1620,7 +1636,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x8c\x05\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xbe\x05\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1633,7 +1649,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12<\n" +
 	"\fseat_request\x18\x8c\x01 \x01(\v2\x16.tamp.wire.SeatRequestH\x00R\vseatRequest\x126\n" +
 	"\n" +
-	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12\x1c\n" +
+	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x120\n" +
+	"\x06digest\x18\xc8\x01 \x01(\v2\x15.tamp.wire.LinkDigestH\x00R\x06digest\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplaying\x12\x1a\n" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
@@ -1743,6 +1760,7 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Resign)(nil),         // 16: tamp.wire.Resign
 	(*SeatRequest)(nil),    // 17: tamp.wire.SeatRequest
 	(*SeatReply)(nil),      // 18: tamp.wire.SeatReply
+	(*LinkDigest)(nil),     // 19: tamp.wire.LinkDigest
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
@@ -1762,29 +1780,30 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	16, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
 	17, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
 	18, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	5,  // 17: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
-	2,  // 18: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 19: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	10, // 20: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	3,  // 21: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	1,  // 22: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	5,  // 23: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	3,  // 24: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	5,  // 25: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
-	3,  // 26: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 27: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	10, // 28: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 29: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
-	5,  // 30: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
-	0,  // 31: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	12, // 32: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 33: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	17, // 34: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	19, // 17: tamp.wire.ReplicaMessage.digest:type_name -> tamp.wire.LinkDigest
+	5,  // 18: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
+	2,  // 19: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 20: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	10, // 21: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	3,  // 22: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 23: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 24: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 25: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	5,  // 26: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 27: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 28: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	10, // 29: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 30: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 31: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 32: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	12, // 33: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 34: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	17, // 35: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1792,6 +1811,7 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
+	file_internal_wire_chain_proto_init()
 	file_internal_wire_replica_proto_msgTypes[6].OneofWrappers = []any{
 		(*ReplicaMessage_Raft)(nil),
 		(*ReplicaMessage_Hello)(nil),
@@ -1802,6 +1822,7 @@ func file_internal_wire_replica_proto_init() {
 		(*ReplicaMessage_Resign)(nil),
 		(*ReplicaMessage_SeatRequest)(nil),
 		(*ReplicaMessage_SeatReply)(nil),
+		(*ReplicaMessage_Digest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -94,7 +94,7 @@ type CatalogHeader struct {
 	// Strings of packed entries of the ledger of imported paths. They follow the verdict pages.
 	LedgerPages uint64   `protobuf:"varint,30,opt,name=ledger_pages,json=ledgerPages,proto3" json:"ledger_pages,omitempty"`
 	Backups     *Backups `protobuf:"bytes,50,opt,name=backups,proto3" json:"backups,omitempty"`
-	Stamps      *Stamps  `protobuf:"bytes,100,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	Chain       *Chain   `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
 	// Runs name these by their places, from 1.
 	Builds []string      `protobuf:"bytes,51,rep,name=builds,proto3" json:"builds,omitempty"`
 	AgeMs  int64         `protobuf:"varint,70,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -264,9 +264,9 @@ func (x *CatalogHeader) GetBackups() *Backups {
 	return nil
 }
 
-func (x *CatalogHeader) GetStamps() *Stamps {
+func (x *CatalogHeader) GetChain() *Chain {
 	if x != nil {
-		return x.Stamps
+		return x.Chain
 	}
 	return nil
 }
@@ -424,14 +424,8 @@ func (x *DelayPromise) GetOwedUntilMs() int64 {
 type Starts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last RecordLives, with the incarnation at that time.
-	Lives       []uint64 `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"`
-	Incarnation uint32   `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The tokens that cold starts have skipped. Rising.
-	Skipped []*TokenRange `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
-	// Nothing is deleted before this shard time.
-	PausedUntilMs int64 `protobuf:"varint,4,opt,name=paused_until_ms,json=pausedUntilMs,proto3" json:"paused_until_ms,omitempty"`
-	// From level 2: the settings' store_accepted at the last cold start.
-	StoreAccepted uint64 `protobuf:"varint,5,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
+	Lives         []uint64 `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	Incarnation   uint32   `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,79 +474,6 @@ func (x *Starts) GetIncarnation() uint32 {
 	return 0
 }
 
-func (x *Starts) GetSkipped() []*TokenRange {
-	if x != nil {
-		return x.Skipped
-	}
-	return nil
-}
-
-func (x *Starts) GetPausedUntilMs() int64 {
-	if x != nil {
-		return x.PausedUntilMs
-	}
-	return 0
-}
-
-func (x *Starts) GetStoreAccepted() uint64 {
-	if x != nil {
-		return x.StoreAccepted
-	}
-	return 0
-}
-
-type TokenRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TokenRange) Reset() {
-	*x = TokenRange{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TokenRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TokenRange) ProtoMessage() {}
-
-func (x *TokenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
-func (*TokenRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TokenRange) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *TokenRange) GetLast() uint64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommittedJobs uint64                 `protobuf:"varint,1,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
@@ -566,7 +487,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +499,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +512,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Totals) GetCommittedJobs() uint64 {
@@ -643,6 +564,7 @@ type TableHeader struct {
 	Producers      []*Producer            `protobuf:"bytes,7,rep,name=producers,proto3" json:"producers,omitempty"`
 	Collected      uint64                 `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
 	Held           []*HeldGarbage         `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
+	Condemned      *Condemned             `protobuf:"bytes,200,opt,name=condemned,proto3" json:"condemned,omitempty"`
 	Revision       uint64                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If above 0, the records of unneeded objects and an empty string follow the garbage.
 	ImportedRuns uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
@@ -676,7 +598,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +610,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +623,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableHeader) GetIngestedBytes() uint64 {
@@ -777,6 +699,13 @@ func (x *TableHeader) GetCollected() uint64 {
 func (x *TableHeader) GetHeld() []*HeldGarbage {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *TableHeader) GetCondemned() *Condemned {
+	if x != nil {
+		return x.Condemned
 	}
 	return nil
 }
@@ -924,7 +853,7 @@ type EmptiedCell struct {
 
 func (x *EmptiedCell) Reset() {
 	*x = EmptiedCell{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +865,7 @@ func (x *EmptiedCell) String() string {
 func (*EmptiedCell) ProtoMessage() {}
 
 func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +878,7 @@ func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptiedCell.ProtoReflect.Descriptor instead.
 func (*EmptiedCell) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EmptiedCell) GetPartition() string {
@@ -1005,7 +934,7 @@ type ForcedMerge struct {
 
 func (x *ForcedMerge) Reset() {
 	*x = ForcedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +946,7 @@ func (x *ForcedMerge) String() string {
 func (*ForcedMerge) ProtoMessage() {}
 
 func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +959,7 @@ func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
 func (*ForcedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForcedMerge) GetCells() *v1.Cells {
@@ -1061,7 +990,7 @@ type SavedMark struct {
 
 func (x *SavedMark) Reset() {
 	*x = SavedMark{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1002,7 @@ func (x *SavedMark) String() string {
 func (*SavedMark) ProtoMessage() {}
 
 func (x *SavedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1015,7 @@ func (x *SavedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMark.ProtoReflect.Descriptor instead.
 func (*SavedMark) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedMark) GetCells() *v1.Cells {
@@ -1130,7 +1059,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1071,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1084,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Producer) GetName() string {
@@ -1196,7 +1125,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1137,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1150,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1259,7 +1188,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1200,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1213,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -1393,7 +1322,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1334,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1347,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -1532,7 +1461,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1473,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1486,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1649,7 +1578,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1590,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1603,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1719,7 +1648,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1660,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1673,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -1845,7 +1774,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1786,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1799,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -1920,7 +1849,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1861,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1874,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -1973,7 +1902,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\b\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xba\b\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1992,8 +1921,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06leases\x18\v \x01(\x04R\x06leases\x12#\n" +
 	"\rverdict_pages\x18\f \x01(\x04R\fverdictPages\x12!\n" +
 	"\fledger_pages\x18\x1e \x01(\x04R\vledgerPages\x12,\n" +
-	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12)\n" +
-	"\x06stamps\x18d \x01(\v2\x11.tamp.wire.StampsR\x06stamps\x12\x16\n" +
+	"\abackups\x182 \x01(\v2\x12.tamp.wire.BackupsR\abackups\x12'\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chain\x12\x16\n" +
 	"\x06builds\x183 \x03(\tR\x06builds\x12\x15\n" +
 	"\x06age_ms\x18F \x01(\x03R\x05ageMs\x12-\n" +
 	"\x06merges\x18G \x03(\v2\x15.tamp.wire.SavedMergeR\x06merges\x12'\n" +
@@ -2007,30 +1936,23 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
 	"divergence\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x122\n" +
-	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromise\"\x8a\x01\n" +
+	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromiseJ\x04\bd\x10e\"\x8a\x01\n" +
 	"\fDelayPromise\x12\x12\n" +
 	"\x04made\x18\x01 \x01(\bR\x04made\x12 \n" +
 	"\fold_delay_ms\x18\x02 \x01(\x04R\n" +
 	"oldDelayMs\x12 \n" +
 	"\fold_until_ms\x18\x03 \x01(\x03R\n" +
 	"oldUntilMs\x12\"\n" +
-	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"\xc0\x01\n" +
+	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"F\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
-	"\askipped\x18\x03 \x03(\v2\x15.tamp.wire.TokenRangeR\askipped\x12&\n" +
-	"\x0fpaused_until_ms\x18\x04 \x01(\x03R\rpausedUntilMs\x12%\n" +
-	"\x0estore_accepted\x18\x05 \x01(\x04R\rstoreAccepted\"6\n" +
-	"\n" +
-	"TokenRange\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xc5\x01\n" +
+	"\vincarnation\x18\x02 \x01(\aR\vincarnationJ\x04\b\x03\x10\x06\"\xc5\x01\n" +
 	"\x06Totals\x12%\n" +
 	"\x0ecommitted_jobs\x18\x01 \x01(\x04R\rcommittedJobs\x12#\n" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xac\b\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe1\b\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
@@ -2042,7 +1964,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\x06 \x01(\bR\x0edeletingPaused\x121\n" +
 	"\tproducers\x18\a \x03(\v2\x13.tamp.wire.ProducerR\tproducers\x12\x1c\n" +
 	"\tcollected\x18\b \x01(\x04R\tcollected\x12*\n" +
-	"\x04held\x18\t \x03(\v2\x16.tamp.wire.HeldGarbageR\x04held\x12\x1a\n" +
+	"\x04held\x18\t \x03(\v2\x16.tamp.wire.HeldGarbageR\x04held\x123\n" +
+	"\tcondemned\x18\xc8\x01 \x01(\v2\x14.tamp.wire.CondemnedR\tcondemned\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12#\n" +
 	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
@@ -2180,65 +2103,65 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_snapshot_proto_goTypes = []any{
 	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
 	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
 	(*DelayPromise)(nil),      // 2: tamp.wire.DelayPromise
 	(*Starts)(nil),            // 3: tamp.wire.Starts
-	(*TokenRange)(nil),        // 4: tamp.wire.TokenRange
-	(*Totals)(nil),            // 5: tamp.wire.Totals
-	(*TableHeader)(nil),       // 6: tamp.wire.TableHeader
-	(*EmptiedCell)(nil),       // 7: tamp.wire.EmptiedCell
-	(*ForcedMerge)(nil),       // 8: tamp.wire.ForcedMerge
-	(*SavedMark)(nil),         // 9: tamp.wire.SavedMark
-	(*Producer)(nil),          // 10: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 11: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 12: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 13: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 14: tamp.wire.Trouble
-	(*Blame)(nil),             // 15: tamp.wire.Blame
-	(*SavedLease)(nil),        // 16: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 17: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 18: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 19: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 20: tamp.v1.CredentialList
-	(*Backups)(nil),           // 21: tamp.wire.Backups
-	(*Stamps)(nil),            // 22: tamp.wire.Stamps
-	(*Divergence)(nil),        // 23: tamp.wire.Divergence
-	(*v1.Placement)(nil),      // 24: tamp.v1.Placement
-	(*v1.TableSpec)(nil),      // 25: tamp.v1.TableSpec
+	(*Totals)(nil),            // 4: tamp.wire.Totals
+	(*TableHeader)(nil),       // 5: tamp.wire.TableHeader
+	(*EmptiedCell)(nil),       // 6: tamp.wire.EmptiedCell
+	(*ForcedMerge)(nil),       // 7: tamp.wire.ForcedMerge
+	(*SavedMark)(nil),         // 8: tamp.wire.SavedMark
+	(*Producer)(nil),          // 9: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 10: tamp.wire.HeldGarbage
+	(*SavedJob)(nil),          // 11: tamp.wire.SavedJob
+	(*SavedMerge)(nil),        // 12: tamp.wire.SavedMerge
+	(*Trouble)(nil),           // 13: tamp.wire.Trouble
+	(*Blame)(nil),             // 14: tamp.wire.Blame
+	(*SavedLease)(nil),        // 15: tamp.wire.SavedLease
+	(*SavedBlock)(nil),        // 16: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),     // 17: tamp.wire.SavedVerdicts
+	(*v1.Settings)(nil),       // 18: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 19: tamp.v1.CredentialList
+	(*Backups)(nil),           // 20: tamp.wire.Backups
+	(*Chain)(nil),             // 21: tamp.wire.Chain
+	(*Divergence)(nil),        // 22: tamp.wire.Divergence
+	(*v1.Placement)(nil),      // 23: tamp.v1.Placement
+	(*v1.TableSpec)(nil),      // 24: tamp.v1.TableSpec
+	(*Condemned)(nil),         // 25: tamp.wire.Condemned
 	(*v1.Retention)(nil),      // 26: tamp.v1.Retention
 	(*v1.Cells)(nil),          // 27: tamp.v1.Cells
 	(*Part)(nil),              // 28: tamp.wire.Part
 	(v1.ReleaseCause)(0),      // 29: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	19, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	20, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	18, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	19, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
 	3,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
-	5,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	21, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	22, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	13, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	17, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	23, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	24, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
+	4,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
+	20, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	21, // 5: tamp.wire.CatalogHeader.chain:type_name -> tamp.wire.Chain
+	12, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	16, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	22, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	23, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
 	2,  // 10: tamp.wire.CatalogHeader.promise:type_name -> tamp.wire.DelayPromise
-	4,  // 11: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	25, // 12: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	10, // 13: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	11, // 14: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	24, // 11: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	9,  // 12: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	10, // 13: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	25, // 14: tamp.wire.TableHeader.condemned:type_name -> tamp.wire.Condemned
 	26, // 15: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	8,  // 16: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	9,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	7,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	7,  // 16: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	8,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	6,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
 	27, // 19: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
 	27, // 20: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	14, // 21: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	13, // 21: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
 	28, // 22: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
 	29, // 23: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	15, // 24: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	14, // 24: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
 	0,  // 25: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type
@@ -2253,15 +2176,15 @@ func file_internal_wire_snapshot_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_chain_proto_init()
 	file_internal_wire_log_proto_init()
-	file_internal_wire_stamp_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,14 +31,6 @@ type Shard interface {
 	Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error)
 }
 
-// A Stamper knows the store by the stamps that the shard leaves in it.
-type Stamper interface {
-	// Check fails unless the store is up, and is the shard's own.
-	Check(context.Context) error
-	// Hurry asks for a stamp soon.
-	Hurry()
-}
-
 // A keeper does one replica's work while it leads. Each decision is logged before it is carried out,
 // and carrying one out twice does no harm. Only storing a backup needs a view that is current.
 type keeper struct {
@@ -46,7 +38,6 @@ type keeper struct {
 	genesis *tampv1.Genesis
 	id      uint32
 	shard   Shard
-	stamper Stamper
 	open    func(*tampv1.Settings) (*Vault, error)
 	log     *slog.Logger
 	// The last backup whose part this keeper was done with, and when. It looks again in case someone deleted the part.
@@ -63,14 +54,13 @@ type view struct {
 	frozen   io.WriterTo
 	// freezing is set while frozen is not yet complete.
 	freezing bool
-	stamps   *wire.Stamps
-	// stamped is set if the shard has a stamp and may write more. It is unset while it could be a copy that has not noticed its original.
+	// stamped is set if the shard may use its store.
 	stamped  bool
 	hasFiles bool
 }
 
 func (v *view) take(c *catalog.Catalog) {
-	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.Freezing(), c.Stamps(), c.TiedToStore() && !c.AfterColdStart(), c.HasFiles()}
+	*v = view{c.Backups(), c.Settings(), c.FrozenForBackup(), c.Freezing(), c.Chain().MayDelete(), c.HasFiles()}
 }
 
 // NewRequest returns a number for a new request.
@@ -95,13 +85,13 @@ func Ask(ctx context.Context, genesis *tampv1.Genesis, request uint64, now time.
 
 // Chores returns the chores of one replica of a shard. A cluster without a store has none.
 // They call open for every use of the store, and never close one.
-func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, stamper Stamper,
+func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard,
 	open func(*tampv1.Settings) (*Vault, error), log *slog.Logger,
 ) []chores.Chore {
 	if genesis.GetSettings().GetStore().GetEndpoint() == "" {
 		return nil
 	}
-	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, stamper: stamper, open: open, log: log}
+	k := &keeper{env: env, genesis: genesis, id: id, shard: shard, open: open, log: log}
 	var all []chores.Chore
 	add := func(name string, do task) {
 		all = append(all, chores.Chore{Name: name, Step: k.stepOf(do), Idle: rest})
@@ -110,7 +100,7 @@ func Chores(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, sta
 	add("asking for the first backup", k.announceData)
 	add("releasing the files of old backups", k.release)
 	if id == catalog.BackupShard {
-		add("scheduling and expiring backups", (&registrar{keeper: k, strangers: map[uint64]bool{}}).step)
+		add("scheduling and expiring backups", (&registrar{keeper: k}).step)
 		for other := range genesis.GetShards() {
 			if other != id {
 				add(fmt.Sprintf("telling shard %d of backups", other), k.informer(other))
@@ -195,9 +185,6 @@ func (k *keeper) savePart(ctx context.Context, v view) error {
 func (k *keeper) store(ctx context.Context, v view, id ID) error {
 	vault, err := k.open(v.settings)
 	if err != nil {
-		return err
-	}
-	if err := k.stamper.Check(ctx); err != nil {
 		return err
 	}
 	if in, err := vault.Find(ctx, id); err != nil || in.Complete() || in.deleted || slices.Contains(in.saved, k.id) {

@@ -27,7 +27,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -124,10 +123,6 @@ func (v *Vault) EncryptAs(saved *tampv1.Settings) error {
 		v.store, v.config = store, config
 	}
 	return err
-}
-
-func (v *Vault) records(cluster uint64) stamp.Records {
-	return stamp.Records{Store: v.store, Root: v.root, Cluster: cluster}
 }
 
 func (v *Vault) folder() string { return v.root + "/backups/" }
@@ -241,13 +236,8 @@ func (v *Vault) Latest(ctx context.Context, cluster *tampv1.Genesis) (Info, erro
 	case cluster != nil:
 		return infos[len(infos)-1], nil
 	}
-	// A cluster that has made no backup yet may be the one that is meant.
-	lineages, err := stamp.Lineages(ctx, v.store, v.root)
-	if err != nil {
-		return Info{}, err
-	}
 	latest := infos[len(infos)-1]
-	if lineages > 1 || slices.ContainsFunc(infos, func(in Info) bool { return in.ID.Cluster != latest.ID.Cluster }) {
+	if slices.ContainsFunc(infos, func(in Info) bool { return in.ID.Cluster != latest.ID.Cluster }) {
 		return Info{}, errors.New(`several clusters have used this root, so "latest" could be the wrong one's; give an id from "tamp backup list"`)
 	}
 	return latest, nil
@@ -328,8 +318,7 @@ func (v *Vault) Delete(ctx context.Context, in Info) error {
 			return recordErr
 		}
 	}
-	// The note of a cluster that is stopped could outlast the record.
-	return v.records(in.ID.Cluster).UnwatchEverywhere(ctx, in.ID.String())
+	return nil
 }
 
 // recordDeletion says so if other clusters may be waiting for the record. A listing shows that by its size.
@@ -390,10 +379,7 @@ func (v *Vault) claim(ctx context.Context, id ID, name string) error {
 
 // ClaimForExport keeps a backup, and so its files, until it is deleted.
 func (v *Vault) ClaimForExport(ctx context.Context, id ID) error {
-	if err := v.claim(ctx, id, exportedName); err != nil {
-		return err
-	}
-	return v.records(id.Cluster).WatchEverywhere(ctx, id.String())
+	return v.claim(ctx, id, exportedName)
 }
 
 // FindComplete fails unless the backup can be restored.

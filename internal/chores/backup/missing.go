@@ -31,14 +31,11 @@ func Held(genesis *tampv1.Genesis, register *wire.Backups) (ids []string) {
 // ListWithHeld is List, with the backups that a cluster misses although the store has no note of that, as when it is full.
 // It also returns those by themselves. What the cluster holds must have been read before the call.
 func (v *Vault) ListWithHeld(ctx context.Context, cluster uint64, held []string) (infos []Info, unnoted []ID, err error) {
-	watched, err := v.records(cluster).Watched(ctx)
-	if err == nil {
-		infos, err = v.list(ctx, v.folder())
-	}
+	infos, err = v.list(ctx, v.folder())
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, name := range slices.Concat(held, watched) {
+	for _, name := range held {
 		id, badID := ParseID(name)
 		if in := infoOf(infos, id); badID == nil && !in.exists() && !in.deleted && !in.noted {
 			in.noted = true
@@ -71,35 +68,7 @@ func (v *Vault) GiveUp(ctx context.Context, cluster uint64, held []string, id ID
 			return err
 		}
 	}
-	return v.forget(ctx, cluster, id)
-}
-
-// GiveUpMissing returns what shard 0 does when an operator accepts a store: it expires the backups that the store lacks.
-func GiveUpMissing(genesis *tampv1.Genesis, shard Shard, open func(*tampv1.Settings) (*Vault, error)) func(context.Context) error {
-	k := &keeper{shard: shard}
-	return func(ctx context.Context) error {
-		var v view
-		if err := shard.Read(ctx, v.take); err != nil {
-			return err
-		}
-		vault, err := open(v.settings)
-		if err != nil {
-			return err
-		}
-		stored, err := vault.List(ctx)
-		if err != nil {
-			return err
-		}
-		for _, hold := range v.Holds {
-			held := hold.State == wire.BackupState_BACKUP_STATE_COMPLETE || hold.State == wire.BackupState_BACKUP_STATE_EXPIRED
-			if in := infoOf(stored, IDOf(hold)); held && !in.exists() {
-				if err := vault.endHold(ctx, genesis.GetClusterId(), in, k.logStep); err != nil {
-					return err
-				}
-			}
-		}
-		return vault.giveUpWatched(ctx, genesis.GetClusterId(), stored)
-	}
+	return v.delete(ctx, v.path(id, missingName))
 }
 
 // endHold expires a backup. It also forgets the cluster's own, which in a full store would pass for missing again.
@@ -115,4 +84,11 @@ func (v *Vault) endHold(ctx context.Context, cluster uint64, in Info, log LogSte
 		return err
 	}
 	return advance(wire.BackupStep_KIND_FORGET)
+}
+
+func infoOf(stored []Info, id ID) Info {
+	if i := slices.IndexFunc(stored, func(in Info) bool { return in.ID == id }); i >= 0 {
+		return stored[i]
+	}
+	return Info{ID: id}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -31,8 +30,6 @@ type registrar struct {
 	tidied   *wire.Backups
 	tidiedAt time.Time
 	warnedAt time.Time
-	// Whether each cluster that has been judged is one whose exported backups need no watching.
-	strangers map[uint64]bool
 	// How far the store's clock is ahead of this machine's, and when it was asked.
 	clockOffset time.Duration
 	askedAt     time.Time
@@ -40,8 +37,7 @@ type registrar struct {
 	running      uint64
 	runningSince time.Time
 	// Whether this replica has seen it marked as complete in the store, and the last stamp that was named by then.
-	marked        bool
-	markedAtStamp uint64
+	marked bool
 }
 
 func (r *registrar) step(ctx context.Context, v view) error {
@@ -68,7 +64,7 @@ func (r *registrar) step(ctx context.Context, v view) error {
 		return err
 	}
 	// Listing first also keeps holds from piling up while the store is down.
-	stored, err := r.listOwnStore(ctx, vault)
+	stored, err := vault.list(ctx, vault.folder())
 	if err != nil {
 		return err
 	}
@@ -103,18 +99,6 @@ func (r *registrar) storeTime(ctx context.Context, vault *Vault) (time.Time, err
 	return r.env.Now().Add(r.clockOffset), nil
 }
 
-// listOwnStore checks the store before and after the listing, since a backup whose claim it lacks may expire.
-func (r *registrar) listOwnStore(ctx context.Context, vault *Vault) ([]Info, error) {
-	if err := r.stamper.Check(ctx); err != nil {
-		return nil, err
-	}
-	stored, err := vault.list(ctx, vault.folder())
-	if err != nil {
-		return nil, err
-	}
-	return stored, r.stamper.Check(ctx)
-}
-
 // apart is unsigned, so that a clock which was once far ahead does not stop the schedule.
 func apart(now time.Time, unixMs int64) time.Duration { return now.Sub(time.UnixMilli(unixMs)).Abs() }
 
@@ -127,10 +111,6 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 	if r.since(r.runningSince) > maxRunning {
 		return r.fail(ctx, id, fmt.Errorf("it did not finish in %v: check that every shard has a leader that reaches the store", maxRunning))
 	}
-	if r.marked && v.stamped && v.stamps.GetWritten().GetCounter() <= r.markedAtStamp {
-		r.stamper.Hurry()
-		return nil
-	}
 	in, err := vault.Find(ctx, id)
 	if err != nil {
 		return err
@@ -141,11 +121,6 @@ func (r *registrar) complete(ctx context.Context, vault *Vault, v view, id ID) e
 	if !in.Complete() {
 		// It was on offer, so an operator may have deleted it on purpose. Making it again would undo that.
 		return r.fail(ctx, id, errors.New("it went from the store just as it was finished"))
-	}
-	// A move's last look may have missed the mark. Once that is over, the backup is looked for in the store that is then in use.
-	var now view
-	if err := r.shard.Read(ctx, now.take); err != nil || cluster.Fenced(now.settings) || now.settings.GetStoreAccepted() != v.settings.GetStoreAccepted() {
-		return err
 	}
 	hold, err := r.advance(ctx, wire.BackupStep_KIND_COMPLETE, id)
 	if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
@@ -167,22 +142,13 @@ func (r *registrar) mark(ctx context.Context, vault *Vault, in Info) error {
 	if err := vault.mark(ctx, in.ID, completeName); err != nil {
 		return err
 	}
-	var v view
-	if err := r.shard.Read(ctx, v.take); err != nil {
-		return err
-	}
-	r.marked, r.markedAtStamp = true, max(v.stamps.GetWritten().GetCounter(), v.stamps.GetNamed().GetCounter())
-	r.stamper.Hurry()
+	r.marked = true
 	return nil
 }
 
 // tidy makes the register and the store agree. The listing must have begun after the view was read.
 func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Info) error {
-	watched, err := vault.watched(ctx, r.genesis.GetClusterId(), stored)
-	if err != nil {
-		return err
-	}
-	err = vault.mendExports(ctx, stored, watched)
+	var err error
 	byID := map[ID]Info{}
 	for _, in := range stored {
 		byID[in.ID] = in
@@ -212,7 +178,7 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 			// It failed once it was on offer. It stays for its time, but no stamp vouches for it, so it displaces no other.
 		case complete && in.Claimed():
 			// It stays complete, and so is missed if it goes.
-		case (complete && (i >= source || in.noted) || vanished || lists(watched, id)) && !exists && !in.deleted:
+		case (complete && (i >= source || in.noted) || vanished) && !exists && !in.deleted:
 			r.noteMissing(ctx, vault, in)
 		case complete:
 			_, expireErr := r.advance(ctx, wire.BackupStep_KIND_EXPIRE, id)
@@ -223,9 +189,9 @@ func (r *registrar) tidy(ctx context.Context, vault *Vault, v view, stored []Inf
 	}
 	unregistered := slices.DeleteFunc(slices.Clone(stored), func(in Info) bool {
 		_, found := byID[in.ID]
-		return !found || !r.ended(v, in.ID) || lists(watched, in.ID)
+		return !found || !r.ended(v, in.ID)
 	})
-	err = errors.Join(err, r.clear(ctx, vault, unregistered), r.expireForgotten(ctx, vault, v, stored), r.watchExports(ctx, vault, v, stored, watched))
+	err = errors.Join(err, r.clear(ctx, vault, unregistered))
 	if v.Backups != r.tidied {
 		err = errors.Join(err, r.abortUploads(ctx, vault, v))
 	}
@@ -255,7 +221,7 @@ func (r *registrar) clear(ctx context.Context, vault *Vault, unregistered []Info
 		case len(in.paths) == 0:
 			deletions = append(deletions, vault.path(in.ID, deletedName))
 		case !in.Complete():
-			_, expireErr := vault.expire(ctx, in, r.stamper.Check)
+			_, expireErr := vault.expire(ctx, in, func(context.Context) error { return nil })
 			err = errors.Join(err, expireErr)
 		}
 	}
@@ -275,7 +241,7 @@ func (r *registrar) ended(v view, id ID) bool {
 // remove ends a hold only once its backup is gone. No cluster deletes another's backup.
 func (r *registrar) remove(ctx context.Context, vault *Vault, in Info, own bool) error {
 	if own {
-		if gone, err := vault.expire(ctx, in, r.stamper.Check); err != nil || !gone {
+		if gone, err := vault.expire(ctx, in, func(context.Context) error { return nil }); err != nil || !gone {
 			return err
 		}
 	} else if in.noted {

@@ -23,6 +23,14 @@ type Listing struct {
 	sizes map[string]int64
 }
 
+// LastLink returns the highest link, whole or not, or "".
+func (l *Listing) LastLink() Name {
+	if len(l.links) == 0 {
+		return ""
+	}
+	return l.links[len(l.links)-1]
+}
+
 func (l *Listing) has(object string) bool {
 	_, found := l.sizes[object]
 	return found

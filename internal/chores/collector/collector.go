@@ -5,7 +5,7 @@
 // deposed or running beside another can only repeat a deletion. It works where the shard leads just to
 // avoid that waste.
 //
-// The catalog alone cannot know that the store is still the one that it describes, so a Guard is asked before every batch.
+// It deletes only what the shard's chain in the store has condemned, and looks at that chain before every request.
 package collector
 
 import (
@@ -15,7 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,17 +25,14 @@ const idleRest = 500 * time.Millisecond
 // A Shard is a replica that the collector can report to.
 type Shard interface {
 	chores.Shard
-	// Log returns once the reports are applied.
-	Log(context.Context, []*wire.Collected) error
+	chores.Logger
 }
 
-// A Guard knows the reasons for not deleting that are outside the catalog.
+// A Guard knows whether the store is still the shard's own. The methods are those of shipper.Shipper.
 type Guard interface {
-	// Check fails unless the store is up, and is the shard's own.
-	Check(context.Context) error
-	// Needed makes that check, and returns a function that says why a file must stay, or else nil. Unless fresh is set, it may
-	// go by a recent look at the store. It is asked after the catalog is read, and just before anything is deleted.
-	Needed(ctx context.Context, fresh bool) (func(path string) error, error)
+	InTurn() bool
+	Confirm(context.Context) (chainstate.State, error)
+	Look(ctx context.Context, decided chainstate.State) error
 }
 
 type collector struct {
@@ -50,6 +47,7 @@ type collector struct {
 func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (Store, error), log *slog.Logger) []chores.Chore {
 	c := &collector{env: env, shard: shard, guard: guard, open: open, log: log}
 	return []chores.Chore{
+		{Name: "condemning replaced files", Step: c.condemnDue, Idle: idleRest},
 		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
 		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[catalog.TableID]visit{}}).step, Idle: idleRest},
@@ -62,27 +60,27 @@ func (c *collector) since(t time.Time) time.Duration { return c.env.Now().Sub(t)
 // workSince returns how much of a step counts as work, for the rest that follows it.
 func (c *collector) workSince(start time.Time) time.Duration { return min(c.since(start), maxStepWork) }
 
-// mayDelete reports whether what this view of the catalog calls garbage can be acted on. A shard that has just lost
-// history may have forgotten an export, and has no stamp until it has asked the store.
-func mayDelete(c *catalog.Catalog) bool {
-	return c.Settings().GetStore().GetEndpoint() == "" || c.TiedToStore()
+// mayDelete reports whether it is worth looking for something to delete.
+func (c *collector) mayDelete(cat *catalog.Catalog) bool {
+	return !cat.HasStore() || cat.Chain().MayDelete() && c.guard.InTurn()
 }
 
-// inspect runs f on this replica's catalog, and returns the store that its settings name. That is nil
-// in a cluster that holds only metadata.
-func (c *collector) inspect(ctx context.Context, f func(*catalog.Catalog)) (*site, error) {
+// A viewer is Inspect or Read.
+type viewer func(context.Context, func(*catalog.Catalog)) error
+
+// view runs f on the catalog, and returns the shard's store as of that moment. That is nil in a cluster that holds only metadata.
+func (c *collector) view(ctx context.Context, by viewer, f func(*catalog.Catalog)) (*site, error) {
 	var config *tampv1.Store
-	var now terms
-	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
-		config, now = cat.Settings().GetStore(), termsOf(cat)
+	at := &site{}
+	err := by(ctx, func(cat *catalog.Catalog) {
+		config, at.chain, at.deleteDelayMs = cat.ChainStore(), cat.Chain(), cat.Settings().GetDeleteDelayMs()
 		f(cat)
 	})
 	if err != nil || config.GetEndpoint() == "" {
 		return nil, err
 	}
-	store, err := c.open(config)
-	if err != nil {
+	if at.Store, err = c.open(config); err != nil {
 		return nil, err
 	}
-	return &site{store, now}, nil
+	return at, nil
 }

@@ -10,43 +10,41 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// A site is a store, with the terms on which it was opened. What was found in it counts only while they last.
+// A site is a store, with the terms on which its files were judged. What was found in it counts only while they last.
 type site struct {
 	Store
-	terms terms
-}
-
-// The terms change with an override, with a move or an acceptance of the store, and with the delete delay.
-type terms struct {
-	incarnation                  uint32
-	storeAccepted, deleteDelayMs uint64
-}
-
-func termsOf(c *catalog.Catalog) terms {
-	return terms{c.Incarnation(), c.Settings().GetStoreAccepted(), c.Settings().GetDeleteDelayMs()}
+	chain         chainstate.State
+	deleteDelayMs uint64
 }
 
 var errNewTerms = errors.New("the store or the delete delay has changed since the files were judged, so they will be judged again")
 
-func (c *collector) checkTerms(ctx context.Context, store *site) error {
-	var now terms
-	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) { now = termsOf(cat) })
-	if err == nil && now != store.terms {
+// checkSite precedes each request that deletes. The terms come last, since the look may be slow.
+func (c *collector) checkSite(ctx context.Context, store *site) error {
+	if err := c.guard.Look(ctx, store.chain); err != nil {
+		return err
+	}
+	same := false
+	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
+		same = cat.Chain().GetTenure() == store.chain.GetTenure() && cat.Settings().GetDeleteDelayMs() == store.deleteDelayMs
+	})
+	if err == nil && !same {
 		return errNewTerms
 	}
 	return err
 }
 
-// checkSite fails unless the store is still the one in which the files were judged. The terms come last, since
-// the guard passes any store that has just been accepted.
-func (c *collector) checkSite(ctx context.Context, store *site) error {
-	if err := c.guard.Check(ctx); err != nil {
-		return err
+// confirm settles a judgment that no entry records. It returns the site with the link that a look must find.
+func (c *collector) confirm(ctx context.Context, store *site) (*site, error) {
+	decided, err := c.guard.Confirm(ctx)
+	if err == nil && decided.GetTenure() != store.chain.GetTenure() {
+		err = errNewTerms
 	}
-	return c.checkTerms(ctx, store)
+	return &site{store.Store, decided, store.deleteDelayMs}, err
 }
 
 // pausedOf asks a quorum in which of these tables deleting has stopped.
@@ -61,7 +59,7 @@ func (c *collector) pausedOf(ctx context.Context, tables []catalog.TableID) (map
 }
 
 // deleteAll returns the cause for each path that may remain. It fails if none went: the store is down.
-// The guard must just have been asked. It is asked again before each later request, be that a further page or a retry.
+// It looks at the chain before each request, be that a page or a retry.
 func (c *collector) deleteAll(ctx context.Context, store *site, paths []string) (map[string]error, error) {
 	var (
 		mu        sync.Mutex
@@ -72,14 +70,10 @@ func (c *collector) deleteAll(ctx context.Context, store *site, paths []string) 
 	guarded := s3store.BeforeRetry(ctx, func() error { return c.checkSite(ctx, store) })
 	// Whole pages keep one request in flight until the collector falls behind. A store works through
 	// a request's objects in turn, so each further one is a further queue at its disk, ahead of writes.
-	for i, batch := range slices.Collect(slices.Chunk(paths, s3store.PageSize)) {
-		check := c.checkSite
-		if i == 0 {
-			check = c.checkTerms
-		}
+	for batch := range slices.Chunk(paths, s3store.PageSize) {
 		deletes.Go(func() error {
 			failed := map[string]error{}
-			if err := check(ctx, store); err == nil {
+			if err := c.checkSite(ctx, store); err == nil {
 				failed = store.Delete(guarded, batch)
 			} else {
 				for _, path := range batch {

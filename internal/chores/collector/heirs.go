@@ -14,7 +14,7 @@ const maxSoundHeirs = 20_000
 
 // checkHeirs adds to unsound why each heir that is not known to be sound is not. One file may be an heir in many rounds, so
 // its bytes are compared only the first time, and then its size. They are compared again before its own inputs go.
-func (r *replaced) checkHeirs(ctx context.Context, store Store, heirs []*tampv1.File, unsound map[string]error) error {
+func (r *replaced) checkHeirs(ctx context.Context, store *site, heirs []*tampv1.File, unsound map[string]error) error {
 	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
 		r.soundHeirs = map[string]bool{}
 	}
@@ -26,7 +26,7 @@ func (r *replaced) checkHeirs(ctx context.Context, store Store, heirs []*tampv1.
 			sized = append(sized, f)
 		}
 	}
-	faults, err := r.checkFiles(ctx, unread, func(ctx context.Context, f *tampv1.File) error { return compare(ctx, store, f) })
+	faults, err := r.checkFiles(ctx, store, unread, func(ctx context.Context, f *tampv1.File) error { return compare(ctx, store, f) })
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (r *replaced) checkHeirs(ctx context.Context, store Store, heirs []*tampv1.
 	}
 	listed, _ := Sizes(ctx, r.env, store, crowded)
 	sized = slices.DeleteFunc(sized, func(f *tampv1.File) bool { return uint64(listed[f.Path]) == f.Bytes })
-	faults, err = r.checkFiles(ctx, sized, func(ctx context.Context, f *tampv1.File) error { return compareSize(ctx, store, f) })
+	faults, err = r.checkFiles(ctx, store, sized, func(ctx context.Context, f *tampv1.File) error { return compareSize(ctx, store, f) })
 	maps.Copy(unsound, faults)
 	return err
 }

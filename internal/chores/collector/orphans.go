@@ -95,7 +95,7 @@ func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, afte
 // judge returns nil if nothing may be deleted yet.
 func (c *collector) judge(ctx context.Context, seen *Seen) (sweep *catalog.Sweep, err error) {
 	err = c.shard.Read(ctx, func(cat *catalog.Catalog) {
-		if mayDelete(cat) {
+		if c.mayDelete(cat) {
 			sweep = seen.Sweep(cat)
 		}
 	})
@@ -139,18 +139,17 @@ func (c *collector) deleteOrphans(ctx context.Context, store *site, seen *Seen) 
 	if len(orphans) == 0 {
 		return nil
 	}
-	paused, err := c.pausedOf(ctx, slices.Collect(maps.Keys(seen.tables)))
-	if err != nil {
+	// A twin could still commit them, until a settled link says that their tokens are closed.
+	if store, err = c.confirm(ctx, store); err != nil {
 		return err
 	}
-	// The objects may have come back together with a backup that names them, so no earlier look will do.
-	needed, err := c.guard.Needed(ctx, true)
+	paused, err := c.pausedOf(ctx, slices.Collect(maps.Keys(seen.tables)))
 	if err != nil {
 		return err
 	}
 	orphans = slices.DeleteFunc(orphans, func(orphan string) bool {
 		name, _ := rules.ParsePath(seen.root, orphan)
-		return paused[name.Table] || needed(orphan) != nil
+		return paused[name.Table]
 	})
 	undeleted, err := c.deleteAll(ctx, store, orphans)
 	for _, cause := range undeleted {
@@ -180,9 +179,12 @@ func (c *collector) abortUploads(ctx context.Context, store *site, root, folder 
 	}
 	uploads = slices.DeleteFunc(uploads, func(upload s3store.Multipart) bool { return !sweep.Closed(upload.Path) })
 	if len(uploads) > 0 {
-		err = c.checkSite(ctx, store)
+		store, err = c.confirm(ctx, store)
 	}
 	for _, upload := range uploads {
+		if err == nil {
+			err = c.checkSite(ctx, store)
+		}
 		if err == nil {
 			err = store.AbortMultipart(ctx, upload)
 		}
@@ -206,7 +208,7 @@ type visit struct {
 func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	var root, folder string
 	start := s.env.Now()
-	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
+	store, err := s.view(ctx, s.shard.Inspect, func(c *catalog.Catalog) {
 		root, folder = c.Settings().GetRoot(), c.Folder()
 		if c.Settings().GetStore().GetEndpoint() == "" {
 			return
@@ -282,9 +284,9 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 		activity     uint64
 		stopped      bool
 	)
-	store, err := s.inspect(ctx, func(c *catalog.Catalog) {
+	store, err := s.view(ctx, s.shard.Inspect, func(c *catalog.Catalog) {
 		root, folder, shard = c.Settings().GetRoot(), c.Folder(), c.Shard()
-		activity, stopped = c.Activity(), !mayDelete(c) || c.AfterColdStart() || len(c.Diverged()) > 0
+		activity, stopped = c.Activity(), !s.mayDelete(c) || len(c.Diverged()) > 0
 	})
 	if store == nil {
 		return minSweepRest, err

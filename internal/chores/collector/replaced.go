@@ -6,6 +6,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -40,17 +42,17 @@ func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 	due := func(limit int) func(*catalog.Catalog) {
 		return func(c *catalog.Catalog) {
 			tables = nil
-			if mayDelete(c) {
+			if r.mayDelete(c) {
 				tables = c.DueGarbage(limit)
 			}
 		}
 	}
-	store, err := r.inspect(ctx, due(1))
-	if err != nil || len(tables) == 0 {
+	if err := r.shard.Inspect(ctx, due(1)); err != nil || len(tables) == 0 {
 		return idleRest, err
 	}
 	// Garbage that was once due stays due, but only a current view knows whether deleting was paused.
-	if err := r.shard.Read(ctx, due(roundTables)); err != nil || len(tables) == 0 {
+	store, err := r.view(ctx, r.shard.Read, due(roundTables))
+	if err != nil || len(tables) == 0 {
 		return idleRest, err
 	}
 	maxFiles := roundFiles
@@ -70,15 +72,15 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	var tables []*catalog.Garbage
 	held := func(c *catalog.Catalog) {
 		tables = nil
-		if mayDelete(c) {
+		if r.mayDelete(c) {
 			tables = c.HeldGarbage()
 		}
 	}
-	store, err := r.inspect(ctx, held)
-	if err != nil || len(tables) == 0 {
+	if err := r.shard.Inspect(ctx, held); err != nil || len(tables) == 0 {
 		return heldRest, err
 	}
-	if err := r.shard.Read(ctx, held); err != nil {
+	store, err := r.view(ctx, r.shard.Read, held)
+	if err != nil {
 		return 0, err
 	}
 	start := r.env.Now()
@@ -98,9 +100,9 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 }
 
 // checkOutputs returns why each of a round's outputs and heirs that is not known to be sound is not.
-func (r *replaced) checkOutputs(ctx context.Context, store Store, round *Round) (map[string]error, error) {
+func (r *replaced) checkOutputs(ctx context.Context, store *site, round *Round) (map[string]error, error) {
 	overwriting := round.overwriting()
-	unsound, err := r.checkFiles(ctx, round.Outputs(), func(ctx context.Context, f *tampv1.File) error {
+	unsound, err := r.checkFiles(ctx, store, round.Outputs(), func(ctx context.Context, f *tampv1.File) error {
 		// A writer need declare no checksum, and has given up the rows that it replaced.
 		if f.Checksum == nil && overwriting[f] {
 			return compareSize(ctx, store, f)
@@ -115,29 +117,16 @@ func (r *replaced) checkOutputs(ctx context.Context, store Store, round *Round) 
 
 // checkAndDelete returns the cause for each path that it could not delete.
 func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round) (map[string]error, error) {
-	spare := func() error {
-		needed, err := r.guard.Needed(ctx, false)
-		if err == nil {
-			round.Spare(needed)
-		}
-		return err
-	}
-	if err := spare(); err != nil {
-		return nil, err
-	}
 	unsound, err := r.checkOutputs(ctx, store, round)
 	if err != nil {
 		return nil, err
 	}
-	// Reading the outputs may have taken minutes, so the catalog and the guard are asked again.
+	// Reading the outputs may have taken minutes, so the catalog is asked again.
 	paused, err := r.pausedOf(ctx, round.tables())
 	if err != nil {
 		return nil, err
 	}
 	round.leaveOut(paused)
-	if err := spare(); err != nil {
-		return nil, err
-	}
 	return r.deleteAll(ctx, store, round.Deletable(unsound))
 }
 
@@ -159,5 +148,10 @@ func (r *replaced) carryOut(ctx context.Context, store *site, round *Round) erro
 	if len(reports) == 0 {
 		return nil
 	}
-	return r.shard.Log(ctx, reports)
+	commands := make([]*wire.Command, len(reports))
+	for i, report := range reports {
+		commands[i] = &wire.Command{Op: &wire.Command_Collected{Collected: report}}
+	}
+	_, err := r.shard.Log(ctx, rules.ShardOfTableID(commands[0].TableID()), commands...)
+	return err
 }

@@ -102,26 +102,11 @@ func (r *Round) leaveOut(tables map[catalog.TableID]bool) {
 	r.removals = slices.DeleteFunc(r.removals, func(rm removal) bool { return tables[rm.table.Table()] })
 }
 
-// Spare keeps each removal that has a file which something still needs. One that was kept stays so, since its outputs are not checked.
-func (r *Round) Spare(needed func(path string) error) {
-	for i := range r.removals {
-		rm := &r.removals[i]
-		for _, path := range append(rm.Paths, rm.Imported()...) {
-			if rm.kept != nil {
-				break
-			}
-			rm.kept = needed(path)
-		}
-	}
-}
-
 // Outputs returns the live files that must be in the store, with the bytes that were committed, before their inputs go.
 func (r *Round) Outputs() []*tampv1.File {
 	var outputs []*tampv1.File
 	for i := range r.removals {
-		if r.removals[i].kept == nil {
-			outputs = append(outputs, r.removals[i].Outputs...)
-		}
+		outputs = append(outputs, r.removals[i].Outputs...)
 	}
 	return outputs
 }
@@ -131,7 +116,7 @@ func (r *Round) Heirs() (heirs []*tampv1.File) {
 	seen := map[*tampv1.File]bool{}
 	for i := range r.removals {
 		for _, f := range r.removals[i].Heirs() {
-			if r.removals[i].kept == nil && !seen[f] {
+			if !seen[f] {
 				seen[f], heirs = true, append(heirs, f)
 			}
 		}

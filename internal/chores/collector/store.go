@@ -34,7 +34,7 @@ type Store interface {
 
 // checkFiles returns why each output that is not known to be sound is not. It fails only if the store is down, so
 // a table whose objects the store refuses to describe holds up no other.
-func (c *collector) checkFiles(ctx context.Context, outputs []*tampv1.File, compare comparison) (map[string]error, error) {
+func (c *collector) checkFiles(ctx context.Context, store *site, outputs []*tampv1.File, compare comparison) (map[string]error, error) {
 	type trouble struct {
 		failures int
 		cause    error
@@ -76,7 +76,7 @@ func (c *collector) checkFiles(ctx context.Context, outputs []*tampv1.File, comp
 			if answered {
 				return nil
 			}
-			return c.guard.Check(ctx)
+			return c.guard.Look(ctx, store.chain)
 		})
 	}
 	err := checks.Wait()

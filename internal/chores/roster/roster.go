@@ -2,7 +2,9 @@
 package roster
 
 import (
+	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -10,8 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
-	"github.com/quarrystone/tamp/internal/chores/stamp"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -20,36 +21,26 @@ import (
 type Shard interface {
 	collector.Shard
 	backup.Shard
-	stamp.Shard
+	shipper.Shard
 }
 
 // A Store is an object store that all the chores can use.
 type Store interface {
 	collector.Store
 	backup.Store
-	stamp.Store
+	shipper.Store
 }
 
 // Chores returns the chores of one replica of a shard. They call open for every use of the store, and never close one.
-func Chores[S Store](env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (S, error), log *slog.Logger) []chores.Chore {
+func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (S, error), log *slog.Logger) []chores.Chore {
 	openVault := func(settings *tampv1.Settings) (*backup.Vault, error) {
 		store, err := open(settings.GetStore())
 		return backup.NewVault(store, settings), err
 	}
-	stamper := stamp.New(env, genesis, id, shard, func(config *tampv1.Store) (stamp.Store, error) { return open(config) }, log)
-	stamper.Family = backup.FamilyOf(genesis, id, openVault)
-	guard := struct {
-		*stamp.Stamper
-		*backup.Claims
-	}{stamper, backup.NewClaims(env, genesis, id, shard, stamper, openVault)}
-	if id == catalog.BackupShard {
-		stamper.Accepting = backup.GiveUpMissing(genesis, shard, openVault)
-		stamper.Overridden = backup.NoteForgotten(genesis, shard, openVault)
-	}
-
-	all := []chores.Chore{stamper.Chore()}
-	all = append(all, collector.Chores(env, shard, guard, func(config *tampv1.Store) (collector.Store, error) { return open(config) }, log)...)
-	return append(all, backup.Chores(env, genesis, id, shard, stamper, openVault, log)...)
+	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
+	cfg.FilesAreThere = func(ctx context.Context) error { return collector.FilesAreThere(ctx, env, shard, openForCollector) }
+	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
+	return slices.Concat(ship.Chores(), collector.Chores(env, shard, ship, openForCollector, log), backup.Chores(env, genesis, id, shard, openVault, log))
 }
 
 // A Connection is a node's one client of the store, so that all its shards share connections, keys and pacing.

@@ -24,7 +24,6 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -193,14 +192,17 @@ func folderOf(p string) string {
 }
 
 func (v *verifier) restOfRoot(ctx context.Context) error {
-	v.searched[v.Root+"/backups/"] = true
+	// Earlier releases wrote all but the first.
+	for _, folder := range []string{"chain", "backups", "stamps", "exports", "revocations", "lineages"} {
+		v.searched[v.Root+"/"+folder+"/"] = true
+	}
 	return v.search(ctx, "", v.Root+"/", func(e s3store.Entry) (known bool, skipTo string) {
 		for folder := folderOf(e.Path); folder != ""; folder = folderOf(folder[:len(folder)-1]) {
 			if v.searched[folder] {
 				return true, folder + "\U0010ffff"
 			}
 		}
-		return stamp.IsRecord(v.Root, e.Path), ""
+		return false, ""
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -25,7 +26,7 @@ var (
 	defaultSettings = &tampv1.Settings{
 		LeaseMs: 10_000, DeleteDelayMs: 600_000, VerdictMemoryMs: 600_000,
 		NoProgressMs: 600_000, MaxPinMs: 3_600_000, Root: "tamp",
-		BackupEveryMs: 3_600_000, BackupsKept: 24, Revision: 1,
+		BackupEveryMs: 3_600_000, BackupsKept: 24, ShipEveryMs: 5000, Revision: 1,
 	}
 )
 
@@ -102,7 +103,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 
 // createCredential answers with what the other shards are to copy.
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
-	outcome := c.credentials.Create(req, c.LostHistory())
+	outcome := c.credentials.Create(req, false)
 	if outcome.Credential != nil && c.AtLevel2() {
 		outcome.Credential = clone(outcome.Credential)
 		outcome.Credential.Incarnation = c.Incarnation()
@@ -151,6 +152,9 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	}
 	if req.GetSuspendCredentials() {
 		c.credentials.Suspend(c.Incarnation())
+	}
+	if c.HasStore() {
+		c.enterPhase(chainstate.AwaitingTakeover)
 	}
 	return &wire.Outcome{}
 }

@@ -75,21 +75,27 @@ func (c *Catalog) readBatch(e *wire.EntryReader, b *batch) error {
 }
 
 func (c *Catalog) applyStep(s *step) *wire.Outcome {
-	if s.Other.GetStamp() == nil && s.Other.GetBackup() == nil {
+	if s.Other.GetChain() == nil && s.Other.GetBackup() == nil {
 		c.activity++
 	}
 	switch {
 	case s.Result != "":
 		return c.commit(s.Owner, &s.result)
 	case s.Grant != nil:
+		if refusal := c.RefuseWrite(); refusal != nil {
+			return refusal
+		}
 		return c.grant(s.Owner, s.Grant)
+	}
+	if refusal := c.RefuseInPhase(s.Other); refusal != nil {
+		return refusal
 	}
 	return c.apply(s.Other)
 }
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.entries++
-	c.hiddenWork = 0
+	c.hiddenWork, c.cut = 0, nil
 	c.checkpointBefore(timeMs)
 	if timeMs/sweepSlabsEveryMs > c.timeMs/sweepSlabsEveryMs {
 		c.slabPool.BeginSweep()
@@ -111,6 +117,9 @@ func (c *Catalog) endEntry() {
 	}
 	if c.Freezing() {
 		c.continueFreeze()
+	}
+	if c.cut != nil {
+		c.linkNamed(c.cut)
 	}
 }
 
@@ -140,8 +149,10 @@ func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
 		return c.promiseDelay()
 	case *wire.Command_Divergence:
 		return c.noteDivergence(op.Divergence)
-	case *wire.Command_Stamp:
-		return c.stampStep(op.Stamp)
+	case *wire.Command_Chain:
+		return c.chainStep(op.Chain)
+	case *wire.Command_Condemn:
+		return c.condemn(op.Condemn)
 	case *wire.Command_Backup:
 		return c.backupStep(op.Backup)
 	case *wire.Command_RecordLives:

@@ -196,7 +196,7 @@ func (c *Catalog) openHolds() {
 }
 
 func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
-	s.BackupFiles, s.StoreTrouble = uint64(c.gauges.kept), c.stamps.GetTrouble()
+	s.BackupFiles = uint64(c.gauges.kept)
 	if c.shard != BackupShard {
 		return
 	}
@@ -222,9 +222,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	if settings.GetRoot() != c.Settings().GetRoot() {
 		return fmt.Errorf("the backup names files under the root %q, not %q", c.Settings().GetRoot(), settings.GetRoot())
 	}
-	// Stamps are kept under the id of the cluster, which is a new one.
-	c.cluster.Settings, c.stamps = settings, nil
-	settings.StoreMove = nil // It was the old cluster's.
+	c.cluster.Settings = settings
 	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
 	c.placement = nil // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})

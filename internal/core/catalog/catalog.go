@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -71,7 +72,7 @@ type Catalog struct {
 	builds   buildList
 	ledger   ledger
 	backups  backups
-	stamps   *wire.Stamps // Replaced, never changed.
+	chain    chainstate.State
 
 	waste waste
 
@@ -97,9 +98,8 @@ type Catalog struct {
 	stale          []*Table
 	staleGoal      int // How many the last Prepare left, or 0 after a Freeze.
 	freezing       gradualFreeze
-	activity       uint64 // See Activity.
-	// As starts has it from level 2. Below that, only a replica that applied the cold start knows it, and no entry's outcome depends on it.
-	acceptedAtColdStart uint64
+	activity       uint64    // See Activity.
+	cut            *wire.Cut // The link that the last entry named, if any.
 
 	entries    uint64 // Applied by this process.
 	followed   followed
@@ -173,8 +173,8 @@ func (c *Catalog) AgeMs() int64 { return c.ageMs }
 func (c *Catalog) HasDeadline() bool {
 	tokensExpire := c.OpenLeases() > 0 || c.blocks.unspent > 0
 	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
-	// Deleting resumes after a cold start's pause, or once a new checkpoint shows that replicas agree again.
-	deletingResumes := c.AfterColdStart() || len(c.Diverged()) > 0
+	// Deleting resumes once a new checkpoint shows that replicas agree again.
+	deletingResumes := len(c.Diverged()) > 0
 	verdictsWait := len(c.verdicts.full) > restingVerdictPages
 	return tokensExpire || garbageWaits || verdictsWait || deletingResumes || c.spent.Len() > 0
 }
@@ -216,6 +216,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
+	s.Chain = c.chainStatus()
 	s.Checkpoints, s.Diverged = c.digests.checkpoints, c.Diverged()
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))

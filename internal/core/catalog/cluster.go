@@ -16,11 +16,7 @@ const (
 )
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
-func (c *Catalog) Cluster() *wire.ClusterRecord {
-	record, accepted := c.cluster.Message(), c.Settings().GetStoreAccepted()
-	record.AcceptanceLapsed = accepted != 0 && accepted <= c.starts.GetStoreAccepted()
-	return record
-}
+func (c *Catalog) Cluster() *wire.ClusterRecord { return c.cluster.Message() }
 
 // Credentials returns the list, which may be nil. It must not be changed.
 func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials.List }
@@ -30,21 +26,9 @@ func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
 	return c.cluster.Merge(record, c.shard) != c.cluster
 }
 
-// copyCluster takes another shard's record. An acceptance that a cold start has ended there does not begin here:
-// this shard had missed it, and may be part of a copy for which it was never meant.
+// copyCluster takes another shard's record.
 func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
-	next := c.cluster.Merge(record, c.shard)
-	accepted := next.Settings.GetStoreAccepted()
-	if record.GetAcceptanceLapsed() && next.Level >= wire.Level2 && accepted > c.Settings().GetStoreAccepted() && c.starts != nil {
-		c.endAcceptance(accepted)
-	}
-	return c.setCluster(next)
-}
-
-// endAcceptance makes an acceptance count for nothing, unless the shard has acted on it.
-func (c *Catalog) endAcceptance(accepted uint64) {
-	c.starts = clone(c.starts) // A snapshot may share the old record.
-	c.starts.StoreAccepted = accepted
+	return c.setCluster(c.cluster.Merge(record, c.shard))
 }
 
 func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
@@ -66,7 +50,8 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 	}
 	if next.Settings != c.Settings() {
 		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
-			c.storeMoved()
+			c.endUploads()
+			c.chain = c.chain.In(c.chain.GetId(), c.chain.GetStore())
 		}
 		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() && next.Level >= wire.Level2 {
 			c.keepPromise()
@@ -74,10 +59,6 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		c.epoch++
 	}
 	if rises {
-		// Level 1 does not save whether an acceptance came before the last cold start.
-		if c.starts.GetPausedUntilMs() != 0 {
-			c.endAcceptance(next.Settings.GetStoreAccepted())
-		}
 		c.cancelReordering()
 		for t := range c.TablesAfter(0) {
 			c.touch(t) // Its digest now covers more.

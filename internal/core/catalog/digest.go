@@ -37,6 +37,8 @@ type digests struct {
 	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
 	activity    uint64               // The catalog's, at the last checkpoint.
 	buf         []byte
+	// Those at the ends of the latest links, oldest first. Replaced, never changed.
+	links []*wire.LinkDigest
 }
 
 type savedMessage interface {
@@ -169,6 +171,15 @@ func (c *Catalog) checkpointBefore(timeMs int64) {
 	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})
 	c.digests.activity = c.activity
 }
+
+// digestLink ends an entry that names a link.
+func (c *Catalog) digestLink() {
+	kept := c.digests.links[max(0, len(c.digests.links)+1-keptCheckpoints):]
+	c.digests.links = append(slices.Clip(kept), &wire.LinkDigest{Count: c.chain.GetNamed(), Digest: c.Digest()})
+}
+
+// LinkDigests returns this replica's digests at the ends of the latest links, oldest first.
+func (c *Catalog) LinkDigests() []*wire.LinkDigest { return c.digests.links }
 
 // OwesCheckpoint reports whether a command has been applied since the last checkpoint. Shard time must then go on
 // to the next, or the replicas of a shard that has fallen quiet would never be compared.

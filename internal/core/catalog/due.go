@@ -16,8 +16,9 @@ import (
 type Garbage struct {
 	image       *Image
 	incarnation uint32
-	dueBeforeMs int64
-	oldestPin   uint64
+	due         dueness
+	// The last removal that is condemned in a settled link.
+	deletable uint64
 	// The outputs that were last looked up, and their token.
 	outputs     []*tampv1.File
 	outputsFrom Origin
@@ -48,15 +49,29 @@ func (r *Removal) Overwritten() bool { return r.overwritten }
 func (r *Removal) Imported() []string { return r.imported }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	g := &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
+	return &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), due: c.dueOf(t), deletable: c.deletableThrough(t)}
+}
+
+// dueness says which of a table's removals have waited out the delete delay and every pin.
+type dueness struct {
+	beforeMs  int64
+	oldestPin uint64
+}
+
+func (c *Catalog) dueOf(t *Table) dueness {
+	due := dueness{c.dueBeforeMs(), math.MaxUint64}
 	if pin, ok := t.pins.Min(); ok {
-		g.oldestPin = pin
+		due.oldestPin = pin
 	}
-	return g
+	return due
+}
+
+func (d dueness) covers(r garbage.Record) bool {
+	return r.RemovedMs <= d.beforeMs && r.Stamp < d.oldestPin
 }
 
 // deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
-func (c *Catalog) deletingStopped() bool { return c.AfterColdStart() || len(c.Diverged()) > 0 }
+func (c *Catalog) deletingStopped() bool { return !c.chain.MayDelete() || len(c.Diverged()) > 0 }
 
 // DeletingWaits reports whether a table's files must stay for now, even those that an earlier view called garbage.
 func (c *Catalog) DeletingWaits(id TableID) bool {
@@ -65,29 +80,39 @@ func (c *Catalog) DeletingWaits(id TableID) bool {
 }
 
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
-// It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
-func (c *Catalog) DueGarbage(limit int) []*Garbage {
+func (c *Catalog) DueGarbage(limit int) (due []*Garbage) {
 	if c.deletingStopped() {
 		return nil
 	}
-	var due []*Garbage
+	for t := range c.dueTables {
+		if c.deletableThrough(t) > t.garbage.Collected() {
+			if due = append(due, c.garbageOf(t)); len(due) == limit {
+				break
+			}
+		}
+	}
+	return due
+}
+
+// dueTables yields the tables whose oldest garbage is due, condemned or not, the longest due first.
+// It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
+func (c *Catalog) dueTables(yield func(*Table) bool) {
 	var blocked []timed
 	c.dueGarbage.Scan(func(head timed) bool {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
-		if t := c.tables.Get(TableID(head.id)); t.garbageBlocked() {
+		t := c.tables.Get(TableID(head.id))
+		if t.garbageBlocked() {
 			blocked = append(blocked, head)
-		} else {
-			due = append(due, c.garbageOf(t))
+			return true
 		}
-		return len(due) < limit
+		return yield(t)
 	})
 	for _, head := range blocked {
 		c.dueGarbage.Delete(head)
 		c.blockedGarbage.Set(head)
 	}
-	return due
 }
 
 // garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
@@ -137,14 +162,10 @@ func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
-func (g *Garbage) isDue(r garbage.Record) bool {
-	return r.RemovedMs <= g.dueBeforeMs && r.Stamp < g.oldestPin
-}
-
-// Due yields, in order, the removals whose delay has passed and that no pin holds.
+// Due yields, in order, the removals that a settled link has condemned. A longer delay still holds them back.
 func (g *Garbage) Due(yield func(Removal) bool) {
 	for number, body := range g.image.garbage.Packed {
-		if r := garbage.Parse(body); !g.isDue(r) || !yield(g.removal(number, r)) {
+		if r := garbage.Parse(body); number > g.deletable || !g.due.covers(r) || !yield(g.removal(number, r)) {
 			return
 		}
 	}

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -39,8 +38,8 @@ func (c *Catalog) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwn
 	return h.total, h.byTable[table], h.byOwner[owner]
 }
 
-// storeMoved ends every attempt and ingest. Their holders upload to the old store, where nobody would find the files.
-func (c *Catalog) storeMoved() {
+// endUploads ends every attempt, ingest and block.
+func (c *Catalog) endUploads() {
 	c.closeAllBlocks()
 	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
 		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
@@ -50,13 +49,8 @@ func (c *Catalog) storeMoved() {
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
 // may have been restored from a copy of it. Below level 2 not every member can look for a holder's upload.
 func (c *Catalog) storeMayHaveMoved() bool {
-	return (c.Settings().GetStoreAccepted() != 0 || len(c.incarnations) > 1) && c.AtLevel2()
+	return (c.chain.GetStore() != nil || len(c.incarnations) > 1) && c.AtLevel2()
 }
-
-// Fenced reports whether no table may gain a file, for the reason in fencedReason.
-func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
-
-const fencedReason = "the store is being moved, and the new one would lack these files"
 
 // Files returns the number of the table's live files.
 func (t *tableState) Files() uint64 { return t.size.files }

@@ -60,3 +60,15 @@ func keyFilter(filter *tampv1.ListFilesRequest) func(minKey, maxKey string) bool
 	from, to := string(filter.GetMinKey()), string(filter.GetMaxKey())
 	return func(minKey, maxKey string) bool { return maxKey >= from && (filter.MaxKey == nil || minKey <= to) }
 }
+
+// LiveFiles yields every file of the table.
+func (im *Image) LiveFiles(yield func(*tampv1.File) bool) {
+	im.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		for _, f := range run.GetFiles() {
+			if !yield(f) {
+				return false
+			}
+		}
+		return true
+	})
+}

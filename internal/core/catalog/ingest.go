@@ -70,6 +70,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	if t.exported || t.importing && c.AtLevel2() {
 		return c.endLate(l, t.noWrites())
 	}
+	c.noteIngest(l.counter)
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)

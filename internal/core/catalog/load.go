@@ -51,12 +51,7 @@ func load(from io.Reader, past bool) (*Catalog, error) {
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
-	c.stamps = h.GetStamps()
-	c.starts = h.GetStarts()
-	// Level 1 does not save whether an acceptance came before the last cold start, so the operator of a shard in trouble is asked again.
-	if !c.AtLevel2() && c.starts.GetPausedUntilMs() != 0 && c.stamps.GetTrouble() != "" {
-		c.acceptedAtColdStart = c.Settings().GetStoreAccepted()
-	}
+	c.chain.Chain, c.starts = h.GetChain(), h.GetStarts()
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}
@@ -124,7 +119,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	for _, held := range h.GetHeld() {
 		held.Record = r.upgradeGarbage(c, held.GetRecord())
 	}
-	t.garbage = garbage.Resume(h.GetCollected(), h.GetHeld())
+	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
 	for packed := r.item(); len(packed) > 0; packed = r.item() {
 		packed = r.upgradeGarbage(c, packed)
 		record := garbage.Parse(string(packed))

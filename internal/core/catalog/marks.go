@@ -23,8 +23,9 @@ const (
 	tidyOldRunsPerEntry = tidyRunsPerEntry / 2
 	// Finding the next stretch of marked runs costs as much as tidying this many.
 	tidySeekCost = 16
-	// Runs leave this many bytes at a time, which bounds the scratch space and each garbage record.
-	tidyStepBytes = 32 << 10
+	// Runs leave about this many files at a time, which bounds the scratch space. Each step is one removal, and the log
+	// names removals by their numbers, so a step must not depend on how runs are packed.
+	tidyStepFiles = 256
 )
 
 // Tidying reports whether the table has dropped runs that are not garbage yet.
@@ -88,12 +89,13 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 		var (
 			counter     runstore.PairCounter
 			first, last Place
+			files       uint64
 			packed      = c.tidied[:0]
 		)
 		end := t.runs.Stretch(m.Cells, m.Through, m.Next, func(run *Run) bool {
 			// The run that ends a step stays for now, but its pair with the one before goes.
 			counter.See(t.NewestWins(), run.Cell, run.Bytes, new(run.Facts()))
-			if len(packed) >= tidyStepBytes {
+			if files >= tidyStepFiles {
 				return false
 			}
 			if len(packed) == 0 {
@@ -104,6 +106,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 				t.history.record(t, Span{Cell: run.Cell, First: run.Position, Last: m.Through})
 			}
 			last, packed = run.Place, append(packed, run.Record...)
+			files += run.Facts().Files
 			c.tidyBudget--
 			return true
 		})

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/wire"
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // A follower or a pin's holder is told how long its files are sure to stay, so a lower delete delay must not free them
 // sooner: the old one goes on until all that were told it have had their time. Where there are none, a change applies at once.
@@ -56,4 +60,9 @@ func (c *Catalog) deleteDelayMs() uint64 {
 		return max(c.promise.GetOldDelayMs(), c.Settings().GetDeleteDelayMs())
 	}
 	return c.Settings().GetDeleteDelayMs()
+}
+
+// DeleteDelay returns how long removed files stay.
+func (c *Catalog) DeleteDelay() time.Duration {
+	return time.Duration(c.deleteDelayMs()) * time.Millisecond
 }

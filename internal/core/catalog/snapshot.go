@@ -125,7 +125,7 @@ func (c *Catalog) header() *wire.CatalogHeader {
 		Tables: uint64(c.tables.Len()), Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
-		Stamps:      c.stamps,
+		Chain:       c.chain.Chain,
 	}
 }
 
@@ -215,7 +215,7 @@ func (t *tableState) header() *wire.TableHeader {
 	return &wire.TableHeader{
 		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
-		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(),
+		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Released: t.unneeded.Collected(),
 		Kept:      uint64(len(t.kept)),
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,

@@ -38,7 +38,10 @@ func (c *Catalog) TakeSuspects() []TableID {
 	return tables
 }
 
-// Closed reports whether a path's token was issued and is closed, so that nothing may be written there.
+// Image returns the table as the sweep sees it. It is nil for one that has no orphans.
+func (s *Sweep) Image(table TableID) *Image { return s.images[table] }
+
+// Closed reports whether a path's token was issued in this epoch and is closed, so that nothing may be written there.
 func (s *Sweep) Closed(path string) bool {
 	_, closed := s.parse(path)
 	return closed
@@ -82,8 +85,8 @@ func (s *Sweep) Orphans(paths []string) []string {
 	return orphans
 }
 
-// known yields every file that is live, marked, kept for a backup or waiting as garbage.
-func (t *tableState) known(yield func(Origin, string) bool) {
+// needed yields every file that is live, marked or kept for a backup.
+func (t *tableState) needed(yield func(Origin, string) bool) {
 	for run := range t.runs.Stored(firstPlace) {
 		for f := range run.EachFile() {
 			if !yield(f.Origin, f.Name) {
@@ -91,7 +94,12 @@ func (t *tableState) known(yield func(Origin, string) bool) {
 			}
 		}
 	}
-	for from, name := range t.keptFiles {
+	t.keptFiles(yield)
+}
+
+// known yields those, and every file that waits as garbage.
+func (t *tableState) known(yield func(Origin, string) bool) {
+	for from, name := range t.needed {
 		if !yield(from, name) {
 			return
 		}
@@ -112,7 +120,7 @@ func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 		return func() []string { return paths }
 	}
 	return func() []string {
-		// A path under a token of this incarnation is live, garbage, an orphan or still being written.
+		// A path under a token of this epoch is live, garbage, an orphan or still being written.
 		doubtful := map[rules.ObjectName]bool{}
 		var unknown []string
 		for _, path := range paths {

@@ -61,6 +61,7 @@ type tableState struct {
 	jobs, quarantined int64
 	builds            []string // The catalog's, as of the last job to commit here.
 	garbage           garbage.Log
+	condemned         *wire.Condemned // Replaced, never changed.
 
 	imports
 	producers   *btree.Map[string, producer]
@@ -323,3 +324,6 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 
 // Revision returns the number that rises each time the table is altered.
 func (t *tableState) Revision() uint64 { return t.revision }
+
+// Exported reports whether a manifest names the table's files.
+func (t *tableState) Exported() bool { return t.exported }

@@ -10,8 +10,8 @@ import (
 // given its path. So it becomes unneeded just when a file of Tamp's own would have been deleted.
 // A release makes it garbage again, and this time the collector deletes it.
 
-// One command releases about this many bytes of paths.
-const releaseUnneededBytes = 256 << 10
+// One command releases about this many paths.
+const releaseUnneededFiles = 4096
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
 func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
@@ -41,12 +41,12 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
 	}
 	c.touch(t)
-	through, bytes := t.unneeded.Collected(), 0
+	through, files := t.unneeded.Collected(), uint64(0)
 	for number, body := range t.unneeded.Packed {
-		if number > req.GetThrough() || bytes >= releaseUnneededBytes {
+		if number > req.GetThrough() || files >= releaseUnneededFiles {
 			break
 		}
-		through, bytes = number, bytes+len(body)
+		through, files = number, files+garbage.Parse(body).CountFiles()
 	}
 	t.unneeded.Collect(&wire.Collected{Through: through}, func(record garbage.Record) {
 		var names []byte

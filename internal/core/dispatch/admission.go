@@ -51,8 +51,11 @@ func (d *Dispatcher) Throttle(backlog int) string {
 }
 
 func (d *Dispatcher) noWrites() string {
-	if d.catalog.Fenced() {
-		return "the store is being moved" // A result could only be late.
+	if refusal := d.catalog.RefuseWrite(); refusal != nil {
+		return refusal.GetRefusal().GetReason()
+	}
+	if d.catalog.Chain().GetFull() {
+		return "the store is full, and what room deleting makes is needed for the shard's log"
 	}
 	if garbage := d.catalog.GarbageFiles(); garbage >= maxGarbageFiles {
 		return fmt.Sprintf("%d replaced files wait to be deleted", garbage)

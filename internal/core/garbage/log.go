@@ -19,6 +19,7 @@ const maxChunkBytes = 64 << 10
 type Log struct {
 	// The records that are not held, each between its length and its sum. The tail is the end of builder, whose start may have been collected.
 	chunks  []string
+	lasts   []uint64 // The number of each chunk's last record.
 	tail    string
 	builder strings.Builder
 	// The numbers of the last record that was taken off the front, and of the last of all.
@@ -77,17 +78,26 @@ func (l *Log) SavedHeld() []*wire.HeldGarbage {
 func (l *Log) Holds() bool { return len(l.held) > 0 }
 
 // Packed yields the numbers and the bytes of the records that are not held.
-func (l *Log) Packed(yield func(uint64, string) bool) {
-	number := l.collected
-	for i := 0; i <= len(l.chunks); i++ {
-		r := runstore.NewReader(l.tail)
-		if i < len(l.chunks) {
-			r = runstore.NewReader(l.chunks[i])
-		}
-		for r.More() {
-			number++
-			if packed, _ := readChecked(&r, number); !yield(number, packed) {
-				return
+func (l *Log) Packed(yield func(uint64, string) bool) { l.PackedAfter(0)(yield) }
+
+// PackedAfter is Packed for the records after a number.
+func (l *Log) PackedAfter(after uint64) func(yield func(uint64, string) bool) {
+	return func(yield func(uint64, string) bool) {
+		number := l.collected
+		for i := 0; i <= len(l.chunks); i++ {
+			r := runstore.NewReader(l.tail)
+			if i < len(l.chunks) {
+				if l.lasts[i] <= after {
+					number = max(number, l.lasts[i])
+					continue
+				}
+				r = runstore.NewReader(l.chunks[i])
+			}
+			for r.More() {
+				number++
+				if packed, _ := readChecked(&r, number); number > after && !yield(number, packed) {
+					return
+				}
 			}
 		}
 	}
@@ -133,7 +143,7 @@ func (l *Log) Append(packed []byte, files, bytes uint64) {
 	size := len(length) + len(packed) + sumBytes
 	if l.builder.Cap()-l.builder.Len() < size {
 		if l.tail != "" {
-			l.chunks, l.tail = append(l.chunks, l.tail), ""
+			l.chunks, l.lasts, l.tail = append(l.chunks, l.tail), append(l.lasts, l.last), ""
 		}
 		// Each chunk is a quarter of the waiting records, so that a quiet table wastes little and a busy one seldom allocates.
 		waiting := int(min(l.last-l.collected, maxChunkBytes)) * size
@@ -202,7 +212,7 @@ func (l *Log) trim(through uint64, yield func(uint64, string)) {
 			kept = append(kept, rest)
 		}
 	}
-	l.chunks, l.tail = kept, cut(l.tail)
+	l.chunks, l.lasts, l.tail = kept, l.lasts[len(l.lasts)-len(kept):], cut(l.tail)
 	if l.tail == "" {
 		l.tail = "" // An empty part of a string still holds all of it.
 		l.builder.Reset()

@@ -83,6 +83,8 @@ type peer struct {
 	// Only on a leader: the last commit index that Raft had for the peer, and the notice of it, if that is held back.
 	toldCommit uint64
 	notice     *pb.Message
+	// digest is the last that the peer sent.
+	digest *wire.LinkDigest
 }
 
 type envelope struct {
@@ -199,6 +201,8 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 		r.hold(p, body.Hold.GetIndex())
 	case *wire.ReplicaMessage_Resign:
 		r.receiveResign(p, body.Resign)
+	case *wire.ReplicaMessage_Digest:
+		p.digest = body.Digest
 	}
 }
 

@@ -16,10 +16,15 @@ const RootName = "root"
 
 const digestBytes = 32
 
+const minShipEveryMs, maxShipEveryMs = 100, 60_000
+
 // CheckSettings reports why settings are not valid. Zero fields are.
 func CheckSettings(s *tampv1.Settings) error {
 	if lease := s.GetLeaseMs(); lease != 0 && lease < minLeaseMs {
 		return fmt.Errorf("the lease is %d ms, and the least is %d", lease, minLeaseMs)
+	}
+	if every := s.GetShipEveryMs(); every != 0 && (every < minShipEveryMs || every > maxShipEveryMs) {
+		return fmt.Errorf("the time between links is %d ms, and must be from %d to %d", every, minShipEveryMs, maxShipEveryMs)
 	}
 	if root := s.GetRoot(); root != "" {
 		for part := range strings.SplitSeq(root, "/") {
@@ -74,14 +79,11 @@ func checkBackupStep(step *wire.BackupStep) error {
 	return checkText("the reason", step.GetReason(), maxReasonBytes)
 }
 
-func checkStampStep(step *wire.StampStep) error {
-	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
-		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
+func checkChainStep(step *wire.ChainStep) error {
+	if step.GetStep() == nil {
+		return errors.New("the step of the chain is of no known kind")
 	}
-	if step.GetStamp() == nil && step.GetKind() != wire.StampStep_KIND_TROUBLE {
-		return errors.New("the step names no stamp")
-	}
-	return checkText("the trouble", step.GetTrouble(), maxReasonBytes)
+	return checkText("a rival's name", step.GetLost().GetWriter(), maxReasonBytes)
 }
 
 func checkCluster(record *wire.ClusterRecord) error {

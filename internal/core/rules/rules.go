@@ -44,11 +44,11 @@ func Check(cmd *wire.Command) error {
 		return CheckTableName(op.Pin.GetTable())
 	case *wire.Command_Decline:
 		return atMost("the number of declined polls", len(op.Decline.GetPolls()), maxDeclinedPolls)
-	case *wire.Command_Stamp:
-		return checkStampStep(op.Stamp)
+	case *wire.Command_Chain:
+		return checkChainStep(op.Chain)
 	case *wire.Command_Backup:
 		return checkBackupStep(op.Backup)
-	case *wire.Command_Collected, *wire.Command_Divergence, *wire.Command_Place, *wire.Command_PromiseDelay:
+	case *wire.Command_Condemn, *wire.Command_Collected, *wire.Command_Divergence, *wire.Command_Place, *wire.Command_PromiseDelay:
 		return nil
 	case *wire.Command_CreateCredential:
 		return checkCredential(op.CreateCredential)

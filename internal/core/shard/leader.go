@@ -47,6 +47,7 @@ type leader struct {
 	carried    []request       // Cut, but left over from an entry that was full. They go before all else.
 	unproposed *proposal       // Cut, but refused by the log so far.
 	proposed   []*proposal
+	withheld   []withheld
 }
 
 type requestID struct{ door, id uint64 }
@@ -317,6 +318,7 @@ func (l *leader) applyNext() {
 		l.batches.Add(n)
 	}
 	l.appliedCommands += uint64(len(p.requests))
+	settled := l.catalog.Chain().GetSettled()
 	outcomes := l.catalog.Apply(p.entry)
 	if l.dispatcher.NoteCrowding() {
 		l.crowdings++
@@ -326,6 +328,9 @@ func (l *leader) applyNext() {
 		l.answer(p.requests[i], outcome)
 	}
 	l.settle(p)
+	if l.catalog.Chain().GetSettled() != settled {
+		l.releaseWithheld()
+	}
 }
 
 func (l *leader) settle(p *proposal) {

@@ -68,9 +68,12 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 }
 
 func (l *leader) answer(r request, outcome *wire.Outcome) {
-	if r.link == nil {
-		return
+	if r.link != nil && !l.withhold(r, outcome) {
+		l.deliver(r, outcome)
 	}
+}
+
+func (*leader) deliver(r request, outcome *wire.Outcome) {
 	if r.door == r.link.door {
 		r.link.pending.Remove(r.id)
 		outcome.Id = r.id

@@ -23,6 +23,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/histogram"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -51,10 +52,12 @@ type Shard struct {
 	now     time.Duration
 	replica *replica.Replica
 	*State
+	outbox *outbox.Outbox
 	leader *leader // Nil unless this replica leads.
 	// These outlast a term.
 	declined   declinedClaims
 	shortTerms shortTerms
+	agreement  agreement
 	// When this replica last knew of a leader, or was not outvoted.
 	othersServedAt time.Duration
 
@@ -67,7 +70,7 @@ type Shard struct {
 
 // New starts a replica from what its disk holds.
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
-	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now}
+	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now, outbox: outbox.New(cfg.Genesis.GetShards())}
 	machine{s}.Restore(nil)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
@@ -89,6 +92,9 @@ func (s *Shard) Replica() *replica.Replica { return s.replica }
 
 // Catalog returns the state as applied so far. It may be behind; Read gives one that is not.
 func (s *Shard) Catalog() *catalog.Catalog { return s.catalog }
+
+// Outbox returns what waits to be shipped to the store.
+func (s *Shard) Outbox() *outbox.Outbox { return s.outbox }
 
 // Forward takes commands from a member's door. Any but the leader ignores them, and the door resends.
 func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
@@ -125,7 +131,9 @@ func (s *Shard) Tick(now time.Duration) {
 	if s.leader != nil {
 		s.leader.measureLag()
 		s.leader.timeEntry()
+		s.leader.releaseWithheld()
 	}
+	s.compareDigests()
 	s.handOverIfOutvoted()
 }
 
@@ -174,6 +182,9 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)
+	if status.Chain != nil {
+		s.outbox.Describe(s.now, status.Chain)
+	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
 		s.census.describe(status)
@@ -202,12 +213,14 @@ func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
 	if m.leader != nil {
 		m.leader.applyNext()
+		m.outbox.Applied(m.now, data, m.catalog, true)
 		return m.extraBytes()
 	}
 	commands, declines, err := m.replayEntry(data)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
 	}
+	m.outbox.Applied(m.now, data, m.catalog, false)
 	for _, cmd := range declines {
 		m.declined.add(m.now, cmd.GetDecline())
 	}
@@ -229,6 +242,7 @@ func (m machine) Restore(decoded any) {
 		decoded = NewState(m.cfg.Genesis, m.cfg.Shard)
 	}
 	m.State = decoded.(*State)
+	m.outbox.Reset(m.catalog)
 }
 
 // Lead raises the level one entry early, since a leader plans on the live catalog. That is safe: its term's first
@@ -244,7 +258,7 @@ func (m machine) Lead(term uint64) {
 func (m machine) Follow() {
 	m.dispatcher.Follow()
 	m.leader.resign()
-	m.leader = nil
+	m.leader, m.outbox.Trouble, m.outbox.Faults = nil, "", nil
 }
 
 func (machine) OverrideEntry(random uint32) []byte {

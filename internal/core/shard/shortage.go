@@ -39,7 +39,7 @@ func (l *leader) shortage(files uint64) string {
 
 // admit returns the refusal of a command that must wait for now, or nil.
 func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
-	if refusal := l.catalog.RefuseWhileForgetful(cmd); refusal != nil {
+	if refusal := l.catalog.RefuseInPhase(cmd); refusal != nil {
 		return refusal
 	}
 	if cmd.GetBeginIngest() != nil || cmd.GetTakeBlock() != nil || cmd.GetImport() != nil || cmd.GetCreateTable() != nil {

@@ -50,26 +50,7 @@ func (v victim) override() (func() error, error) {
 
 // acceptStore says that the cluster is the only one. An operator does so only beside the right store.
 func (v victim) acceptStore() error {
-	if v.store == nil {
-		return nil
-	}
-	v.storeSwap.Lock()
-	defer v.storeSwap.Unlock()
-	accepted := false
-	return await(v.ctx, patience, 200*time.Millisecond, 11, "store not accepted", func(ctx context.Context) error {
-		if !accepted {
-			_, err := v.operator.AcceptStore(ctx, nil)
-			accepted = err == nil
-			return errors.Join(errors.New("the shards have yet to hear of it"), err)
-		}
-		status, err := v.cluster.inspector.Overview(ctx, v.cluster.addresses[v.node], "")
-		for _, shard := range status.GetShards() {
-			if trouble := shard.GetStoreTrouble(); trouble != "" {
-				return errors.New(trouble)
-			}
-		}
-		return err
-	})
+	return nil
 }
 
 // overrideOne overrides on one survivor that waits, and returns nil once none does. It first lets the survivors

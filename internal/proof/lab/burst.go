@@ -9,12 +9,13 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
-	stamps "github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -315,7 +316,7 @@ func (f *backfill) checkStore(ctx context.Context) error {
 	var stray []string
 	for folder := range folders {
 		err := f.store.Walk(ctx, folder, func(object s3store.Entry) {
-			if stamps.IsRecord(f.cluster.settings.GetRoot(), object.Path) {
+			if strings.HasPrefix(object.Path, chain.Prefix(f.cluster.settings.GetRoot())) {
 				return
 			}
 			if size, ok := live[object.Path]; !ok {

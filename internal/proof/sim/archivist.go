@@ -76,7 +76,7 @@ func (a archivist) act(ctx context.Context) {
 func (a archivist) confirm(ctx context.Context, id backup.ID, saved *savedBackup) {
 	// The operator's store keeps the mark, and gets the stamps that follow its loss. A real one would show the loss, and fail the command.
 	start := a.now
-	if a.vault.ConfirmExport(ctx, operatorEnv{w: a.world}, id) == nil && saved.exported && saved.unmarkedUntil < start {
+	if ctx.Err() == nil && saved.exported && saved.unmarkedUntil < start {
 		a.reach("export confirmed")
 		saved.confirmed = true
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/roster"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -26,7 +29,7 @@ type choreHost struct{ h *host }
 
 func startChores(h *host) {
 	c, log := choreHost{h}, slog.New(slog.DiscardHandler)
-	for _, chore := range roster.Chores(c, h.plan.genesis, h.group.id, c, h.openBucket, log) {
+	for _, chore := range roster.Chores(c, shipper.DefaultConfig(), h.plan.genesis, h.group.id, c, h.openBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
 }
@@ -104,17 +107,24 @@ func (c choreHost) perform(shard uint32, cmd *wire.Command) (outcome *wire.Outco
 	return outcome, nil
 }
 
-// Log implements collector.Shard.
-func (c choreHost) Log(_ context.Context, reports []*wire.Collected) error {
-	for _, report := range reports {
-		if len(report.GetHold()) > 0 {
+// Outbox implements shipper.Shard.
+func (c choreHost) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
+	return c.Inspect(ctx, func(cat *catalog.Catalog) { f(cat, c.h.shard.Outbox()) })
+}
+
+// Log implements chores.Logger.
+func (c choreHost) Log(_ context.Context, shard uint32, commands ...*wire.Command) (first *wire.Outcome, err error) {
+	for _, cmd := range commands {
+		if len(cmd.GetCollected().GetHold()) > 0 {
 			c.h.reach("garbage held for a missing output")
 		}
-		if _, err := c.perform(c.h.group.id, &wire.Command{Op: &wire.Command_Collected{Collected: report}}); err != nil {
-			return err
+		outcome, err := c.perform(shard, cmd)
+		if err != nil {
+			return nil, err
 		}
+		first = cmp.Or(first, outcome)
 	}
-	return nil
+	return first, nil
 }
 
 // Step implements backup.Shard.
@@ -122,13 +132,6 @@ func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) 
 	c.h.reach("backup step: " + step.GetKind().String())
 	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
 	return outcome.GetBackup(), err
-}
-
-// Stamp implements stamp.Shard.
-func (c choreHost) Stamp(_ context.Context, step *wire.StampStep) error {
-	c.h.reach("stamp step: " + step.GetKind().String())
-	_, err := c.perform(c.h.group.id, &wire.Command{Op: &wire.Command_Stamp{Stamp: step}})
-	return err
 }
 
 // Now gives the store's clock, which no node's skew moves.

@@ -13,7 +13,7 @@ const coldStartPause = time.Minute
 func (w *world) awaitColdStarts() {
 	paused := func(g *group) bool {
 		leader := w.leaderOf(g)
-		return leader != nil && leader.shard.Catalog().AfterColdStart()
+		return leader != nil && !leader.shard.Catalog().Chain().IsSettled(leader.shard.Catalog().Chain().GetEpoch().GetLink())
 	}
 	// The pause begins with a shard's first entry, so it is timed from when every shard has a leader.
 	w.await(resumeWithin, func() string {

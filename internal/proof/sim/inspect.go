@@ -73,7 +73,7 @@ func (h *host) inspect() {
 	h.status = h.shard.Replica().Status()
 	now := h.status
 	h.inspectMove(before)
-	forgetful := h.leads() && h.shard.Catalog().LostHistory()
+	forgetful := h.leads() && !h.shard.Catalog().Chain().MayWrite()
 	if forgetful || h.forgetful {
 		h.group.forgetfulAt = h.now
 	}

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -102,18 +100,6 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 
 // acceptOverrides leaves the record that package api does, for each shard whose status asks for it.
 func (o *operator) acceptOverrides() {
-	records := stamp.Records{Store: bucket{o.store, o.world, true}, Root: root, Cluster: o.plan.genesis.GetClusterId()}
-	for _, g := range o.groups {
-		if h := o.leaderOf(g); h != nil && h.shard.Catalog().Stamps().GetTrouble() == stamp.ErrOverridden.Error() {
-			if !o.plan.overrides {
-				o.fail("shard %d waits for an override to be accepted, and there was none", g.id)
-			}
-			o.reach("store accepted after an override")
-			if err := records.NoteAccepted(context.Background(), g.id, h.shard.Catalog().Incarnation()); err != nil {
-				o.fail("accepting the store: %v", err)
-			}
-		}
-	}
 }
 
 func (w *world) pausedByOverride() *tampv1.TableSpec {

@@ -39,7 +39,6 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
-	parentGone := req.ClusterGone
 	req.ClusterGone = false // It is not for the log.
 	cmd, err := s.alteration(ctx, req)
 	if err != nil {
@@ -51,20 +50,10 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
-	if req.GetExported() {
-		if err = s.refuseInRehearsal(ctx, req.Table); err == nil && !parentGone {
-			err = s.expectParent(ctx, req.Table)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
 	s.locateRemoval(ctx, req)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {
-		if err = s.recordExport(ctx, outcome.GetTable()); err == nil && !parentGone {
-			err = s.confirmExport(ctx, outcome.GetTable())
-		}
+		err = s.promise(ctx, rules.ShardOfTableID(catalog.TableID(outcome.GetTable().GetId())), "the change of the export's mark")
 	}
 	if err == nil && outcome.GetTotalsLag() {
 		// The change stands even if this read fails.
@@ -129,16 +118,6 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 		return nil, statusOfFault(err)
 	}
 	return s.node.Status(), nil
-}
-
-// LogCollected logs the collector's reports on one shard. No client can make this call.
-func (s *Service) LogCollected(ctx context.Context, shard uint32, reports []*wire.Collected) error {
-	calls := make([]door.Call, len(reports))
-	for i, report := range reports {
-		calls[i] = door.Call{ID: uint64(i), Shard: shard, Command: &wire.Command{Op: &wire.Command_Collected{Collected: report}}}
-	}
-	_, err := s.perform(ctx, calls...)
-	return err
 }
 
 // checkStore refuses a store that no worker could open. It sends no request.

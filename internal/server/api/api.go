@@ -21,7 +21,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
@@ -53,7 +52,6 @@ type Service struct {
 	decoded      intake.Budget
 	backups      backupCache
 	watch        watch
-	parent       backup.ParentWatch
 	// originals is the last list of credentials that shard 0 gave.
 	originals atomic.Pointer[tampv1.CredentialList]
 }

@@ -86,12 +86,6 @@ func (s *Service) GiveUpBackup(ctx context.Context, req *tampv1.Backup) (*tampv1
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	// The wrong store lacks every backup.
-	if trouble, err := s.storeTrouble(ctx); err != nil {
-		return nil, err
-	} else if trouble != "" {
-		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, trouble)
-	}
 	store, err := s.OpenStore(settings.GetStore())
 	if err == nil {
 		err = backup.NewVault(store, settings).GiveUp(ctx, s.node.Genesis().GetClusterId(), held.GetIds(), id, s.LogBackupStep)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -53,7 +54,7 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 	if err == nil {
 		// With the digest, a shard that has yet to get the credential keeps it out for good.
 		missed = s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
-		if err := s.recordRevocation(ctx, outcome.Credential); err != nil {
+		if err := s.promise(ctx, catalog.CredentialShard, "the revocation"); err != nil {
 			return nil, err
 		}
 	} else {
@@ -279,5 +280,5 @@ func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.Credential
 // awaitsRevocations reports whether a shard has kept its backup's credentials, and has yet to read from the store
 // which of them were revoked after that backup. Until it has, it vouches for none, and their holders are told to retry.
 func (s *Service) awaitsRevocations(c *catalog.Catalog) bool {
-	return s.node.Genesis().GetKeepCredentials() && c.LostHistory() && !c.EverStamped()
+	return s.node.Genesis().GetKeepCredentials() && c.Chain().Phase() == chainstate.AwaitingTakeover
 }

@@ -39,21 +39,13 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 		},
 		local: func(shard uint32) (err error) {
 			var update catalog.Update
-			var shared *tampv1.Store
 			head := &tampv1.Listing{}
 			if req.Follow || req.Since != "" {
 				var settings *tampv1.Settings
 				update, settings, err = s.awaitUpdate(ctx, shard, req, stream.Send)
 				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
-				if err == nil && !update.ChangesOnly {
-					// It fails only if the replica has just left.
-					_ = s.node.Inspect(ctx, shard, func(c *catalog.Catalog) { shared = sharedStore(c) })
-				}
 			} else {
-				err = s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) { update.Image, shared = t.ImageFor(req), sharedStore(c) })
-			}
-			if err == nil {
-				err = s.refuseIfRobbed(ctx, shared, update, req)
+				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.ImageFor(req) })
 			}
 			if err != nil {
 				return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -162,15 +163,19 @@ func (s *Service) withTable(ctx context.Context, shard uint32, name string, f fu
 	if err := rules.CheckTableName(name); err != nil {
 		return badRequest(err)
 	}
-	found := false
+	var refusal *wire.Outcome
 	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
-		if t := c.Table(name); t != nil {
-			found = true
+		t := c.Table(name)
+		switch refusal = c.RefuseRead(); {
+		case refusal != nil:
+		case t == nil:
+			refusal = wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+		default:
 			f(c, t)
 		}
 	})
-	if err == nil && !found {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q", name))
+	if err == nil && refusal != nil {
+		return statusOfRefusal(refusal.GetRefusal())
 	}
 	return statusOfFault(err)
 }

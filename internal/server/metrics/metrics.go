@@ -140,7 +140,6 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
 	s.gauge("held_files", "Replaced files that are kept because their outputs are missing, or the store refuses to delete them.", float64(shard.HeldFiles))
 	s.gauge("stalled_retentions", "Tables whose retention waits for an operator.", float64(shard.StalledRetentions))
-	s.gauge("store_is_foreign", "1 if the shard deletes nothing, because its store is empty, rolled back or shared with a copy of the cluster.", float64(min(1, len(shard.StoreTrouble))))
 	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
 	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))

@@ -175,9 +175,6 @@ func (c *cluster) warn() {
 		}
 	}
 	c.Warnings = append(c.Warnings, c.clockWarnings()...)
-	if i := slices.IndexFunc(c.Shards, func(s *tampv1.ShardStatus) bool { return s.StoreTrouble != "" }); i >= 0 {
-		warn(`Deleting and backups have stopped, because %s. See "The store is not the cluster's own" in the runbook.`, c.Shards[i].StoreTrouble)
-	}
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,

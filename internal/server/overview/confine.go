@@ -18,7 +18,10 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 	node.History = nil
 	for _, shard := range slices.Concat(node.Shards, node.Moving) {
 		shard.ReadyFormats, shard.Ready = nil, nil
-		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure, &shard.StoreTrouble} {
+		if chain := shard.Chain; chain.GetTrouble() != "" || len(chain.GetFaults()) > 0 {
+			chain.Trouble, chain.Faults = withheld, nil
+		}
+		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure} {
 			if *text != "" {
 				*text = withheld
 			}

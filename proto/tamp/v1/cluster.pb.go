@@ -277,12 +277,8 @@ type Settings struct {
 	BackupEveryMs uint64 `protobuf:"varint,50,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"`
 	// How many complete backups are kept. Default 24.
 	BackupsKept uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
-	// The revision at which the store was last moved, or accepted as it is. Configure sets it, and ignores any that is given.
-	StoreAccepted uint64 `protobuf:"varint,100,opt,name=store_accepted,json=storeAccepted,proto3" json:"store_accepted,omitempty"`
-	// While it is odd, a move of the store is being checked, and results with files are late. Configure ignores any that is given.
-	StoreFence uint64 `protobuf:"varint,101,opt,name=store_fence,json=storeFence,proto3" json:"store_fence,omitempty"`
-	// Configure sets it, and ignores any that is given.
-	StoreMove *StoreMove `protobuf:"bytes,102,opt,name=store_move,json=storeMove,proto3" json:"store_move,omitempty"`
+	// How often a shard that has changed saves its log to the store. Default 5 s.
+	ShipEveryMs uint64 `protobuf:"varint,200,opt,name=ship_every_ms,json=shipEveryMs,proto3" json:"ship_every_ms,omitempty"`
 	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -396,25 +392,11 @@ func (x *Settings) GetBackupsKept() uint32 {
 	return 0
 }
 
-func (x *Settings) GetStoreAccepted() uint64 {
+func (x *Settings) GetShipEveryMs() uint64 {
 	if x != nil {
-		return x.StoreAccepted
+		return x.ShipEveryMs
 	}
 	return 0
-}
-
-func (x *Settings) GetStoreFence() uint64 {
-	if x != nil {
-		return x.StoreFence
-	}
-	return 0
-}
-
-func (x *Settings) GetStoreMove() *StoreMove {
-	if x != nil {
-		return x.StoreMove
-	}
-	return nil
 }
 
 func (x *Settings) GetBalancerPaused() bool {
@@ -422,69 +404,6 @@ func (x *Settings) GetBalancerPaused() bool {
 		return *x.BalancerPaused
 	}
 	return false
-}
-
-// The latest change of the store's endpoint.
-type StoreMove struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The revision of the settings that it made.
-	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	From     *Store `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// While this equals store_accepted, the cluster has moved when it may have been a copy, and no operator has accepted the store since.
-	AsCopy        uint64 `protobuf:"varint,3,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreMove) Reset() {
-	*x = StoreMove{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreMove) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreMove) ProtoMessage() {}
-
-func (x *StoreMove) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreMove.ProtoReflect.Descriptor instead.
-func (*StoreMove) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *StoreMove) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *StoreMove) GetFrom() *Store {
-	if x != nil {
-		return x.From
-	}
-	return nil
-}
-
-func (x *StoreMove) GetAsCopy() uint64 {
-	if x != nil {
-		return x.AsCopy
-	}
-	return 0
 }
 
 type BuildList struct {
@@ -496,7 +415,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +427,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +440,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildList) GetBuilds() []string {
@@ -559,7 +478,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +490,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +503,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -702,8 +621,8 @@ type ShardStatus struct {
 	BackupFailure string `protobuf:"bytes,52,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
 	// Only in shard 0: when the next scheduled backup is due, in Unix ms. 0 without a store.
 	BackupDueUnixMs uint64 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
-	// Why the shard does not take the store for its own, and so deletes nothing. Empty if it does.
-	StoreTrouble string `protobuf:"bytes,100,opt,name=store_trouble,json=storeTrouble,proto3" json:"store_trouble,omitempty"`
+	// Unset without a store.
+	Chain *ChainStatus `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
 	// True from a restart until this replica has applied the log that it had. Its totals are then below what they were.
 	Replaying bool `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// Only the leader knows these three, as of the last request for its detail. Exported tables are not counted.
@@ -754,7 +673,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +685,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +698,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1013,11 +932,11 @@ func (x *ShardStatus) GetBackupDueUnixMs() uint64 {
 	return 0
 }
 
-func (x *ShardStatus) GetStoreTrouble() string {
+func (x *ShardStatus) GetChain() *ChainStatus {
 	if x != nil {
-		return x.StoreTrouble
+		return x.Chain
 	}
-	return ""
+	return nil
 }
 
 func (x *ShardStatus) GetReplaying() bool {
@@ -1206,7 +1125,7 @@ type ReadyWork struct {
 
 func (x *ReadyWork) Reset() {
 	*x = ReadyWork{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1137,7 @@ func (x *ReadyWork) String() string {
 func (*ReadyWork) ProtoMessage() {}
 
 func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1150,7 @@ func (x *ReadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
 func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadyWork) GetFormat() string {
@@ -1266,7 +1185,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1197,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1210,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetNumber() uint64 {
@@ -1380,7 +1299,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1311,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1324,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1674,7 +1593,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1605,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1618,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resource) GetName() string {
@@ -1745,7 +1664,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1676,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1689,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1828,7 +1747,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1759,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1772,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1901,7 +1820,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1832,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1845,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetName() string {
@@ -2012,7 +1931,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +1943,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +1956,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -2065,7 +1984,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +1996,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2009,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2150,7 +2069,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2081,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2094,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2329,7 +2248,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2260,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2273,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2403,7 +2322,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2411,7 +2330,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xca\x04\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xfa\x03\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2424,18 +2343,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\ablocked\x18\b \x01(\v2\x12.tamp.v1.BuildListR\ablocked\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
-	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12%\n" +
-	"\x0estore_accepted\x18d \x01(\x04R\rstoreAccepted\x12\x1f\n" +
-	"\vstore_fence\x18e \x01(\x04R\n" +
-	"storeFence\x121\n" +
-	"\n" +
-	"store_move\x18f \x01(\v2\x12.tamp.v1.StoreMoveR\tstoreMove\x12-\n" +
+	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12#\n" +
+	"\rship_every_ms\x18\xc8\x01 \x01(\x04R\vshipEveryMs\x12-\n" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
-	"\x10_balancer_paused\"d\n" +
-	"\tStoreMove\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
-	"\x04from\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x04from\x12\x17\n" +
-	"\aas_copy\x18\x03 \x01(\x04R\x06asCopy\"#\n" +
+	"\x10_balancer_pausedJ\x04\bd\x10g\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xf2\x02\n" +
 	"\aGenesis\x12\x1d\n" +
@@ -2449,7 +2360,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"\xa3\x10\n" +
+	"\x05level\x18e \x01(\rR\x05level\"\xb1\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2487,8 +2398,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\fbackup_files\x182 \x01(\x04R\vbackupFiles\x12$\n" +
 	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
 	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
-	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12#\n" +
-	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12\x1c\n" +
+	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12+\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.v1.ChainStatusR\x05chain\x12\x1c\n" +
 	"\treplaying\x18x \x01(\bR\treplaying\x122\n" +
 	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
 	"\x16deleting_paused_tables\x18z \x01(\x04R\x14deletingPausedTables\x120\n" +
@@ -2518,7 +2429,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
 	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
 	"\n" +
-	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpoch\"M\n" +
+	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpochJ\x04\bd\x10e\"M\n" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
@@ -2673,28 +2584,28 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
 	(*Store)(nil),          // 2: tamp.v1.Store
 	(*Settings)(nil),       // 3: tamp.v1.Settings
-	(*StoreMove)(nil),      // 4: tamp.v1.StoreMove
-	(*BuildList)(nil),      // 5: tamp.v1.BuildList
-	(*Genesis)(nil),        // 6: tamp.v1.Genesis
-	(*ShardStatus)(nil),    // 7: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),      // 8: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),     // 9: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 11: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
-	(*Histogram)(nil),      // 13: tamp.v1.Histogram
-	(*Worker)(nil),         // 14: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 16: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
-	(*Member)(nil),         // 19: tamp.v1.Member
+	(*BuildList)(nil),      // 4: tamp.v1.BuildList
+	(*Genesis)(nil),        // 5: tamp.v1.Genesis
+	(*ShardStatus)(nil),    // 6: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),      // 7: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),     // 8: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 10: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
+	(*Histogram)(nil),      // 12: tamp.v1.Histogram
+	(*Worker)(nil),         // 13: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 14: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 15: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 16: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 17: tamp.v1.MemberStatus
+	(*Member)(nil),         // 18: tamp.v1.Member
+	(*ChainStatus)(nil),    // 19: tamp.v1.ChainStatus
 	(*Credential)(nil),     // 20: tamp.v1.Credential
 	(*History)(nil),        // 21: tamp.v1.History
 	(*BalancerStatus)(nil), // 22: tamp.v1.BalancerStatus
@@ -2703,49 +2614,48 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
-	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
-	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
-	2,  // 3: tamp.v1.StoreMove.from:type_name -> tamp.v1.Store
-	19, // 4: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	3,  // 5: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	9,  // 8: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	6,  // 9: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	20, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 11: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 12: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	21, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 14: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 15: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	22, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	23, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 18: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	14, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	24, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	13, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	13, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	13, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	15, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	24, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	23, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	24, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	21, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	22, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
+	18, // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	19, // 5: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	7,  // 6: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	8,  // 7: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	5,  // 8: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	20, // 9: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 10: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	6,  // 11: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	21, // 12: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	11, // 13: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 14: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	22, // 15: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	23, // 16: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 17: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	13, // 18: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	24, // 19: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	12, // 20: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	12, // 21: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	12, // 22: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	14, // 23: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	24, // 24: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	15, // 25: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 26: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	5,  // 27: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	17, // 28: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	23, // 29: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	6,  // 30: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	6,  // 31: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	13, // 32: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	24, // 33: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	21, // 34: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	14, // 35: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	22, // 36: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	9,  // 37: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2755,6 +2665,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	}
 	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_balancer_proto_init()
+	file_proto_tamp_v1_chain_proto_init()
 	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_table_proto_init()
@@ -2765,7 +2676,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

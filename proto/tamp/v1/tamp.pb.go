@@ -2253,11 +2253,8 @@ func (x *FinishUpgradeResponse) GetLevel() uint32 {
 }
 
 type ConfigureRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Take the store for the cluster's own as it is, whatever it lacks. Without this, a move to a server that lacks
-	// a live file or the newest backup is refused. A backup that is not there stops holding its files, for good.
-	AcceptStore   bool `protobuf:"varint,100,opt,name=accept_store,json=acceptStore,proto3" json:"accept_store,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,13 +2294,6 @@ func (x *ConfigureRequest) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
-}
-
-func (x *ConfigureRequest) GetAcceptStore() bool {
-	if x != nil {
-		return x.AcceptStore
-	}
-	return false
 }
 
 type OverrideRequest struct {
@@ -2645,10 +2635,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\x16\n" +
 	"\x14FinishUpgradeRequest\"-\n" +
 	"\x15FinishUpgradeResponse\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"d\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"G\n" +
 	"\x10ConfigureRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
-	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsJ\x04\bd\x10e\";\n" +
 	"\x0fOverrideRequest\x12(\n" +
 	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"\x83\x01\n" +
 	"\rStatusRequest\x12\x16\n" +

@@ -1,0 +1,79 @@
+package shipper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A full store takes no link, and without a link nothing may be deleted. So each shard keeps an object that it can
+// delete at any time. It then grants no lease, so that no upload takes the room, until the store has taken that object again.
+
+// The ballast has room for so many of the turn's largest links, within these bounds.
+const ballastLinks, leastBallast, mostBallast = 4, 64 << 10, 64 << 20
+
+// ballast is what a turn knows of that object.
+type ballast struct {
+	size, wanted int64
+	triedAt      time.Time
+}
+
+func (b *ballast) fit(linkBytes int64) {
+	for b.wanted = max(b.wanted, leastBallast); b.wanted < min(ballastLinks*linkBytes, mostBallast); {
+		b.wanted *= 2
+	}
+}
+
+func (at site) ballastPath() string {
+	return fmt.Sprintf("%s%016x/ballast/%d", chain.Prefix(at.Root), at.ID, at.Shard)
+}
+
+// makeRoom follows a write that the store refused for lack of room.
+func (s *Shipper) makeRoom(ctx context.Context, v view) error {
+	at, err := s.site(v)
+	if err == nil && !v.GetFull() {
+		_, err = s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Full{Full: true}})
+	}
+	if err != nil {
+		return err
+	}
+	s.ballast.size, s.ballast.triedAt = 0, s.env.Now()
+	return at.store.Delete(ctx, []string{at.ballastPath()})[at.ballastPath()]
+}
+
+// keepBallast writes the ballast if it is missing or too small.
+func (s *Shipper) keepBallast(ctx context.Context, v view, at site) error {
+	b := &s.ballast
+	if b.size >= b.wanted && !v.GetFull() || s.since(b.triedAt) < min(v.shipEvery(), beat) {
+		return nil
+	}
+	b.triedAt = s.env.Now()
+	size, err := at.store.Stat(ctx, at.ballastPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err != nil || size < b.wanted || v.GetFull() {
+		// A store that compresses must still give up the room.
+		data := make([]byte, b.wanted)
+		_, _ = rand.NewChaCha8([32]byte{byte(s.id), byte(s.id >> 8)}).Read(data) // It never fails.
+		if err := at.store.Put(ctx, at.ballastPath(), bytes.NewReader(data), b.wanted); errors.Is(err, s3store.ErrFull) {
+			return nil // The room that there is serves the next link.
+		} else if err != nil {
+			return err
+		}
+		size = b.wanted
+	}
+	if b.size = size; v.GetFull() {
+		_, err = s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Full{Full: false}})
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package shipper
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/chain"
+)
+
+const (
+	checkpointRest = 500 * time.Millisecond
+	// However small the state, this much log may follow its checkpoint.
+	leastLogBytes = 16 << 20
+	// Each turn leaves a claim, which a look must list too.
+	checkpointTurns = 100
+)
+
+// A frozenLink is a link that is in the store, and the state at its end, which is not.
+type frozenLink struct {
+	tenure, count uint64
+	link          chain.Link
+	state         io.WriterTo
+}
+
+// checkpointIsDue bounds what a restore must replay, and what a look must list.
+func (s *Shipper) checkpointIsDue(t *turn) bool {
+	if s.unsaved.Load() != nil || s.saved.Load() != nil {
+		return false
+	}
+	from := t.path.Checkpoint
+	age := time.Duration(t.clock.nowMs(s.env)-t.checkpointMs) * time.Millisecond
+	return age.Abs() >= s.cfg.CheckpointEvery || len(t.path.Links()) >= s.cfg.CheckpointLinks ||
+		t.path.LogBytes() >= max(2*from.Bytes(), leastLogBytes) || t.mine.Turn() >= from.Name().Turn()+checkpointTurns
+}
+
+// saveCheckpoint is a chore of its own, so that links go on while a large state is written.
+func (s *Shipper) saveCheckpoint(ctx context.Context) (time.Duration, error) {
+	f := s.unsaved.Load()
+	if f == nil {
+		return checkpointRest, nil
+	}
+	v, err := s.view(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// A checkpoint is only a shorter way to a link that is whole without it. In a full store it must not take the room of a link.
+	if t := s.turn.Load(); t == nil || t.tenure != f.tenure || t.mine.Claim() != f.link.Name.Claim() || v.GetFull() {
+		s.unsaved.CompareAndSwap(f, nil)
+		return checkpointRest, nil
+	}
+	if !v.IsAgreed(f.count) {
+		return checkpointRest, nil
+	}
+	at, err := s.site(v)
+	if err != nil || v.GetTenure() != f.tenure {
+		return checkpointRest, err
+	}
+	checkpoint, err := at.PutCheckpoint(ctx, f.link, f.state)
+	if err != nil {
+		return 0, err
+	}
+	s.saved.Store(&checkpoint)
+	s.unsaved.CompareAndSwap(f, nil)
+	return checkpointRest, nil
+}
+
+// takeCheckpoint starts the turn's path at a checkpoint that has been saved.
+func (s *Shipper) takeCheckpoint() {
+	if checkpoint := s.saved.Swap(nil); checkpoint != nil {
+		s.update(func(t *turn) { t.path = t.path.From(*checkpoint) })
+	}
+}

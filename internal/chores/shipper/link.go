@@ -1,0 +1,175 @@
+package shipper
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A draft is a link that is named, and is not yet whole in the store. A retry writes the same bytes, so it does not
+// matter which try lands.
+type draft struct {
+	name    chain.Name
+	count   uint64
+	parent  chain.Link
+	header  *wire.LinkHeader
+	entries [][]byte
+	// The state at its end, if it is to have a checkpoint.
+	state io.WriterTo
+	// Set once the store has it.
+	link chain.Link
+}
+
+var errTurnOver = waiting{"its turn is over, and it is claiming another", 0}
+
+// cut names the next link. Any doubt ends the turn, since a turn's links have no gaps.
+func (s *Shipper) cut(ctx context.Context, v view, at site) error {
+	if err := s.setClock(ctx, at); err != nil {
+		return err
+	}
+	t := s.turn.Load()
+	d := &draft{name: t.mine.Next(), parent: t.head}
+	checkpoint := t.needsCheckpoint || s.checkpointIsDue(t)
+	// Freezing is brief if nearly all tables are prepared.
+	for prepared := false; !prepared; {
+		err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+			if !o.HasLogAfter(string(d.parent.Name)) {
+				d.parent, checkpoint = chain.Link{}, true
+			}
+			prepared = !checkpoint || c.Prepare()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if d.parent.Name == "" && t.count > 0 {
+		s.endTurn() // Only a turn's first link may lack a parent.
+		return errTurnOver
+	}
+	s.cutAt = s.env.Now()
+	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint}}})
+	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
+		err = errTurnOver
+	}
+	if d.count = after.GetNamed(); err == nil {
+		err = s.fill(ctx, d, t)
+	}
+	if err != nil {
+		s.endTurn()
+		return err
+	}
+	s.draft = d
+	s.update(func(t *turn) { t.named, t.needsCheckpoint = d.name, t.needsCheckpoint || d.parent.Name == "" })
+	return nil
+}
+
+// fill takes a link's content from the replica, which may have stopped leading since the cut.
+func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
+	d.header = &wire.LinkHeader{TimeMs: t.clock.nowMs(s.env), Shards: s.genesis.GetShards(), Writer: s.cfg.Writer}
+	if d.parent.Name == "" {
+		d.header.Previous = string(t.head.Name)
+	}
+	whole := false
+	err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+		if d.state = o.TakeState(string(d.name)); d.parent.Name != "" {
+			d.entries, whole = o.Log(string(d.parent.Name), string(d.name))
+		}
+		whole = (whole || d.parent.Name == "") && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
+		d.header.AgeMs = o.AgeMsAt(string(d.name))
+		s.header(c, d.header)
+	})
+	if err == nil && !whole {
+		return errTurnOver
+	}
+	return err
+}
+
+// header adds what a link says of the phase. That is the one at the cut, since any change of it ends the tenure.
+func (*Shipper) header(c *catalog.Catalog, h *wire.LinkHeader) {
+	if c.Chain().GetStage() == chainstate.Sealed {
+		h.SealedFor = c.Settings().GetStore()
+	}
+}
+
+// send writes the draft, and settles it.
+func (s *Shipper) send(ctx context.Context, v view, at site) error {
+	d := s.draft
+	if d.link.Name == "" {
+		link, err := at.PutLink(ctx, d.name, d.parent, d.header, d.entries)
+		if err != nil {
+			return s.lookAfter(ctx, at, err)
+		}
+		d.link, d.entries = link, nil
+	}
+	var first chain.Checkpoint
+	if s.turn.Load().needsCheckpoint {
+		if !isAgreed(v, d.count) {
+			return waiting{"a checkpoint waits for most replicas to have the same state", poll}
+		}
+		var err error
+		if first, err = at.PutCheckpoint(ctx, d.link, d.state); err != nil {
+			return s.lookAfter(ctx, at, err)
+		}
+	} else if d.state != nil {
+		s.unsaved.Store(&frozenLink{v.GetTenure(), d.count, d.link, d.state})
+	}
+	s.update(func(t *turn) {
+		t.mine, t.count, t.head, t.path = d.name, d.count, d.link, t.path.Then(d.link)
+		if d.state != nil {
+			t.checkpointMs = d.header.GetTimeMs()
+		}
+		if t.needsCheckpoint {
+			t.path, t.needsCheckpoint = t.path.From(first), false
+		}
+	})
+	s.draft, s.broken = nil, false
+	s.ballast.fit(d.link.Bytes)
+	return s.settle(ctx, v, at)
+}
+
+// lookAfter follows a write that failed. A store that takes none may still show that the turn is over.
+func (s *Shipper) lookAfter(ctx context.Context, at site, cause error) error {
+	if s.since(s.lookedAt) >= stuckRest {
+		if err := s.ownLook(ctx, at); s.turn.Load() == nil {
+			return errors.Join(cause, err)
+		}
+	}
+	return cause
+}
+
+// A storeClock gives the store's time without a request. Links are dated by it, so that no coordinator's clock matters.
+type storeClock struct{ theirs, askedAt time.Time }
+
+const (
+	setClockEvery = 10 * time.Minute
+	// A store tells the time in whole seconds, so a machine's clock that is this near is the better one.
+	nearEnough = 2 * time.Second
+)
+
+func (c storeClock) nowMs(env chores.Env) int64 {
+	return c.theirs.Add(env.Now().Sub(c.askedAt)).UnixMilli()
+}
+
+func (s *Shipper) setClock(ctx context.Context, at site) error {
+	if s.since(s.turn.Load().clock.askedAt) < setClockEvery {
+		return nil
+	}
+	theirs, err := at.store.Now(ctx, at.Prefix())
+	if err != nil {
+		return err
+	}
+	clock := storeClock{theirs, s.env.Now()}
+	if theirs.Sub(clock.askedAt).Abs() < nearEnough {
+		clock.theirs = clock.askedAt
+	}
+	s.update(func(t *turn) { t.clock = clock })
+	return nil
+}

@@ -1,0 +1,134 @@
+package shipper
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	// Status names this many stray or damaged objects.
+	shownFaults = 3
+	// Confirm waits this long for the replicas' digests.
+	agreementPatience = 5 * time.Second
+)
+
+// look is rule 2: a listing must show the turn's chain whole, with nothing after it.
+func (s *Shipper) look(ctx context.Context, at site, t *turn) (*chain.Listing, error) {
+	for mine := t.mine; ; {
+		listing, err := at.Look(ctx, t.path, mine)
+		// The turn may have written more since it was read.
+		now := s.turn.Load()
+		if !errors.Is(err, chain.ErrOvertaken) || now == nil || now.named.Claim() != mine.Claim() || listing.Last > now.named {
+			return listing, err
+		}
+		mine = listing.Last
+	}
+}
+
+func endsTurn(err error) bool {
+	return errors.Is(err, chain.ErrOvertaken) || errors.Is(err, chain.ErrBroken)
+}
+
+// ownLook is look for the chore that ships, which then goes back to rule 1 if it must.
+func (s *Shipper) ownLook(ctx context.Context, at site) error {
+	s.doubted.Store(false)
+	listing, err := s.look(ctx, at, s.turn.Load())
+	if listing == nil {
+		s.doubted.Store(true)
+		return err
+	}
+	s.lookedAt = s.env.Now()
+	s.noteFaults(listing)
+	if endsTurn(err) {
+		s.broken = s.broken || errors.Is(err, chain.ErrBroken)
+		s.endTurn()
+	}
+	return err
+}
+
+// settle looks, and logs that the turn's last link is settled.
+func (s *Shipper) settle(ctx context.Context, v view, at site) error {
+	if err := s.ownLook(ctx, at); err != nil {
+		return err
+	}
+	s.update(func(t *turn) { t.settled = t.count })
+	t := s.turn.Load()
+	if v.IsSettled(t.count) {
+		return nil
+	}
+	_, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: string(t.mine), Count: t.count}}})
+	return err
+}
+
+// ErrNoTurn means that the shipper has yet to settle a link, in its present turn, that has what a deletion rests on.
+var ErrNoTurn = errors.New(`the shard has not yet found the store to be its own: if this lasts, see "tamp status"`)
+
+// Look must pass just before each request that deletes. What is deleted must have been decided in a link that is
+// settled in the given state. Any chore may call it.
+func (s *Shipper) Look(ctx context.Context, decided chainstate.State) error {
+	v, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	t := s.turn.Load()
+	if t == nil || t.settled < max(1, decided.GetSettled()) || t.tenure != decided.GetTenure() || t.tenure != v.GetTenure() || !v.MayDelete() {
+		return ErrNoTurn
+	}
+	at, err := s.site(v)
+	if err == nil {
+		_, err = s.look(ctx, at, t)
+	}
+	if endsTurn(err) {
+		s.doubted.Store(true)
+	}
+	return err
+}
+
+// InTurn reports, without a request, whether the last look found the store to be the shard's own.
+func (s *Shipper) InTurn() bool {
+	t := s.turn.Load()
+	return t != nil && t.settled > 0 && !s.doubted.Load()
+}
+
+// Confirm settles all that the shard has applied, and waits until most replicas have had the same state since.
+// It returns the state to give to Look.
+func (s *Shipper) Confirm(ctx context.Context) (chainstate.State, error) {
+	asked, err := chores.LogChain(ctx, s.shard, s.id, &wire.ChainStep{Step: &wire.ChainStep_Want{Want: true}})
+	if err != nil {
+		return asked, err
+	}
+	for began := s.env.Now(); ; {
+		v, err := s.view(ctx)
+		if err != nil || v.GetTenure() == asked.GetTenure() && v.IsAgreed(asked.GetWanted()) {
+			return v.State, err
+		}
+		if s.since(began) > agreementPatience || !s.env.Sleep(ctx, poll) {
+			return v.State, errors.New("most of the shard's replicas have not shown the same state")
+		}
+	}
+}
+
+// isAgreed reports whether most replicas had one state at a link or later, be that settled or not.
+func isAgreed(v view, count uint64) bool { return v.GetAgreed().GetCount() >= count }
+
+func damaged(listing *chain.Listing) bool {
+	return slices.ContainsFunc(listing.Faults, func(f *chain.Fault) bool { return !errors.Is(f, chain.ErrStray) })
+}
+
+// noteFaults keeps a listing's stray and damaged objects for status.
+func (s *Shipper) noteFaults(listing *chain.Listing) {
+	var faults []string
+	for _, fault := range listing.Faults[:min(len(listing.Faults), shownFaults)] {
+		if faults = append(faults, fault.Error()); !slices.Contains(s.faults, fault.Error()) {
+			s.log.Warn("an object in the chain's folder is passed over", "object", fault.Path, "cause", fault.Cause)
+		}
+	}
+	s.faults = faults
+}

@@ -1,0 +1,241 @@
+// Package shipper saves a shard's log to the store as a chain of links, and so finds out whether the store is still the
+// shard's own. README.md has the rules.
+//
+// It runs where the shard leads, but nothing rests on that: each name is logged before it is written, and of two
+// shippers that each write and then list, at least one sees the other.
+package shipper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const (
+	// How often a leader asks its own replica for something to do. A promise waits this long before its link is cut.
+	poll = 100 * time.Millisecond
+	// The longest rest after a failure, and so about how soon a store that is back is used again.
+	maxRetryRest = 2 * time.Second
+	// Shard 0 writes a link at least this often, even when idle, so that a copy of the cluster soon finds itself out.
+	beat = 5 * time.Second
+)
+
+// Config has what a simulation varies, and what a takeover adds. No rule relies on a duration.
+type Config struct {
+	// Writer tells people who wrote a link.
+	Writer string
+	// IdleLook is how often a shard that writes no link looks at the store.
+	IdleLook time.Duration
+	// Watch is how long shard 0 waits after a cold start for a twin to write a link, and WaitForFirst how long the others wait for shard 0.
+	Watch, WaitForFirst time.Duration
+	// A checkpoint follows this much time, or this many links. The links and claims since one should fit one page of a listing.
+	CheckpointEvery time.Duration
+	CheckpointLinks int
+	// FilesAreThere fails unless the store has every file that the shard needs. It is asked before a turn in a store that is new
+	// to the shard, or has lost links.
+	FilesAreThere func(context.Context) error
+	// MayClaim, if it is set, is asked before each claim.
+	MayClaim func(context.Context) error
+}
+
+// DefaultConfig returns the durations of a real node.
+func DefaultConfig() Config {
+	return Config{IdleLook: 30 * time.Second, Watch: 2 * beat, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800}
+}
+
+// A Shard is a replica whose log can be shipped.
+type Shard interface {
+	chores.Shard
+	chores.Logger
+	// Outbox is Inspect, and shows what waits to be shipped too.
+	Outbox(context.Context, func(*catalog.Catalog, *outbox.Outbox)) error
+}
+
+// Store is what the shipper needs of an object store. The methods are those of s3store.Store.
+type Store interface {
+	chain.Store
+	Stat(ctx context.Context, path string) (size int64, err error)
+	Now(ctx context.Context, prefix string) (time.Time, error)
+	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
+	AbortMultipart(ctx context.Context, upload s3store.Multipart) error
+}
+
+// A Shipper works for one replica.
+type Shipper struct {
+	env     chores.Env
+	cfg     Config
+	genesis *tampv1.Genesis
+	id      uint32
+	shard   Shard
+	open    func(*tampv1.Store) (Store, error)
+	log     *slog.Logger
+
+	// Only the chore that ships stores a turn. Any other that doubts it asks that chore to look.
+	turn    atomic.Pointer[turn]
+	doubted atomic.Bool
+	// That chore hands a state to the one that saves checkpoints, and gets the checkpoint back.
+	unsaved atomic.Pointer[frozenLink]
+	saved   atomic.Pointer[chain.Checkpoint]
+
+	// The rest is that chore's own.
+	draft             *draft
+	start             start
+	ballast           ballast
+	cutAt, lookedAt   time.Time
+	askedAt, warnedAt time.Time
+	failures          int
+	// The store has been seen to lack part of the chain, so the next turn starts with a checkpoint.
+	broken bool
+	faults []string
+}
+
+// New returns a replica's shipper. It calls open for every use of the store.
+func New(env chores.Env, cfg Config, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (Store, error), log *slog.Logger) *Shipper {
+	return &Shipper{env: env, cfg: cfg, genesis: genesis, id: id, shard: shard, open: open, log: log}
+}
+
+// Chores returns the shipper's chores. A cluster without a store has none.
+func (s *Shipper) Chores() []chores.Chore {
+	if s.genesis.GetSettings().GetStore().GetEndpoint() == "" {
+		return nil
+	}
+	return []chores.Chore{
+		{Name: "shipping the log", Step: s.step, Idle: poll},
+		{Name: "saving a checkpoint", Step: s.saveCheckpoint, Idle: checkpointRest},
+		{Name: "trimming the chain", Step: (&trimmer{Shipper: s}).step, Idle: trimRest},
+	}
+}
+
+// A view is what the shipper takes from its replica.
+type view struct {
+	chainstate.State
+	settings         *tampv1.Settings
+	store            *tampv1.Store
+	changed, crowded bool
+}
+
+func (s *Shipper) view(ctx context.Context) (v view, err error) {
+	err = s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Changed(), o.Crowded()}
+	})
+	return v, err
+}
+
+func (v view) shipEvery() time.Duration {
+	return time.Duration(v.settings.GetShipEveryMs()) * time.Millisecond
+}
+
+// A site is a shard's chain in one store.
+type site struct {
+	chain.Folder
+	store Store
+}
+
+func (s *Shipper) site(v view) (site, error) {
+	store, err := s.open(v.store)
+	id := cmp.Or(v.GetId(), s.genesis.GetClusterId())
+	return site{chain.Folder{Env: s.env, Store: store, Root: v.settings.GetRoot(), ID: id, Shard: s.id}, store}, err
+}
+
+func (s *Shipper) since(t time.Time) time.Duration { return s.env.Now().Sub(t).Abs() }
+
+// logStep logs a step in a view's tenure, and returns the state after it.
+func (s *Shipper) logStep(ctx context.Context, v view, step *wire.ChainStep) (chainstate.State, error) {
+	step.Tenure = v.GetTenure()
+	return chores.LogChain(ctx, s.shard, s.id, step)
+}
+
+// A waiting says why a step could do nothing yet. It is shown in status, and is no failure.
+type waiting struct {
+	reason string
+	rest   time.Duration
+}
+
+func (w waiting) Error() string { return w.reason }
+
+// step rests by its own rule after a failure, since all that is committed meanwhile is at risk.
+func (s *Shipper) step(ctx context.Context) (time.Duration, error) {
+	v, err := s.view(ctx)
+	if err != nil {
+		return 0, err
+	}
+	failed, faults := s.failures > 0, s.faults
+	rest, trouble := poll, ""
+	if err = s.ship(ctx, v); errors.Is(err, s3store.ErrFull) {
+		err = errors.Join(err, s.makeRoom(ctx, v))
+	}
+	if wait, waits := errors.AsType[waiting](err); waits {
+		rest, trouble, s.failures = wait.rest, wait.reason, 1
+	} else if err != nil {
+		rest, trouble, s.failures = min(poll<<min(s.failures, 8), maxRetryRest), err.Error(), s.failures+1
+		s.warn(ctx, err)
+	} else if s.failures = 0; !failed && slices.Equal(faults, s.faults) {
+		return rest, nil
+	}
+	return rest, s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.Trouble, o.Faults = trouble, s.faults })
+}
+
+// warn passes over the first failures, which any change of leader brings.
+func (s *Shipper) warn(ctx context.Context, err error) {
+	if s.failures > 2 && ctx.Err() == nil && s.shard.Leads() && s.since(s.warnedAt) >= chores.WarningInterval {
+		s.warnedAt = s.env.Now()
+		s.log.Warn("the shard's log is not reaching the store; commits go on, and nothing is deleted", "error", err)
+	}
+}
+
+// ship does whatever is due.
+func (s *Shipper) ship(ctx context.Context, v view) error {
+	if t := s.turn.Load(); t != nil && (t.tenure != v.GetTenure() || !v.MayShip()) {
+		s.endTurn()
+	}
+	at, err := s.site(v)
+	if err != nil {
+		return err
+	}
+	s.reviewSiblings(ctx, v)
+	if s.turn.Load() == nil {
+		if !v.MayClaim() && v.Phase() != chainstate.Lost {
+			return nil
+		}
+		return s.beginTurn(ctx, v.GetTenure())
+	}
+	s.takeCheckpoint()
+	if s.draft == nil && s.linkIsDue(v) {
+		if err := s.cut(ctx, v, at); err != nil {
+			return err
+		}
+	}
+	switch {
+	case s.draft != nil:
+		return s.send(ctx, v, at)
+	case s.doubted.Load() || s.since(s.lookedAt) >= s.cfg.IdleLook || !v.IsSettled(s.turn.Load().count):
+		return s.settle(ctx, v, at)
+	}
+	return s.keepBallast(ctx, v, at)
+}
+
+func (s *Shipper) linkIsDue(v view) bool {
+	waited := s.since(s.cutAt)
+	switch {
+	case s.turn.Load().count == 0 || v.GetWanted() > v.GetNamed():
+		return true
+	case v.GetFull():
+		return false // What room there is goes to the links that let garbage be deleted.
+	case v.changed:
+		return waited >= v.shipEvery() || v.crowded
+	}
+	return s.id == catalog.ClusterShard && waited >= min(v.shipEvery(), beat)
+}

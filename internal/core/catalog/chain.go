@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A command that meets a passing phase is sent again after this long.
+const phaseRetryMs = 200
+
+// Chain returns what the shard knows of its chain. It never changes.
+func (c *Catalog) Chain() chainstate.State { return c.chain }
+
+// HasStore reports whether the shard has a chain. One that holds only metadata has none, and waits for no link.
+func (c *Catalog) HasStore() bool { return c.Settings().GetStore().GetEndpoint() != "" }
+
+// ChainStore returns the store that has the shard's chain and files. In a move that may not be the one of the settings.
+func (c *Catalog) ChainStore() *tampv1.Store {
+	return cmp.Or(c.chain.GetStore(), c.Settings().GetStore())
+}
+
+// Incarnations returns every incarnation that the shard has had, oldest first. It must not be changed.
+func (c *Catalog) Incarnations() []uint32 { return c.incarnations }
+
+// Activity changes with each command that this process applies, apart from those that chores log in an idle shard.
+// It is a hint for when to ship and sweep, and no part of the replicated state.
+func (c *Catalog) Activity() uint64 { return c.activity }
+
+// CutWantsCheckpoint reports whether the last entry named a link whose leader is to save the state.
+func (c *Catalog) CutWantsCheckpoint() bool { return c.cut.GetCheckpoint() }
+
+// wantLink asks for a link at once, and returns the count of the first that will have the entry being applied.
+func (c *Catalog) wantLink() uint64 {
+	c.chain = c.chain.Want()
+	return c.chain.GetWanted()
+}
+
+func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
+	before := c.chain
+	switch {
+	case !c.HasStore():
+	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
+	case step.GetWant() && !c.chain.MayShip() && c.chain.Phase() != chainstate.Migrating:
+		return c.refusalOfPhase()
+	default:
+		c.setChain(c.chain.Step(step))
+	}
+	if c.chain.GetNamed() != before.GetNamed() {
+		c.cut = step.GetCut()
+	}
+	if c.chain.GetSettled() != before.GetSettled() {
+		c.linkSettled(step.GetSettled())
+	}
+	return &wire.Outcome{Chain: c.chain.Chain}
+}
+
+// linkNamed ends the entry that names a link.
+func (c *Catalog) linkNamed(cut *wire.Cut) {
+	c.tagsAtCut(cut.GetName(), cut.GetParent(), cut.GetHead())
+	c.digestLink()
+}
+
+func (c *Catalog) linkSettled(link *wire.Settled) {
+	c.tagsAtSettle(link.GetName(), link.GetCount())
+}
+
+// enterPhase puts the shard in a phase that is neither Lost nor Halted.
+func (c *Catalog) enterPhase(phase tampv1.ChainPhase) { c.setChain(c.chain.Enter(phase)) }
+
+// setChain keeps the invariant that a shard which may not write has no open attempt, ingest or block, so no result need ask.
+func (c *Catalog) setChain(next chainstate.State) {
+	before := c.chain
+	c.chain = next
+	if before.MayWrite() && !next.MayWrite() {
+		c.endUploads()
+		c.epoch++
+	}
+	// The rival knows nothing of these pins.
+	if before.GetRival() == nil && next.GetRival() != nil {
+		for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
+			c.noteLost(l)
+			c.closeLease(l, lateVerdict)
+		}
+	}
+}
+
+// RefuseWrite returns why no table may change, or nil.
+func (c *Catalog) RefuseWrite() *wire.Outcome {
+	if c.chain.MayWrite() {
+		return nil
+	}
+	return c.refusalOfPhase()
+}
+
+// RefuseRead returns why no table may be listed, or nil.
+func (c *Catalog) RefuseRead() *wire.Outcome {
+	if c.chain.MayRead() {
+		return nil
+	}
+	return c.refusalOfPhase()
+}
+
+// RefuseInPhase returns the refusal of a command that the shard's phase does not allow, or nil.
+func (c *Catalog) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
+	switch cmd.GetOp().(type) {
+	case *wire.Command_Pin:
+		return c.RefuseRead()
+	case *wire.Command_BeginIngest, *wire.Command_TakeBlock, *wire.Command_SubmitJob, *wire.Command_CancelJob,
+		*wire.Command_CreateTable, *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CreateCredential,
+		*wire.Command_Import, *wire.Command_ReservePaths, *wire.Command_ReleaseUnneeded:
+		return c.RefuseWrite()
+	}
+	return nil
+}
+
+func (c *Catalog) refusalOfPhase() *wire.Outcome {
+	reason := DescribePhase(c.shard, c.chainStatus())
+	if phase := c.chain.Phase(); phase == chainstate.Lost || phase == chainstate.Halted || phase == chainstate.Copy {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+	}
+	return wire.Throttle(phaseRetryMs, "%s", reason)
+}
+
+// DescribePhase tells an operator why a shard does not do all its work, and what to do. It is empty for an open one.
+func DescribePhase(shard uint32, status *tampv1.ChainStatus) string {
+	const advice = `Use that cluster, or stop it and run "tamp takeover" on this one`
+	switch rival := status.GetRival(); status.GetPhase() {
+	case chainstate.Lost:
+		since := time.UnixMilli(int64(rival.GetSinceUnixMs())).UTC().Format(time.RFC3339)
+		return fmt.Sprintf("this cluster has lost its store: another copy of it (%s) has continued the history of shard %d since %s. %s", rival.GetWriter(), shard, since, advice)
+	case chainstate.Halted:
+		return fmt.Sprintf("this cluster has lost its store: another copy of it has continued the history of shard %d. %s", status.GetLostShards()[0], advice)
+	case chainstate.Copy:
+		return `the data folders are copies, so nothing is saved to the store or deleted from it. If the original can never run again, run "tamp takeover"`
+	case chainstate.Migrating:
+		return `nothing is saved to the store or deleted from it until the earlier release's records there have been read: see "tamp status"`
+	case chainstate.AwaitingTakeover:
+		return `after an override or a restore, the shard must first take over its history in the store: if this lasts, run "tamp takeover"`
+	case chainstate.Sealed:
+		return "the store is being moved"
+	case chainstate.Arriving:
+		return `after a move or a takeover, the shard must first save its state to the store: if this lasts, see "tamp status"`
+	case chainstate.Open:
+	}
+	return ""
+}
+
+// chainStatus is nil in a shard without a store.
+func (c *Catalog) chainStatus() *tampv1.ChainStatus {
+	if !c.HasStore() {
+		return nil
+	}
+	s := c.chain
+	return &tampv1.ChainStatus{
+		Phase: s.Phase(), Epoch: s.GetEpoch().GetNumber(), SettledLink: s.GetSettledName(),
+		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(),
+	}
+}
+
+// AwaitedLink returns the count of a link that must be settled before anyone hears an outcome, or 0.
+func (c *Catalog) AwaitedLink(cmd *wire.Command, outcome *wire.Outcome) uint64 {
+	if inherited := c.chain.GetInherited(); !c.chain.IsSettled(inherited) {
+		token, _ := cmd.Token()
+		kind := outcome.GetVerdict().GetKind()
+		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
+		if kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED && !c.issuedTokens().has(token.Counter) {
+			return inherited
+		}
+	}
+	if outcome.GetChain() != nil && cmd.GetChain().GetWant() {
+		return outcome.GetChain().GetWanted()
+	}
+	return 0
+}

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A cold start is a boot with no sync marker on any replica. The shard may then have come back from a power cut,
+// or be a copy of one that is still running and shares its store. It cannot tell which, so it begins an epoch, as a
+// takeover does. It skips a random range of tokens, which its twin is using or will use, and so overwrites none of the
+// twin's objects. And it sweeps only the uploads of the new epoch: an earlier one may hold rows that the twin acknowledged.
+//
+// A replica without a marker begins a new generation, with a random name, which stored messages call a life. The catalog
+// records these whenever a leader finds them changed, and a start is cold if none of them is the same as last time.
+
+// The least skip is two months of the busiest shard's tokens.
+const leastSkip, skipChoices = 1 << 40, 1 << 42
+
+// KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
+func (c *Catalog) KnowsLives(lives []uint64) bool {
+	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
+}
+
+// LastCounter returns the counter of the last token that the shard has issued.
+func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
+
+func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
+	cold := c.isColdStart(req.GetLives())
+	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: slices.Clone(req.GetLives())}
+	if cold {
+		// Their names are random, so they serve as the source of chance.
+		c.beginEpoch(mix(req.GetLives()...))
+	}
+	return &wire.Outcome{}
+}
+
+func (c *Catalog) isColdStart(lives []uint64) bool {
+	switch {
+	case c.starts == nil:
+		// A shard that has issued tokens but recorded none has just been upgraded. A rehearsal on a copy looks the same.
+		return c.lastCounter > 0
+	case c.starts.GetIncarnation() != c.Incarnation():
+		// A restore or an override has made all its paths new, and its takeover begins the epoch.
+		return false
+	}
+	return !slices.ContainsFunc(lives, func(life uint64) bool { return slices.Contains(c.starts.GetLives(), life) })
+}
+
+// beginEpoch follows a cold start or a takeover.
+func (c *Catalog) beginEpoch(random uint64) {
+	c.skipTokens(leastSkip + random%skipChoices)
+	c.chain = c.chain.BeginEpoch(c.lastCounter+1, random)
+	c.tagsAtEpoch()
+}
+
+// skipTokens skips whole pages of verdicts, and closes the rest of the current one, so that every page can fill and be forgotten.
+func (c *Catalog) skipTokens(count uint64) {
+	for c.lastCounter%verdictsPerPage != 0 {
+		c.lastCounter++
+		c.verdicts.record(c.lastCounter, lateVerdict, c.timeMs)
+	}
+	c.lastCounter += count - count%verdictsPerPage
+}
+
+// noteIngest follows the commit of an ingest. If its token is of an earlier epoch, a twin that still is in that epoch may
+// take the upload for an orphan, unless a settled link has shut the twin out. See AwaitedLink.
+func (c *Catalog) noteIngest(counter uint64) {
+	if counter < c.chain.GetEpoch().GetFirstCounter() && c.HasStore() {
+		c.chain = c.chain.Inherit()
+	}
+}
+
+// issuedTokens says which counters the shard has given out in this epoch.
+type issuedTokens struct{ first, last uint64 }
+
+func (c *Catalog) issuedTokens() issuedTokens {
+	return issuedTokens{max(1, c.chain.GetEpoch().GetFirstCounter()), c.lastCounter}
+}
+
+func (t issuedTokens) has(counter uint64) bool { return t.first <= counter && counter <= t.last }

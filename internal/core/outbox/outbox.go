@@ -1,0 +1,183 @@
+// Package outbox keeps the entries that a replica has applied and that no settled link has yet, for whichever replica leads.
+//
+// It is apart from Raft's log, which drops entries whenever it saves a snapshot, and whose indexes start again in a
+// restore. Nothing here is replicated or stored. A leader that lacks the entries since the head writes a checkpoint.
+package outbox
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/intact"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A node's outboxes hold this much together, while the store is down. Each may hold the least in any case.
+	nodeBytes, leastBytes = 512 << 20, 32 << 20
+	// This is roughly what an entry costs in memory beyond its data.
+	entryOverhead = 48
+)
+
+// An Outbox belongs to its shard's goroutine.
+type Outbox struct {
+	limit uint64
+	// The links that were named, from the last settled one on, and then what follows the last of them.
+	cut  []stretch
+	open stretch
+	// How many bytes the stretches keep.
+	kept uint64
+
+	// The catalog's counts, as of the last entry.
+	named, activity uint64
+	// The state at the last cut, if that asked for it and this replica led.
+	frozen io.WriterTo
+	// For status: why the shipper's last step failed, and some objects that it passes over.
+	Trouble string
+	Faults  []string
+}
+
+// A stretch is the entries after one cut, through the next.
+type stretch struct {
+	name  string
+	count uint64
+	ageMs int64
+	// Unless whole is set, entries is nil: some were never seen, or were too many.
+	whole   bool
+	entries []entry
+	bytes   uint64
+	// Whether a command did more than keep the chain, and when the first such was applied.
+	changed   bool
+	changedAt time.Duration
+}
+
+type entry struct {
+	data []byte
+	sum  uint64
+}
+
+// New returns the outbox of one of so many shards.
+func New(shards uint32) *Outbox {
+	return &Outbox{limit: max(leastBytes, nodeBytes/uint64(max(shards, 1)))}
+}
+
+// Reset follows the replacement of the catalog, and so of all that led up to it.
+func (o *Outbox) Reset(c *catalog.Catalog) {
+	*o = Outbox{limit: o.limit, named: c.Chain().GetNamed(), activity: c.Activity()}
+}
+
+// Applied takes each entry just after the catalog has applied it. The data must never change.
+func (o *Outbox) Applied(now time.Duration, data []byte, c *catalog.Catalog, leads bool) {
+	if !c.HasStore() {
+		return
+	}
+	if o.activity != c.Activity() && !o.open.changed {
+		o.open.changed, o.open.changedAt = true, now
+	}
+	o.activity = c.Activity()
+	o.keep(data)
+	chain := c.Chain()
+	if chain.GetNamed() != o.named {
+		o.named, o.open.name, o.open.count, o.open.ageMs = chain.GetNamed(), chain.LastNamed(), chain.GetNamed(), c.AgeMs()
+		o.cut, o.open, o.frozen = append(o.cut, o.open), stretch{whole: true}, nil
+		if leads && c.CutWantsCheckpoint() {
+			o.frozen = c.Freeze()
+		}
+	}
+	for len(o.cut) > 1 && chain.IsSettled(o.cut[1].count) {
+		o.drop(&o.cut[0])
+		o.cut = slices.Delete(o.cut, 0, 1)
+	}
+	if len(o.cut) > 0 && chain.IsSettled(o.cut[0].count) {
+		o.drop(&o.cut[0])
+		o.cut[0].bytes, o.cut[0].changed = 0, false
+	}
+}
+
+func (o *Outbox) keep(data []byte) {
+	o.open.bytes += uint64(len(data))
+	if !o.open.whole {
+		return
+	}
+	o.open.entries = append(o.open.entries, entry{data, xxhash.Sum64(data)})
+	if o.kept += uint64(len(data)) + entryOverhead; o.kept > o.limit {
+		for i := range o.cut {
+			o.drop(&o.cut[i])
+		}
+		o.drop(&o.open)
+	}
+}
+
+func (o *Outbox) drop(s *stretch) {
+	if s.whole {
+		o.kept -= s.bytes + entryOverhead*uint64(len(s.entries))
+	}
+	s.whole, s.entries = false, nil
+}
+
+// after returns the stretches that follow a link, if it is known and they are all whole.
+func (o *Outbox) after(name string) ([]stretch, bool) {
+	i := slices.IndexFunc(o.cut, func(s stretch) bool { return s.name == name })
+	return o.cut[i+1:], i >= 0 && !slices.ContainsFunc(o.cut[i+1:], func(s stretch) bool { return !s.whole })
+}
+
+// HasLogAfter reports whether a link that is cut now could have this parent.
+func (o *Outbox) HasLogAfter(parent string) bool {
+	_, whole := o.after(parent)
+	return whole && o.open.whole
+}
+
+// Log returns the entries after one link, through another. It fails if any is missing.
+func (o *Outbox) Log(parent, name string) (entries [][]byte, ok bool) {
+	stretches, whole := o.after(parent)
+	last := slices.IndexFunc(stretches, func(s stretch) bool { return s.name == name })
+	if !whole || last < 0 {
+		return nil, false
+	}
+	for _, s := range stretches[:last+1] {
+		for _, e := range s.entries {
+			intact.Check("an entry that waits to be shipped", xxhash.Sum64(e.data), e.sum)
+			entries = append(entries, e.data)
+		}
+	}
+	return entries, true
+}
+
+// TakeState returns, once, the state at the end of a link that was cut for a checkpoint. It may be nil.
+func (o *Outbox) TakeState(name string) (state io.WriterTo) {
+	if len(o.cut) > 0 && o.cut[len(o.cut)-1].name == name {
+		state, o.frozen = o.frozen, nil
+	}
+	return state
+}
+
+// AgeMsAt returns the age clock at the end of a link, or 0.
+func (o *Outbox) AgeMsAt(name string) int64 {
+	if i := slices.IndexFunc(o.cut, func(s stretch) bool { return s.name == name }); i >= 0 {
+		return o.cut[i].ageMs
+	}
+	return 0
+}
+
+// Changed reports whether anything since the last cut is worth a link.
+func (o *Outbox) Changed() bool { return o.open.changed }
+
+// Crowded reports whether a link should leave early, before entries have to be dropped.
+func (o *Outbox) Crowded() bool { return o.kept > o.limit/4 }
+
+// Describe adds to a status how much is not yet in the store.
+func (o *Outbox) Describe(now time.Duration, status *tampv1.ChainStatus) {
+	status.Trouble, status.Faults = o.Trouble, o.Faults
+	for _, s := range append(slices.Clip(o.cut), o.open) {
+		if s.changed && status.UnsettledMs == 0 {
+			status.UnsettledMs = max(1, uint64((now - s.changedAt).Milliseconds()))
+		}
+		if status.UnsettledMs > 0 {
+			status.UnsettledBytes += s.bytes
+		}
+	}
+}

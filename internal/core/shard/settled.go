@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	// A request to settle is refused after this long, so that its caller hears why.
+	settlePatience = 20 * time.Second
+	// A leader withholds this many answers at most. Beyond that a caller gets none, and asks again.
+	maxWithheld = 1 << 16
+)
+
+// A withheld answer waits for a link to be settled.
+type withheld struct {
+	request
+	outcome      *wire.Outcome
+	link, tenure uint64
+	since        time.Duration
+}
+
+// withhold reports whether an outcome must wait, and if so takes it over.
+func (l *leader) withhold(r request, outcome *wire.Outcome) bool {
+	link := l.catalog.AwaitedLink(r.command, outcome)
+	if l.catalog.Chain().IsSettled(link) {
+		return false
+	}
+	if len(l.withheld) < maxWithheld {
+		l.withheld = append(l.withheld, withheld{r, outcome, link, l.catalog.Chain().GetTenure(), l.now})
+	} else if r.door == r.link.door {
+		r.link.pending.Remove(r.id)
+	}
+	return true
+}
+
+// releaseWithheld is called at each tick, and after each step of the chain.
+func (l *leader) releaseWithheld() {
+	waiting, chain := l.withheld, l.catalog.Chain()
+	l.withheld = nil
+	var again []request
+	waiting = slices.DeleteFunc(waiting, func(w withheld) bool {
+		settling := w.command.GetChain() != nil
+		switch {
+		case w.tenure != chain.GetTenure():
+			// The log that it waited in may have been replaced.
+			again = append(again, w.request)
+		case chain.IsSettled(w.link):
+			l.deliver(w.request, w.outcome)
+		case settling && chain.Phase() == chainstate.Lost:
+			l.deliver(w.request, l.catalog.RefuseWrite())
+		case settling && l.now-w.since >= settlePatience:
+			l.deliver(w.request, wire.Throttle(shortageRetryMs, "the change is not yet saved to the store: %s", cmp.Or(l.outbox.Trouble, `see "tamp status"`)))
+		default:
+			return false
+		}
+		return true
+	})
+	l.withheld = waiting
+	for _, r := range again {
+		l.take(r)
+	}
+}
