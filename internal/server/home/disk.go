@@ -3,6 +3,7 @@ package home
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -11,23 +12,44 @@ import (
 // blockDevices is where Linux describes each disk, by its numbers.
 var blockDevices = "/sys/dev/block"
 
-// diskOf returns the name that a file's disk gives itself, or "". It stays the same when the disk moves to another machine.
-func diskOf(path string) string {
+// nameFiles are those in which a device may name itself, best first. They are for the device mapper, an NVMe namespace,
+// virtio and SCSI. The last names an NVMe controller, which many disks of a cloud have alike.
+var nameFiles = []string{"dm/uuid", "wwid", "serial", "device/wwid", "device/serial"}
+
+// disksOf describes the device that has a file, and each that this is made of, since a logical volume keeps its name
+// in a snapshot. It returns the best name of each, which stays the same on another machine, and all their names.
+func disksOf(path string) (best, all []string) {
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {
-		return ""
+		return nil, nil
 	}
 	device := uint64(stat.Dev) //nolint:unconvert,nolintlint // Its type depends on the system.
-	folder := fmt.Sprintf("%s/%d:%d/", blockDevices, unix.Major(device), unix.Minor(device))
-	// The folder is a link, and a partition's target lies inside its disk's.
-	if _, err := os.Stat(folder + "partition"); err == nil {
-		folder += "../"
-	}
-	// These are for the device mapper, virtio, NVMe and SCSI.
-	for _, file := range []string{"dm/uuid", "serial", "device/serial", "device/wwid"} {
-		if name, _ := os.ReadFile(folder + file); strings.TrimSpace(string(name)) != "" {
-			return strings.TrimSpace(string(name))
+	links := []string{fmt.Sprintf("%s/%d:%d", blockDevices, unix.Major(device), unix.Minor(device))}
+	for i := 0; i < len(links); i++ {
+		folder, err := filepath.EvalSymlinks(links[i])
+		if err != nil {
+			continue
+		}
+		if _, err := os.Stat(filepath.Join(folder, "partition")); err == nil {
+			folder = filepath.Dir(folder)
+		}
+		if names := namesIn(folder); len(names) > 0 {
+			best, all = append(best, names[0]), append(all, names...)
+		}
+		parts, _ := os.ReadDir(filepath.Join(folder, "slaves")) // A plain disk may have no such folder.
+		for _, part := range parts {
+			links = append(links, filepath.Join(folder, "slaves", part.Name()))
 		}
 	}
-	return ""
+	return best, all
+}
+
+func namesIn(folder string) (names []string) {
+	for _, file := range nameFiles {
+		text, _ := os.ReadFile(filepath.Join(folder, file))
+		if name := strings.TrimSpace(string(text)); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -1,5 +1,5 @@
 // Package home tells a data folder from a copy of it. The folder has a file that describes itself: when the file system
-// made it, or else its inode, and which disk it is on. No tool that copies files keeps the first, and a volume that is
+// made it, or else its inode, and which disks it is on. No tool that copies files keeps the first, and a volume that is
 // made from an image is another disk.
 package home
 
@@ -25,11 +25,12 @@ func IsCopy(dir string) bool {
 	if err != nil {
 		return timesShowCopy(dir)
 	}
-	birth, disk, _ := strings.Cut(string(said), "\n")
+	lines := strings.Split(string(said), "\n")
 	birthNow, _ := describe(path)
 	// A container may hide the disk's name in one start and show it in another.
-	diskNow := diskOf(path)
-	return birth != birthNow || disk != "" && diskNow != "" && disk != diskNow
+	_, names := disksOf(path)
+	gone := func(disk string) bool { return disk != "" && !slices.Contains(names, disk) }
+	return lines[0] != birthNow || len(names) > 0 && slices.ContainsFunc(lines[1:], gone)
 }
 
 // timesShowCopy judges a folder of an earlier release, which left no such file. If a copy keeps the files' times, they
@@ -68,7 +69,8 @@ func Remember(dir string) error { return write(dir, func(string) string { return
 func Settle(dir string) error {
 	return write(dir, func(path string) string {
 		birth, _ := describe(path)
-		return birth + "\n" + diskOf(path)
+		disks, _ := disksOf(path)
+		return birth + "\n" + strings.Join(disks, "\n")
 	})
 }
 

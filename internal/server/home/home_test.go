@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"testing/fstest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,25 +68,65 @@ func TestACopyThatKeepsNoTimesIsKnownByThat(t *testing.T) {
 	}
 }
 
-// onDisk makes a folder's device a partition of a disk that has this serial number.
-func onDisk(t *testing.T, dir, serial string) {
+// onDisk makes a folder's device the one in the folder "disk/top" of these files. A text that starts with ".." is a link.
+func onDisk(t *testing.T, dir string, files map[string]string) {
 	var stat unix.Stat_t
 	must(t, unix.Stat(dir, &stat))
-	devices, disk, before := t.TempDir(), t.TempDir(), blockDevices
-	must(t, os.CopyFS(disk, fstest.MapFS{"p1/partition": {}, "device/serial": {Data: []byte(serial + "\n")}}))
+	devices, disks, before := t.TempDir(), t.TempDir(), blockDevices
+	for name, text := range files {
+		path := filepath.Join(disks, name)
+		must(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		if strings.HasPrefix(text, "..") {
+			must(t, os.Symlink(text, path))
+		} else {
+			must(t, os.WriteFile(path, []byte(text+"\n"), 0o600))
+		}
+	}
 	device := uint64(stat.Dev) //nolint:unconvert,nolintlint // Its type depends on the system.
-	must(t, os.Symlink(filepath.Join(disk, "p1"), fmt.Sprintf("%s/%d:%d", devices, unix.Major(device), unix.Minor(device))))
+	must(t, os.Symlink(filepath.Join(disks, "disk/top"), fmt.Sprintf("%s/%d:%d", devices, unix.Major(device), unix.Minor(device))))
 	blockDevices = devices
 	t.Cleanup(func() { blockDevices = before })
 }
 
+// In each kind of disk, VOLUME stands for what differs in a snapshot.
+var disks = map[string]map[string]string{
+	"a partition":         {"disk/top/partition": "1", "disk/device/serial": "VOLUME"},
+	"a shared controller": {"disk/top/device/serial": "nvme_card-pd", "disk/top/wwid": "VOLUME"},
+	"a logical volume": {
+		"disk/top/dm/uuid": "CRYPT-1", "disk/top/slaves/dm-0": "../../../lvm",
+		"lvm/dm/uuid": "LVM-1", "lvm/slaves/sda1": "../../sda/sda1", "sda/sda1/partition": "1", "sda/device/wwid": "VOLUME",
+	},
+}
+
+func ofVolume(files map[string]string, volume string) map[string]string {
+	named := map[string]string{}
+	for name, text := range files {
+		named[name] = strings.ReplaceAll(text, "VOLUME", volume)
+	}
+	return named
+}
+
 func TestAnImageOnAnotherDiskIsACopy(t *testing.T) {
-	dir := t.TempDir()
-	onDisk(t, dir, "vol1")
-	must(t, Settle(dir))
-	for serial, want := range map[string]bool{"vol1": false, "": false, "vol2": true} {
-		if onDisk(t, dir, serial); IsCopy(dir) != want {
-			t.Errorf("the disk %q gives %t", serial, !want)
+	for kind, files := range disks {
+		dir := t.TempDir()
+		onDisk(t, dir, ofVolume(files, "vol1"))
+		must(t, Settle(dir))
+		for volume, want := range map[string]bool{"vol1": false, "vol2": true} {
+			if onDisk(t, dir, ofVolume(files, volume)); IsCopy(dir) != want {
+				t.Errorf("%s: the disk %q gives %t", kind, volume, !want)
+			}
 		}
+		if onDisk(t, dir, nil); IsCopy(dir) {
+			t.Errorf("%s: a disk whose name is hidden is a copy", kind)
+		}
+	}
+}
+
+func TestAFolderThatKnowsOnlyItsControllerIsNoCopy(t *testing.T) {
+	dir := t.TempDir()
+	onDisk(t, dir, map[string]string{"disk/top/device/serial": "nvme_card-pd"})
+	must(t, Settle(dir))
+	if onDisk(t, dir, disks["a shared controller"]); IsCopy(dir) {
+		t.Error("a folder that the third release settled is a copy")
 	}
 }
