@@ -6,6 +6,9 @@ package python_test
 import (
 	"os"
 	"os/exec"
+	"path"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +25,38 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// Each file has a cluster of its own, so that several can run at once.
 func TestPackage(t *testing.T) {
+	// Asking pytest finds every file that it would run by itself.
+	out, err := pytest(t, "--collect-only", "tests").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	var files []string
+	for _, match := range collected.FindAllSubmatch(out, -1) {
+		files = append(files, string(match[1]))
+	}
+	if len(files) == 0 {
+		t.Fatalf("pytest found no tests:\n%s", out)
+	}
+	clusters := make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
+	for _, file := range slices.Compact(files) {
+		t.Run(path.Base(file), func(t *testing.T) {
+			t.Parallel()
+			clusters <- struct{}{}
+			defer func() { <-clusters }()
+			runFile(t, file)
+		})
+	}
+}
+
+var collected = regexp.MustCompile(`(?m)^(\S+\.py)::`)
+
+func pytest(t *testing.T, args ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), "python3", append([]string{"-m", "pytest", "-q", "--tb=short", "-p", "no:cacheprovider"}, args...)...)
+}
+
+func runFile(t *testing.T, file string) {
 	cluster, err := local.Start(t.Context(), local.Config{TLS: true, Shards: 1, Workers: 1, Settings: &tampv1.Settings{LeaseMs: 5000}})
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +66,7 @@ func TestPackage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cmd := exec.CommandContext(t.Context(), "python3", "-m", "pytest", "-q", "--tb=short", "-p", "no:cacheprovider", "tests")
+	cmd := pytest(t, "--durations=3", file)
 	cmd.Env = slices.Concat(os.Environ(), cluster.Credentials.Env(), []string{
 		"RUN_AS_TAMP=" + self, "AWS_EC2_METADATA_DISABLED=true", "TAMP_CLUSTER=" + strings.Join(cluster.Addresses(), ","),
 		"TAMP_CREDENTIAL=" + cluster.Admin.Credential, "TAMP_CA=" + cluster.Admin.CA,
