@@ -8,6 +8,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -41,7 +42,7 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	flags.BoolVar(&o.race, "race", false, "as in go test")
 	flags.BoolVar(&o.short, "short", false, "as in go test")
 	flags.StringVar(&o.tags, "tags", "", "as in go test")
-	flags.IntVar(&o.parallel, "parallel", runtime.GOMAXPROCS(0), "as in go test, for the subtests of each test")
+	flags.IntVar(&o.parallel, "parallel", min(runtime.GOMAXPROCS(0), 8), "as in go test, for the subtests of each test")
 	flags.StringVar(&o.run, "run", ".", "run only the top-level tests that match this")
 	flags.BoolVar(&o.verbose, "v", false, "print the output of tests that pass too")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "fail a test that takes longer")
@@ -49,6 +50,9 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	flags.StringVar(&o.times, "times", defaultTimes(), "the folder that remembers how long each test took")
 	if err := flags.Parse(args); err != nil {
 		return err
+	}
+	if flags.NArg() == 0 {
+		return errors.New("name the packages to test, such as ./client")
 	}
 	dir, err := os.MkdirTemp("", "spread")
 	if err != nil {
