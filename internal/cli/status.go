@@ -129,20 +129,16 @@ func printMembers(g *grid, s *tampv1.ClusterStatus) {
 }
 
 func printTotals(g *grid, s *tampv1.ClusterStatus) {
-	t := s.Totals
 	g.row()
 	if s.Tables != "" {
 		g.row("Limit", fmt.Sprintf("only tables that start with %q are listed; the totals are of the whole cluster", s.Tables))
 	}
-	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file")+", "+byteSize(t.Bytes).String())
-	g.row("Backlog", describeBacklog(t))
-	if t.ReadyJobs > 0 {
-		g.row("Ready", fmt.Sprintf("about %s, of %v, for any free slot", plural(t.ReadyJobs, "job"), byteSize(t.ReadyBytes)))
+	if s.UnknownShards > 0 {
+		g.row("Catalog", "unknown, without a recovered replica of "+plural(uint64(s.UnknownShards), "shard"))
+	} else {
+		printCatalog(g, s.Totals, s.UncountedShards == 0)
 	}
-	g.row("Jobs", fmt.Sprintf("%s running, %s waiting, %s committed, %s a second",
-		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
-	g.row("Garbage", describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes))
 	printBackupAge(g, s)
 	if len(s.Members) > 1 {
 		g.row("Balancer", s.Balancer.GetSummary())
@@ -153,6 +149,22 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	if s.Upgrade != "" {
 		g.row("Upgrade", s.Upgrade)
 	}
+}
+
+// printCatalog leaves out what only leaders know, unless they have all counted it.
+func printCatalog(g *grid, t *tampv1.ShardStatus, counted bool) {
+	size, backlog, garbage := "size unknown", plural(t.BacklogRuns, "run"), describeGarbage(t.GarbageFiles, 0, 0)
+	if counted {
+		size, backlog, garbage = byteSize(t.Bytes).String(), describeBacklog(t), describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes)
+	}
+	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file")+", "+size)
+	g.row("Backlog", backlog)
+	if counted && t.ReadyJobs > 0 {
+		g.row("Ready", fmt.Sprintf("about %s, of %v, for any free slot", plural(t.ReadyJobs, "job"), byteSize(t.ReadyBytes)))
+	}
+	g.row("Jobs", fmt.Sprintf("%s running, %s waiting, %s committed, %s a second",
+		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
+	g.row("Garbage", garbage)
 }
 
 func describeGarbage(files, bytes, backupBytes uint64) string {
@@ -170,7 +182,7 @@ func describeBacklog(t *tampv1.ShardStatus) string {
 	text, resting := plural(t.BacklogRuns, "run"), min(t.RestingBacklogRuns, t.BacklogRuns)
 	merging := t.BacklogRuns - resting
 	if resting > 0 {
-		text += fmt.Sprintf(" (%s paused or resting)", count(resting))
+		text += fmt.Sprintf(" (%s paused, resting or with no worker)", count(resting))
 	}
 	switch drain := t.DrainPerSecond; {
 	case drain < 0 && t.BacklogRuns > 0:

@@ -20,7 +20,7 @@ const (
 
 // Detail gathers the larger part of the status, and diagnoses a table if one is named. It is nil before init.
 // A part that a stuck loop does not give is left unset.
-func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
+func (n *Node) Detail(ctx context.Context, table string, pools ...string) *tampv1.NodeDetail {
 	m := n.member.Load()
 	if m == nil {
 		return nil
@@ -34,7 +34,7 @@ func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
 	var asking sync.WaitGroup
 	for i, h := range hosted {
 		asking.Go(func() {
-			if h.isLoaded() && h.call(ctx, func(now time.Duration) { parts[i] = h.shard.Detail(now, table) }) == nil {
+			if h.isLoaded() && h.call(ctx, func(now time.Duration) { parts[i] = h.shard.Detail(now, table, pools...) }) == nil {
 				h.detail.Store(parts[i])
 			}
 		})
@@ -55,6 +55,7 @@ func (n *Node) Detail(ctx context.Context, table string) *tampv1.NodeDetail {
 		histogram.Merge(detail.BatchCommands, last.GetBatchCommands())
 		histogram.Merge(detail.StartDelaySeconds, last.GetStartDelaySeconds())
 		detail.WorstTables = append(detail.WorstTables, parts[i].GetWorstTables()...)
+		detail.Backlogs = append(detail.Backlogs, parts[i].GetBacklogs()...)
 		if d := parts[i].GetDiagnosis(); d != nil {
 			detail.Diagnosis = d
 		}

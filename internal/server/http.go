@@ -32,8 +32,10 @@ func newHandler(n *node.Node, service *api.Service, self grpc.ClientConnInterfac
 	mux.Handle("GET /healthz", probe(n.Stuck))
 	mux.Handle("GET /readyz", probe(service.Unfit))
 	mux.Handle("GET /metrics", metrics.Handler(func() *tampv1.NodeStatus {
+		// The detail comes first, since asking for it counts the sizes.
+		detail := n.Detail(context.Background(), "")
 		status := service.NodeStatus()
-		status.Detail = n.Detail(context.Background(), "")
+		status.Detail = detail
 		return status
 	}))
 	// pprof.Cmdline is left out, since a command line may name secrets.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -9,7 +10,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Jobs describes up to limit jobs of a table, or of all tables if it is nil, oldest first.
+// Jobs describes up to limit jobs of a table, or of all tables if it is nil: the oldest, or of failing ones the worst.
 // It also reports whether there are more. The sequence unpacks their inputs, so read it off the loop.
 func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
 	jobs := iter.Seq[*Job](c.eachJob)
@@ -21,7 +22,13 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 	case t != nil:
 		jobs = slices.Values(t.jobList)
 	}
-	chosen := oldestJobs(withPrefix(jobs, filter.GetPrefix()), filter.GetBuild(), limit+1, filter.GetFailing())
+	order := byJobID
+	if filter.GetFailing() {
+		order = func(a, b *Job) int {
+			return cmp.Or(cmp.Compare(gravity(b.Trouble.GetQuarantined(), b.Trouble.GetFailures()), gravity(a.Trouble.GetQuarantined(), a.Trouble.GetFailures())), byJobID(a, b))
+		}
+	}
+	chosen := firstJobs(withPrefix(jobs, filter.GetPrefix()), filter.GetBuild(), limit+1, order)
 	found := make([]func() *tampv1.JobStatus, min(limit, len(chosen)))
 	for i := range found {
 		found[i] = chosen[i].status()
@@ -49,30 +56,40 @@ func (c *Catalog) eachJob(yield func(*Job) bool) {
 	}
 }
 
-// oldestJobs returns the first n jobs of a build, or of any if that is "". It looks at each job once and
-// sorts few, since an index by id would cost every job something for the sake of a rare question.
-func oldestJobs(jobs iter.Seq[*Job], build string, n int, inOrder bool) []*Job {
-	var oldest []*Job
-	bar := JobID(math.MaxUint64)
+// WorstFirst orders failing jobs as Jobs does.
+func WorstFirst(a, b *tampv1.JobStatus) int {
+	const quarantined = tampv1.JobState_JOB_STATE_QUARANTINED
+	return cmp.Compare(gravity(b.GetState() == quarantined, b.GetFailures()), gravity(a.GetState() == quarantined, a.GetFailures()))
+}
+
+func gravity(quarantined bool, failures uint32) uint64 {
+	if quarantined {
+		return math.MaxUint64
+	}
+	return uint64(failures)
+}
+
+// firstJobs returns the first n jobs of a build, or of any if that is "". It looks at each job once and
+// sorts few, since an index would cost every job something for the sake of a rare question.
+func firstJobs(jobs iter.Seq[*Job], build string, n int, order func(a, b *Job) int) []*Job {
+	var first []*Job
+	var bar *Job
 	cut := func() {
-		slices.SortFunc(oldest, byJobID)
-		if len(oldest) >= n {
-			oldest, bar = oldest[:n], oldest[n-1].ID
+		slices.SortFunc(first, order)
+		if len(first) >= n {
+			first, bar = first[:n], first[n-1]
 		}
 	}
 	for j := range jobs {
-		if j.ID > bar || build != "" && build != j.build {
+		if bar != nil && order(j, bar) > 0 || build != "" && build != j.build {
 			continue
 		}
-		oldest = append(oldest, j)
-		if len(oldest) == 2*n {
+		if first = append(first, j); len(first) == 2*n {
 			cut()
-		} else if inOrder && len(oldest) == n {
-			break
 		}
 	}
 	cut()
-	return oldest
+	return first
 }
 
 // withPrefix leaves out the jobs of tables whose names do not start with a prefix.

@@ -17,6 +17,13 @@ type census struct {
 	mergingPaused, deletingPaused uint64
 	restingRuns                   uint64
 	sizes                         *tampv1.ShardStatus
+	merging                       []mergingTable
+}
+
+type mergingTable struct {
+	spec  *tampv1.TableSpec
+	runs  uint64
+	ready bool
 }
 
 func (s *Shard) takeCensus(now time.Duration) {
@@ -41,14 +48,40 @@ func (s *Shard) takeCensus(now time.Duration) {
 			continue
 		}
 		jobs, _, quarantined := t.JobCounts()
-		if !t.Merging() || jobs == quarantined && !s.dispatcher.Queued(t) {
+		if ready := s.dispatcher.Queued(t); !t.Merging() || jobs == quarantined && !ready {
 			c.restingRuns += t.Backlog()
+		} else {
+			c.merging = append(c.merging, mergingTable{t.Spec(), t.Backlog(), ready})
 		}
 	}
 	s.census = c
 }
 
+// backlogs sums the tables that are merging, by their format and by the longest pool that their names start with.
+func (c *census) backlogs(shard uint32, pools []string) (backlogs []*tampv1.Backlog) {
+	isPool, longest := map[string]bool{"": true}, 0
+	for _, pool := range pools {
+		isPool[pool], longest = true, max(longest, len(pool))
+	}
+	sums := map[[2]string]*tampv1.Backlog{}
+	for _, t := range c.merging {
+		pool := t.spec.GetName()[:min(longest, len(t.spec.GetName()))]
+		for !isPool[pool] {
+			pool = pool[:len(pool)-1]
+		}
+		key := [2]string{t.spec.GetFormat(), pool}
+		if sums[key] == nil {
+			sums[key] = &tampv1.Backlog{Shard: shard, Format: t.spec.GetFormat(), Pool: pool}
+			backlogs = append(backlogs, sums[key])
+		}
+		sums[key].Runs += t.runs
+		sums[key].Ready = sums[key].Ready || t.ready
+	}
+	return backlogs
+}
+
 func (c *census) describe(status *tampv1.ShardStatus) {
+	status.Counted = c.sizes != nil
 	status.MergingPausedTables, status.DeletingPausedTables, status.RestingBacklogRuns = c.mergingPaused, c.deletingPaused, c.restingRuns
 	status.Bytes, status.OverlaidRows = c.sizes.GetBytes(), c.sizes.GetOverlaidRows()
 	status.GarbageBytes, status.BackupBytes = c.sizes.GetGarbageBytes(), c.sizes.GetBackupBytes()

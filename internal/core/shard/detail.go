@@ -10,13 +10,15 @@ import (
 )
 
 // Detail returns this replica's part of a node's detail, with a diagnosis if it leads and has the table.
-func (s *Shard) Detail(now time.Duration, table string) *tampv1.NodeDetail {
+func (s *Shard) Detail(now time.Duration, table string, pools ...string) *tampv1.NodeDetail {
 	detail := &tampv1.NodeDetail{BatchCommands: s.batches.Message(), StartDelaySeconds: s.startDelays.Message()}
 	if s.leader == nil {
+		s.census = census{}
 		return detail
 	}
 	detail.WorstTables = s.catalog.Worst()
 	s.takeCensus(now)
+	detail.Backlogs = s.census.backlogs(s.cfg.Shard, pools)
 	if table != "" && rules.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {
 		detail.Diagnosis = &tampv1.Diagnosis{} // Left empty, it says that there is no such table.
 	}

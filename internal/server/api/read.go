@@ -106,14 +106,14 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 	if req.Limit > maxJobs {
 		return nil, badRequest(fmt.Errorf("the limit is %d jobs, and may be at most %d", req.Limit, maxJobs))
 	}
-	list := jobList{limit: int(cmp.Or(req.Limit, defaultJobs))}
+	list := jobList{limit: int(cmp.Or(req.Limit, defaultJobs)), ranked: req.Failing}
 	r := read[tampv1.ListJobsResponse]{
 		method: tampv1.Tamp_ListJobs_FullMethodName, request: req,
 		local: func(shard uint32) (err error) {
 			var jobs iter.Seq[*tampv1.JobStatus]
 			var more bool
 			describe := func(c *catalog.Catalog, t *catalog.Table) {
-				jobs, more = c.Jobs(t, req, list.limit-len(list.Jobs))
+				jobs, more = c.Jobs(t, req, list.room())
 			}
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)
@@ -136,19 +136,40 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 // jobList joins the shards' answers, up to a count and a size.
 type jobList struct {
 	tampv1.ListJobsResponse
-	limit, bytes int
+	limit int
+	// In a ranked list, a later shard's jobs may displace an earlier one's.
+	ranked bool
+}
+
+// room returns how many of the next shard's jobs may be listed.
+func (l *jobList) room() int {
+	if l.ranked {
+		return l.limit
+	}
+	return l.limit - len(l.Jobs)
 }
 
 func (l *jobList) add(jobs iter.Seq[*tampv1.JobStatus], more bool) {
 	l.More = l.More || more
-	for job := range jobs {
-		l.bytes += job.SizeVT()
-		if len(l.Jobs) == l.limit || l.bytes > maxJobsBytes && len(l.Jobs) > 0 {
-			l.More = true
-			return
-		}
-		l.Jobs = append(l.Jobs, job)
+	l.Jobs = append(l.Jobs, l.fit(jobs)...)
+	if l.ranked {
+		slices.SortStableFunc(l.Jobs, catalog.WorstFirst)
 	}
+	l.Jobs = l.fit(slices.Values(l.Jobs))
+}
+
+// fit returns the first jobs, as many as one answer holds.
+func (l *jobList) fit(jobs iter.Seq[*tampv1.JobStatus]) (fitting []*tampv1.JobStatus) {
+	bytes := 0
+	for job := range jobs {
+		bytes += job.SizeVT()
+		if len(fitting) == l.limit || bytes > maxJobsBytes && len(fitting) > 0 {
+			l.More = true
+			break
+		}
+		fitting = append(fitting, job)
+	}
+	return fitting
 }
 
 // readShard runs f on the shard's loop, once this replica has everything acknowledged so far.

@@ -45,7 +45,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 	// The detail comes first, since asking for it refreshes some of the shards' figures.
 	var detail *tampv1.NodeDetail
 	if req.Detail {
-		detail = s.node.Detail(ctx, req.Table)
+		detail = s.node.Detail(ctx, req.Table, req.Pools...)
 	}
 	own := s.NodeStatus()
 	own.CopiedFolder, own.UnixMs = s.CopiedFolder.Load(), time.Now().UnixMilli()
@@ -81,7 +81,11 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 		gathering.Go(func() { worst = s.worstWithin(ctx, prefix) })
 	}
 	placement := s.node.Placement()
-	members := s.askMembers(ctx, placement, &tampv1.StatusRequest{Detail: true, Table: req.Table})
+	question := &tampv1.StatusRequest{Detail: true, Table: req.Table}
+	members := s.askMembers(ctx, placement, question)
+	if question.Pools = overview.Pools(members); len(question.Pools) > 0 {
+		s.askAgain(ctx, placement, members, question)
+	}
 	for _, member := range members {
 		overview.Confine(member.Status, prefix)
 	}
@@ -90,6 +94,7 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, err.Error())
 	}
 	cluster.Id = s.node.ID()
+	s.watch.history.SteadyDrain(time.Now(), cluster)
 	gathering.Wait()
 	if req.HistoryAfterMs != nil {
 		cluster.History = s.watch.history.After(placement, *req.HistoryAfterMs)
@@ -112,6 +117,17 @@ func (s *Service) askMembers(ctx context.Context, placement *tampv1.Placement, r
 	}
 	asking.Wait()
 	return members
+}
+
+// askAgain replaces the answers of the members that gave one.
+func (s *Service) askAgain(ctx context.Context, placement *tampv1.Placement, members []*tampv1.MemberStatus, req *tampv1.StatusRequest) {
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if m.Status != nil {
+			asking.Go(func() { members[i] = s.askMember(ctx, placement.Member(m.Id), req) })
+		}
+	}
+	asking.Wait()
 }
 
 func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.StatusRequest) *tampv1.MemberStatus {

@@ -97,7 +97,7 @@ func TestAnOperatorFindsWhyATableIsStuck(t *testing.T) {
 	b.await("#summary", "4 of 4 members up", "3 shards")
 	b.await("#members .badge.tone-accent", "leads", "0", "1", "2")
 	b.await("#plots .reading", backlog)
-	b.await("#plots .note", "all paused or resting")
+	b.await("#plots .note", "all paused, resting or with no worker")
 	b.await("#summary", "1 warning")
 	b.await("#alerts", "Merging is paused: 1 table of 1")
 	b.await("#totals", "Write amplification1×")

@@ -245,3 +245,16 @@ func TestThePageSaysWhatTheBalancerDoesAndWhy(t *testing.T) {
 	b.await("#balancer", "leads more shards than n3")
 	b.screenshot("balancer")
 }
+
+func TestWhatOnlyALeaderKnowsIsADashWithoutOne(t *testing.T) {
+	t.Parallel()
+	nodes := servertest.Start(t, 3, 1, 3, nil)
+	create(t, nodes[0], "t", "f")
+	ingest(t, nodes[0], "t", 0, 1<<20)
+	b := newBrowser(t)
+	b.open("http://" + nodes[0].Address)
+	b.await("#totals", "Live files1Live size1 MiB")
+	nodes[1].Stop()
+	nodes[2].Stop()
+	b.await("#totals", "Live files1Live size–")
+}

@@ -126,11 +126,13 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("tables", "Tables.", float64(shard.Tables))
 	s.gauge("files", "Live files.", float64(shard.Files))
 	s.gauge("backlog_runs", "About how many runs merging will still remove.", float64(shard.BacklogRuns))
-	s.gauge("resting_backlog_runs", "The part of the backlog in tables that are paused, or have no job running or ready.", float64(shard.RestingBacklogRuns))
-	s.gauge("live_bytes", "The size of the live files.", float64(shard.Bytes))
-	s.gauge("overlaid_rows", "Rows above the oldest run of a newest-wins cell. At most this many rows are dead.", float64(shard.OverlaidRows))
-	s.gauge("garbage_bytes", "The size of the replaced files that are not yet deleted.", float64(shard.GarbageBytes))
-	s.gauge("backup_bytes", "The size of the replaced files that are kept because a backup names them.", float64(shard.BackupBytes))
+	if shard.Counted {
+		s.gauge("resting_backlog_runs", "The part of the backlog in tables that are paused, or have no job running or ready.", float64(shard.RestingBacklogRuns))
+		s.gauge("live_bytes", "The size of the live files.", float64(shard.Bytes))
+		s.gauge("overlaid_rows", "Rows above the oldest run of a newest-wins cell. At most this many rows are dead.", float64(shard.OverlaidRows))
+		s.gauge("garbage_bytes", "The size of the replaced files that are not yet deleted.", float64(shard.GarbageBytes))
+		s.gauge("backup_bytes", "The size of the replaced files that are kept because a backup names them.", float64(shard.BackupBytes))
+	}
 	s.gauge("running_jobs", "Jobs with an open lease.", float64(shard.RunningJobs))
 	s.gauge("waiting_jobs", "Jobs between attempts, and parts of merges that are yet to start.", float64(shard.WaitingJobs))
 	s.gauge("failing_jobs", "Jobs that have failed three times or more.", float64(shard.FailingJobs))

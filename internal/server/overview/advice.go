@@ -30,6 +30,8 @@ const (
 	isBehind     = "is behind"
 )
 
+const noLeader = "There is no leader"
+
 // unsound says why a member cannot be counted on for a shard, or returns "".
 func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 	own := c.replica(member, leader.Shard)
@@ -148,7 +150,7 @@ func (c *cluster) warn() {
 		}
 	}
 	if len(leaderless) > 0 {
-		warn("There is no leader for %s. A majority of a shard's members must be up, connected and recovered.", shards(leaderless))
+		warn(noLeader+" for %s. A majority of a shard's members must be up, connected and recovered.", shards(leaderless))
 	}
 	for _, m := range c.Members {
 		switch recovery := Recovery(m.Status); {
@@ -218,16 +220,6 @@ func (c *cluster) warn() {
 	}
 }
 
-func (c *cluster) unservedFormats() (formats []string) {
-	for _, s := range c.Shards {
-		formats = append(formats, s.ReadyFormats...)
-	}
-	slices.Sort(formats)
-	return slices.DeleteFunc(slices.Compact(formats), func(format string) bool {
-		return slices.ContainsFunc(c.workers, func(w *tampv1.Worker) bool { return !w.Blocked && slices.Contains(w.Formats, format) })
-	})
-}
-
 // Recovery completes a sentence about a node, or is empty if none of its replicas is recovering.
 func Recovery(node *tampv1.NodeStatus) string {
 	i := slices.IndexFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool { return s.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING })
@@ -286,7 +278,7 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 	var blocked *tampv1.Worker
 	for _, w := range c.workers {
 		switch {
-		case !slices.Contains(w.Formats, format) || !strings.HasPrefix(table.GetSpec().GetName(), w.Tables):
+		case !asksFor(w, format, table.GetSpec().GetName()):
 		case w.Blocked:
 			blocked = w
 		default:

@@ -25,6 +25,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		}
 	}
 	if d := node.Detail; d != nil {
+		d.Backlogs = nil
 		d.WorstTables = slices.DeleteFunc(d.WorstTables, func(t *tampv1.Table) bool { return !strings.HasPrefix(t.GetSpec().GetName(), prefix) })
 		d.Workers = slices.DeleteFunc(d.Workers, func(w *tampv1.Worker) bool {
 			return !strings.HasPrefix(w.Tables, prefix) && !strings.HasPrefix(prefix, w.Tables)

@@ -23,13 +23,18 @@ func (t *teller) tell(reading *tampv1.Reading) (events []*tampv1.Event) {
 	}
 	now := reading.Standing
 	if !slices.Equal(t.warnings, now.Warnings) {
+		lasting := slices.Clip(now.Warnings)
 		for _, warning := range missingFrom(now.Warnings, t.warnings) {
-			add(tampv1.EventKind_EVENT_KIND_ENDED, subjectOf(warning))
+			if t.wouldShow(now, warning) {
+				add(tampv1.EventKind_EVENT_KIND_ENDED, subjectOf(warning))
+			} else {
+				lasting = append(lasting, warning)
+			}
 		}
 		for _, warning := range missingFrom(t.warnings, now.Warnings) {
 			add(tampv1.EventKind_EVENT_KIND_WARNING, warning)
 		}
-		t.warnings = now.Warnings
+		t.warnings = lasting
 	}
 	for _, member := range changed(&t.started, now.StartedUnixMs) {
 		add(tampv1.EventKind_EVENT_KIND_CHANGE, t.placement.Name(uint64(member)+1)+" restarted.")
@@ -44,6 +49,16 @@ func (t *teller) tell(reading *tampv1.Reading) (events []*tampv1.Event) {
 		}
 	}
 	return events
+}
+
+// wouldShow reports whether a warning would be there if its cause lasted. A member's need that member, and most others every leader.
+func (t *teller) wouldShow(now *tampv1.Standing, warning string) bool {
+	for i, m := range t.placement.GetMembers() {
+		if strings.HasPrefix(warning, m.Name+" ") {
+			return i >= len(now.StartedUnixMs) || now.StartedUnixMs[i] != 0 || !slices.Contains(t.placement.Current(), m)
+		}
+	}
+	return !now.Partial || strings.HasPrefix(warning, noLeader)
 }
 
 // changed updates known with the values that are not 0, and returns the places where it had another.
@@ -87,6 +102,6 @@ func subjectOf(warning string) string {
 }
 
 func sameStanding(a, b *tampv1.Standing) bool {
-	return slices.Equal(a.StartedUnixMs, b.StartedUnixMs) && slices.Equal(a.Leaders, b.Leaders) &&
+	return a.Partial == b.Partial && slices.Equal(a.StartedUnixMs, b.StartedUnixMs) && slices.Equal(a.Leaders, b.Leaders) &&
 		(slices.Equal(a.Warnings, b.Warnings) || len(missingFrom(a.Warnings, b.Warnings))+len(missingFrom(b.Warnings, a.Warnings)) == 0)
 }

@@ -51,6 +51,18 @@ func (h *History) Add(at time.Time, cluster *tampv1.ClusterStatus) {
 	h.thin(uint64(at.Add(-readingsKept).UnixMilli()))
 }
 
+// SteadyDrain gives an overview's totals the rate of a longer time, if its jobs are long.
+func (h *History) SteadyDrain(at time.Time, cluster *tampv1.ClusterStatus) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := readingOf(nil, cluster, 0)
+	now.UnixMs = uint64(at.UnixMilli())
+	earlier, _ := h.find(now.UnixMs)
+	if rate, ok := slowDrain(append(slices.Clip(h.readings[:earlier]), now)); ok {
+		cluster.Totals.DrainPerSecond = rate
+	}
+}
+
 // Merge adopts another member's readings where this one has none, or was cut off and so took the others to be down.
 func (h *History) Merge(other *tampv1.History) {
 	h.mu.Lock()

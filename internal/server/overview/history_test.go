@@ -16,6 +16,8 @@ func seen(leader uint64, starts [3]uint64, warnings ...string) *tampv1.ClusterSt
 	cluster := &tampv1.ClusterStatus{Genesis: &tampv1.Genesis{Shards: 1}, Placement: threeMembers, Warnings: warnings, Totals: &tampv1.ShardStatus{}}
 	if leader != 0 {
 		cluster.Shards = []*tampv1.ShardStatus{{State: tampv1.ReplicaState_REPLICA_STATE_LEADER, Leader: leader}}
+	} else {
+		cluster.UnknownShards, cluster.UncountedShards = 1, 1
 	}
 	for _, start := range starts {
 		member := &tampv1.MemberStatus{Id: uint64(len(cluster.Members) + 1)}
@@ -75,7 +77,7 @@ func TestEventsOutlastReadingsAndBothAreBounded(t *testing.T) {
 func TestAReadingAddsUpWhatMembersCountedSinceTheLast(t *testing.T) {
 	// The first number of a member is when it started. The third restarts, the fourth goes down and the fifth comes up.
 	overview := func(members ...[]uint64) *tampv1.ClusterStatus {
-		cluster := &tampv1.ClusterStatus{Genesis: &tampv1.Genesis{Shards: 2}, Shards: []*tampv1.ShardStatus{{}}, Totals: &tampv1.ShardStatus{BacklogRuns: 5}}
+		cluster := &tampv1.ClusterStatus{Genesis: &tampv1.Genesis{Shards: 2}, Shards: []*tampv1.ShardStatus{{}}, UnknownShards: 1, Totals: &tampv1.ShardStatus{BacklogRuns: 5}}
 		for _, m := range members {
 			member := &tampv1.MemberStatus{Id: uint64(len(cluster.Members) + 1)}
 			if m != nil {
@@ -92,5 +94,23 @@ func TestAReadingAddsUpWhatMembersCountedSinceTheLast(t *testing.T) {
 	// One of the two shards is missing, so there is no backlog to show.
 	if s := r.CommitSeconds; s.Count != 100 || s.P50 != 1.625 || s.P99 != 3.9 || r.BacklogRuns != nil {
 		t.Errorf("got %v", r)
+	}
+}
+
+func TestAWarningDoesNotEndWhileNobodyCanTell(t *testing.T) {
+	const paused, full = "Merging is paused: 1 table of 2.", "n2 is short of disk."
+	var h History
+	for second, cluster := range []*tampv1.ClusterStatus{
+		seen(1, [3]uint64{1, 1, 1}, full, paused),
+		seen(0, [3]uint64{1, 0, 0}, noLeader+" for shard 0."),
+		seen(1, [3]uint64{1, 1, 1}, full, paused),
+		seen(1, [3]uint64{1, 1, 1}),
+	} {
+		h.Add(time.Unix(int64(second+1), 0), cluster)
+	}
+	want := "1 WARNING " + full + "\n1 WARNING " + paused + "\n2 WARNING There is no leader for shard 0.\n3 ENDED There is no leader for shard 0\n" +
+		"4 ENDED n2 is short of disk\n4 ENDED Merging is paused\n"
+	if got := told(&h); got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }

@@ -27,7 +27,8 @@ const maxListedWorkers = 1000
 type cluster struct {
 	*tampv1.ClusterStatus
 	// workers holds all of them, however many are listed.
-	workers []*tampv1.Worker
+	workers  []*tampv1.Worker
+	unserved []*tampv1.Backlog
 }
 
 // Join takes each member's answer, with detail, by id. It takes them over.
@@ -37,6 +38,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	c.vetMembers()
 	c.joinShards()
 	c.joinWorkers()
+	c.findUnserved()
 	c.joinBalancer()
 	c.Upgrade = upgrade.Describe(members, c.Shards)
 	for _, m := range members {
@@ -58,7 +60,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 			m.Status.Genesis, m.Status.Placement = nil, nil
 		}
 		if d := m.Status.GetDetail(); d != nil {
-			d.Workers, d.WorstTables, d.Diagnosis = nil, nil, nil
+			d.Workers, d.WorstTables, d.Diagnosis, d.Backlogs = nil, nil, nil, nil
 		}
 	}
 	return c.ClusterStatus, nil
@@ -131,6 +133,13 @@ func (c *cluster) joinShards() {
 		}
 		if best != nil {
 			c.Shards = append(c.Shards, best)
+		}
+		unknown := best == nil || best.Replaying || best.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
+		if unknown {
+			c.UnknownShards++
+		}
+		if unknown || !best.Counted {
+			c.UncountedShards++
 		}
 	}
 	c.Totals = Sum(c.Shards)

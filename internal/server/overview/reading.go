@@ -20,7 +20,10 @@ func readingOf(before, now *tampv1.ClusterStatus, elapsed time.Duration) *tampv1
 	}
 	t := now.Totals
 	r.BacklogRuns, r.RestingBacklogRuns, r.RunningJobs = new(float64(t.BacklogRuns)), float64(t.RestingBacklogRuns), new(float64(t.RunningJobs))
-	r.DrainPerSecond, r.JobsPerSecond = new(t.DrainPerSecond), new(t.JobsPerSecond)
+	r.JobsPerSecond, r.CommittedJobs = new(t.JobsPerSecond), float64(t.CommittedJobs)
+	if now.UncountedShards == 0 {
+		r.DrainPerSecond = new(t.DrainPerSecond)
+	}
 	if old := before.GetTotals(); whole(before) && elapsed > 0 && t.IngestedBytes >= old.IngestedBytes && t.MergedBytes >= old.MergedBytes {
 		r.IngestedBytesPerSecond = new(float64(t.IngestedBytes-old.IngestedBytes) / elapsed.Seconds())
 		r.MergedBytesPerSecond = new(float64(t.MergedBytes-old.MergedBytes) / elapsed.Seconds())
@@ -29,17 +32,10 @@ func readingOf(before, now *tampv1.ClusterStatus, elapsed time.Duration) *tampv1
 }
 
 // whole reports whether totals cover every shard as it is now. Others would look like a sudden drain, and then a burst.
-func whole(cluster *tampv1.ClusterStatus) bool {
-	for _, shard := range cluster.GetShards() {
-		if shard.Replaying || shard.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
-			return false
-		}
-	}
-	return cluster != nil && len(cluster.Shards) == int(cluster.Genesis.GetShards())
-}
+func whole(cluster *tampv1.ClusterStatus) bool { return cluster != nil && cluster.UnknownShards == 0 }
 
 func standingOf(cluster *tampv1.ClusterStatus) *tampv1.Standing {
-	s := &tampv1.Standing{Ready: cluster.Ready, Leaders: make([]uint64, cluster.Genesis.GetShards())}
+	s := &tampv1.Standing{Ready: cluster.Ready, Partial: cluster.UncountedShards > 0, Leaders: make([]uint64, cluster.Genesis.GetShards())}
 	for _, warning := range cluster.Warnings[:min(len(cluster.Warnings), warningsKept)] {
 		if len(warning) > warningBytesKept {
 			warning = strings.ToValidUTF8(warning[:warningBytesKept], "") + "…"

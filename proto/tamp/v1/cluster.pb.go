@@ -706,10 +706,13 @@ type ShardStatus struct {
 	StoreTrouble string `protobuf:"bytes,100,opt,name=store_trouble,json=storeTrouble,proto3" json:"store_trouble,omitempty"`
 	// True from a restart until this replica has applied the log that it had. Its totals are then below what they were.
 	Replaying bool `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// False unless this replica leads and has counted what only a leader knows. Those figures are then unknown, not 0.
+	Counted bool `protobuf:"varint,280,opt,name=counted,proto3" json:"counted,omitempty"`
 	// Only the leader knows these three, as of the last request for its detail. Exported tables are not counted.
 	MergingPausedTables  uint64 `protobuf:"varint,121,opt,name=merging_paused_tables,json=mergingPausedTables,proto3" json:"merging_paused_tables,omitempty"`
 	DeletingPausedTables uint64 `protobuf:"varint,122,opt,name=deleting_paused_tables,json=deletingPausedTables,proto3" json:"deleting_paused_tables,omitempty"`
 	// The part of the backlog that is not merging now: that of tables which are paused, or have no job running or ready.
+	// A cluster's total also has those that no worker can take.
 	RestingBacklogRuns uint64 `protobuf:"varint,123,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
 	// Only the leader knows these four, as of the last request for its detail. They are sums of the tables' figures.
 	Bytes        uint64 `protobuf:"varint,70,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -725,7 +728,7 @@ type ShardStatus struct {
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Over the last 10 s.
 	JobsPerSecond float64 `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
-	// How fast the backlog fell over the last 10 s. Negative if it grew.
+	// How fast the backlog fell over the last 10 s. Negative if it grew. A cluster's total covers more time if jobs are long.
 	DrainPerSecond float64 `protobuf:"fixed64,32,opt,name=drain_per_second,json=drainPerSecond,proto3" json:"drain_per_second,omitempty"`
 	// The followers that keep up, and so could take over. Only the leader knows.
 	KeepingUp []uint64 `protobuf:"varint,33,rep,packed,name=keeping_up,json=keepingUp,proto3" json:"keeping_up,omitempty"`
@@ -1023,6 +1026,13 @@ func (x *ShardStatus) GetStoreTrouble() string {
 func (x *ShardStatus) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
+	}
+	return false
+}
+
+func (x *ShardStatus) GetCounted() bool {
+	if x != nil {
+		return x.Counted
 	}
 	return false
 }
@@ -1738,7 +1748,9 @@ type NodeDetail struct {
 	// Commands in each log entry, while this node led.
 	BatchCommands *Histogram `protobuf:"bytes,5,opt,name=batch_commands,json=batchCommands,proto3" json:"batch_commands,omitempty"`
 	// Set if a table was named, and this node leads its shard.
-	Diagnosis     *Diagnosis `protobuf:"bytes,6,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	Diagnosis *Diagnosis `protobuf:"bytes,6,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	// In the shards that this node leads.
+	Backlogs      []*Backlog `protobuf:"bytes,280,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1815,6 +1827,92 @@ func (x *NodeDetail) GetDiagnosis() *Diagnosis {
 	return nil
 }
 
+func (x *NodeDetail) GetBacklogs() []*Backlog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+// The runs that are merging in one shard's tables of one format and pool.
+type Backlog struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Format string                 `protobuf:"bytes,2,opt,name=format,proto3" json:"format,omitempty"`
+	// The longest of the request's pools that these tables' names start with, or empty.
+	Pool string `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	Runs uint64 `protobuf:"varint,4,opt,name=runs,proto3" json:"runs,omitempty"`
+	// True if a job of one of them waits for a slot.
+	Ready         bool `protobuf:"varint,5,opt,name=ready,proto3" json:"ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Backlog) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Backlog) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *Backlog) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Backlog) GetRuns() uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return 0
+}
+
+func (x *Backlog) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
 type Histogram struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rising, and the same on every node.
@@ -1828,7 +1926,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1938,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1951,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1901,7 +1999,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2011,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2024,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Worker) GetName() string {
@@ -2012,7 +2110,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2122,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2135,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -2065,7 +2163,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2175,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2188,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2124,6 +2222,10 @@ type ClusterStatus struct {
 	Shards []*ShardStatus `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The sum of their counts and rates.
 	Totals *ShardStatus `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"`
+	// The shards that the totals leave out or undercount, since no replica is up and has applied its log.
+	UnknownShards uint32 `protobuf:"varint,280,opt,name=unknown_shards,json=unknownShards,proto3" json:"unknown_shards,omitempty"`
+	// Those, and the shards for which they lack what only a leader knows.
+	UncountedShards uint32 `protobuf:"varint,281,opt,name=uncounted_shards,json=uncountedShards,proto3" json:"uncounted_shards,omitempty"`
 	// The first 1,000, by name.
 	Workers []*Worker `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
 	// These three count every worker seen. Blocked ones have no slots.
@@ -2150,7 +2252,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2264,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2277,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2232,6 +2334,20 @@ func (x *ClusterStatus) GetTotals() *ShardStatus {
 		return x.Totals
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetUnknownShards() uint32 {
+	if x != nil {
+		return x.UnknownShards
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetUncountedShards() uint32 {
+	if x != nil {
+		return x.UncountedShards
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetWorkers() []*Worker {
@@ -2329,7 +2445,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2457,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2470,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2449,7 +2565,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"\xa3\x10\n" +
+	"\x05level\x18e \x01(\rR\x05level\"\xbe\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2489,7 +2605,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
 	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12#\n" +
 	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12\x1c\n" +
-	"\treplaying\x18x \x01(\bR\treplaying\x122\n" +
+	"\treplaying\x18x \x01(\bR\treplaying\x12\x19\n" +
+	"\acounted\x18\x98\x02 \x01(\bR\acounted\x122\n" +
 	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
 	"\x16deleting_paused_tables\x18z \x01(\x04R\x14deletingPausedTables\x120\n" +
 	"\x14resting_backlog_runs\x18{ \x01(\x04R\x12restingBacklogRuns\x12\x14\n" +
@@ -2575,7 +2692,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
-	"limitBytes\"\xd6\x02\n" +
+	"limitBytes\"\x85\x03\n" +
 	"\n" +
 	"NodeDetail\x12)\n" +
 	"\aworkers\x18\x01 \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x121\n" +
@@ -2583,7 +2700,14 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0ecommit_seconds\x18\x03 \x01(\v2\x12.tamp.v1.HistogramR\rcommitSeconds\x12B\n" +
 	"\x13start_delay_seconds\x18\x04 \x01(\v2\x12.tamp.v1.HistogramR\x11startDelaySeconds\x129\n" +
 	"\x0ebatch_commands\x18\x05 \x01(\v2\x12.tamp.v1.HistogramR\rbatchCommands\x120\n" +
-	"\tdiagnosis\x18\x06 \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\"M\n" +
+	"\tdiagnosis\x18\x06 \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\x12-\n" +
+	"\bbacklogs\x18\x98\x02 \x03(\v2\x10.tamp.v1.BacklogR\bbacklogs\"u\n" +
+	"\aBacklog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\tR\x06format\x12\x12\n" +
+	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04runs\x18\x04 \x01(\x04R\x04runs\x12\x14\n" +
+	"\x05ready\x18\x05 \x01(\bR\x05ready\"M\n" +
 	"\tHistogram\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x01R\x06bounds\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x10\n" +
@@ -2605,7 +2729,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xd1\x05\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xa5\x06\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2614,7 +2738,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x15\n" +
 	"\x05moves\x18\x8d\x01 \x01(\tR\x05moves\x12,\n" +
 	"\x06shards\x18\x05 \x03(\v2\x14.tamp.v1.ShardStatusR\x06shards\x12,\n" +
-	"\x06totals\x18\x06 \x01(\v2\x14.tamp.v1.ShardStatusR\x06totals\x12)\n" +
+	"\x06totals\x18\x06 \x01(\v2\x14.tamp.v1.ShardStatusR\x06totals\x12&\n" +
+	"\x0eunknown_shards\x18\x98\x02 \x01(\rR\runknownShards\x12*\n" +
+	"\x10uncounted_shards\x18\x99\x02 \x01(\rR\x0funcountedShards\x12)\n" +
 	"\aworkers\x18\a \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x12!\n" +
 	"\fworker_count\x18\b \x01(\x04R\vworkerCount\x12\x14\n" +
 	"\x05slots\x18\t \x01(\x04R\x05slots\x12\x1d\n" +
@@ -2673,7 +2799,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
@@ -2688,64 +2814,66 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
 	(*Resource)(nil),       // 11: tamp.v1.Resource
 	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
-	(*Histogram)(nil),      // 13: tamp.v1.Histogram
-	(*Worker)(nil),         // 14: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 16: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
-	(*Member)(nil),         // 19: tamp.v1.Member
-	(*Credential)(nil),     // 20: tamp.v1.Credential
-	(*History)(nil),        // 21: tamp.v1.History
-	(*BalancerStatus)(nil), // 22: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 23: tamp.v1.Placement
-	(*Table)(nil),          // 24: tamp.v1.Table
+	(*Backlog)(nil),        // 13: tamp.v1.Backlog
+	(*Histogram)(nil),      // 14: tamp.v1.Histogram
+	(*Worker)(nil),         // 15: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 16: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 17: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 18: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
+	(*Member)(nil),         // 20: tamp.v1.Member
+	(*Credential)(nil),     // 21: tamp.v1.Credential
+	(*History)(nil),        // 22: tamp.v1.History
+	(*BalancerStatus)(nil), // 23: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 24: tamp.v1.Placement
+	(*Table)(nil),          // 25: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
 	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
 	2,  // 3: tamp.v1.StoreMove.from:type_name -> tamp.v1.Store
-	19, // 4: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	20, // 4: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 5: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
 	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
 	9,  // 8: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
 	6,  // 9: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	20, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	21, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
 	3,  // 11: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
 	7,  // 12: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	21, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	22, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
 	12, // 14: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
 	11, // 15: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	22, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	23, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	23, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	24, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
 	7,  // 18: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	14, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	24, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	13, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	13, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	13, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	15, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	24, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	23, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	24, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	21, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	22, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	25, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 25: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	25, // 26: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 27: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 28: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 29: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 30: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	24, // 31: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 32: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 33: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 34: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	25, // 35: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	22, // 36: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 37: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	23, // 38: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 39: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2765,7 +2893,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,13 +144,15 @@ func (x *History) GetPeriodMs() uint64 {
 type Reading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	UnixMs uint64                 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// These four are unset if a shard had no replica up.
+	// These four are unset if a shard had no replica up, and the drain also if one had no leader.
 	BacklogRuns    *float64 `protobuf:"fixed64,2,opt,name=backlog_runs,json=backlogRuns,proto3,oneof" json:"backlog_runs,omitempty"`
 	DrainPerSecond *float64 `protobuf:"fixed64,3,opt,name=drain_per_second,json=drainPerSecond,proto3,oneof" json:"drain_per_second,omitempty"`
 	JobsPerSecond  *float64 `protobuf:"fixed64,4,opt,name=jobs_per_second,json=jobsPerSecond,proto3,oneof" json:"jobs_per_second,omitempty"`
 	RunningJobs    *float64 `protobuf:"fixed64,5,opt,name=running_jobs,json=runningJobs,proto3,oneof" json:"running_jobs,omitempty"`
-	// The part of the backlog in tables that were paused, or had no job running or ready.
+	// The part of the backlog in tables that were paused, had no job running or ready, or had no worker.
 	RestingBacklogRuns float64 `protobuf:"fixed64,6,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
+	// Since init.
+	CommittedJobs float64 `protobuf:"fixed64,13,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
 	// The rest cover the time since the reading before. Each is unset if nothing was counted.
 	CommitSeconds          *Spread  `protobuf:"bytes,7,opt,name=commit_seconds,json=commitSeconds,proto3" json:"commit_seconds,omitempty"`
 	StartDelaySeconds      *Spread  `protobuf:"bytes,8,opt,name=start_delay_seconds,json=startDelaySeconds,proto3" json:"start_delay_seconds,omitempty"`
@@ -231,6 +233,13 @@ func (x *Reading) GetRunningJobs() float64 {
 func (x *Reading) GetRestingBacklogRuns() float64 {
 	if x != nil {
 		return x.RestingBacklogRuns
+	}
+	return 0
+}
+
+func (x *Reading) GetCommittedJobs() float64 {
+	if x != nil {
+		return x.CommittedJobs
 	}
 	return 0
 }
@@ -354,7 +363,9 @@ type Standing struct {
 	// By member: when its process started, or 0 if it is down.
 	StartedUnixMs []uint64 `protobuf:"varint,3,rep,packed,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// By shard: the id of its leader, or 0.
-	Leaders       []uint64 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
+	Leaders []uint64 `protobuf:"varint,4,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`
+	// True if some shard's leader gave no figures, so that a warning may be missing though its cause lasts.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +426,13 @@ func (x *Standing) GetLeaders() []uint64 {
 		return x.Leaders
 	}
 	return nil
+}
+
+func (x *Standing) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type Event struct {
@@ -485,14 +503,15 @@ const file_proto_tamp_v1_history_proto_rawDesc = "" +
 	"\aHistory\x12,\n" +
 	"\breadings\x18\x01 \x03(\v2\x10.tamp.v1.ReadingR\breadings\x12&\n" +
 	"\x06events\x18\x02 \x03(\v2\x0e.tamp.v1.EventR\x06events\x12\x1b\n" +
-	"\tperiod_ms\x18\x03 \x01(\x04R\bperiodMs\"\xe1\x05\n" +
+	"\tperiod_ms\x18\x03 \x01(\x04R\bperiodMs\"\x88\x06\n" +
 	"\aReading\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12&\n" +
 	"\fbacklog_runs\x18\x02 \x01(\x01H\x00R\vbacklogRuns\x88\x01\x01\x12-\n" +
 	"\x10drain_per_second\x18\x03 \x01(\x01H\x01R\x0edrainPerSecond\x88\x01\x01\x12+\n" +
 	"\x0fjobs_per_second\x18\x04 \x01(\x01H\x02R\rjobsPerSecond\x88\x01\x01\x12&\n" +
 	"\frunning_jobs\x18\x05 \x01(\x01H\x03R\vrunningJobs\x88\x01\x01\x120\n" +
-	"\x14resting_backlog_runs\x18\x06 \x01(\x01R\x12restingBacklogRuns\x126\n" +
+	"\x14resting_backlog_runs\x18\x06 \x01(\x01R\x12restingBacklogRuns\x12%\n" +
+	"\x0ecommitted_jobs\x18\r \x01(\x01R\rcommittedJobs\x126\n" +
 	"\x0ecommit_seconds\x18\a \x01(\v2\x0f.tamp.v1.SpreadR\rcommitSeconds\x12?\n" +
 	"\x13start_delay_seconds\x18\b \x01(\v2\x0f.tamp.v1.SpreadR\x11startDelaySeconds\x126\n" +
 	"\x0ebatch_commands\x18\t \x01(\v2\x0f.tamp.v1.SpreadR\rbatchCommands\x12>\n" +
@@ -510,12 +529,13 @@ const file_proto_tamp_v1_history_proto_rawDesc = "" +
 	"\x03p50\x18\x01 \x01(\x01R\x03p50\x12\x10\n" +
 	"\x03p99\x18\x02 \x01(\x01R\x03p99\x12\x12\n" +
 	"\x04mean\x18\x03 \x01(\x01R\x04mean\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\x01R\x05count\"~\n" +
+	"\x05count\x18\x04 \x01(\x01R\x05count\"\x98\x01\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x03 \x03(\x04R\rstartedUnixMs\x12\x18\n" +
-	"\aleaders\x18\x04 \x03(\x04R\aleaders\"\\\n" +
+	"\aleaders\x18\x04 \x03(\x04R\aleaders\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\\\n" +
 	"\x05Event\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12&\n" +

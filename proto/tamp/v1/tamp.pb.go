@@ -1470,7 +1470,7 @@ type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all tables.
 	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// Only jobs that have failed or are quarantined.
+	// Only jobs that have failed or are quarantined. Quarantined ones come first, and then those that failed most.
 	Failing bool `protobuf:"varint,2,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Default 1,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -2360,8 +2360,10 @@ type StatusRequest struct {
 	History bool `protobuf:"varint,120,opt,name=history,proto3" json:"history,omitempty"`
 	// Give the settings with every change that was acknowledged before the call, or fail. That needs a shard with a leader.
 	CurrentSettings bool `protobuf:"varint,200,opt,name=current_settings,json=currentSettings,proto3" json:"current_settings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With detail: the prefixes of table names by which to split the backlogs.
+	Pools         []string `protobuf:"bytes,280,rep,name=pools,proto3" json:"pools,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
@@ -2420,6 +2422,13 @@ func (x *StatusRequest) GetCurrentSettings() bool {
 		return x.CurrentSettings
 	}
 	return false
+}
+
+func (x *StatusRequest) GetPools() []string {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
 }
 
 type OverviewRequest struct {
@@ -2650,12 +2659,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12!\n" +
 	"\faccept_store\x18d \x01(\bR\vacceptStore\";\n" +
 	"\x0fOverrideRequest\x12(\n" +
-	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"\x83\x01\n" +
+	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"\x9a\x01\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
 	"\ahistory\x18x \x01(\bR\ahistory\x12*\n" +
-	"\x10current_settings\x18\xc8\x01 \x01(\bR\x0fcurrentSettings\"k\n" +
+	"\x10current_settings\x18\xc8\x01 \x01(\bR\x0fcurrentSettings\x12\x15\n" +
+	"\x05pools\x18\x98\x02 \x03(\tR\x05pools\"k\n" +
 	"\x0fOverviewRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12-\n" +
 	"\x10history_after_ms\x18x \x01(\x04H\x00R\x0ehistoryAfterMs\x88\x01\x01B\x13\n" +

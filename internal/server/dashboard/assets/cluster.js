@@ -103,25 +103,28 @@ export function workers({ workers, worker_count, slots, idle_slots }) {
   ];
 }
 
-export function totals({ totals: t, shards }) {
-  const backup = Number(shards.find(({ shard }) => shard === 0)?.backup_unix_ms);
+export function totals({ totals: t, shards, unknown_shards, uncounted_shards }) {
+  const first = shards.find(({ shard }) => shard === 0);
+  const backup = Number(first?.backup_unix_ms);
+  const known = (text) => (unknown_shards > 0 ? "–" : text);
+  const counted = (text) => (uncounted_shards > 0 ? "–" : text);
   return [heading("Catalog"), facts({
-    Tables: count(t.tables),
-    "Live files": count(t.files),
-    "Live size": bytes(t.bytes),
-    "Dead rows, at most": count(t.overlaid_rows),
-    "Waiting for a slot": `${plural(t.ready_jobs, "job")}, ${bytes(t.ready_bytes)}`,
-    "Jobs committed": count(t.committed_jobs),
-    Ingested: bytes(t.ingested_bytes),
-    "Written by merges": bytes(t.merged_bytes),
-    "Write amplification": amplification(t),
-    "Garbage files": count(t.garbage_files),
-    "Garbage size": bytes(t.garbage_bytes),
-    "Kept for backups": bytes(t.backup_bytes),
-    "Held files": count(t.held_files),
-    "Quarantined runs": count(t.quarantined_runs),
-    "Expired leases": count(t.expired_leases),
-    "Last backup": backup ? `${seconds(Math.max(1, Math.round((Date.now() - backup) / 1000)))} ago` : "none",
+    Tables: known(count(t.tables)),
+    "Live files": known(count(t.files)),
+    "Live size": counted(bytes(t.bytes)),
+    "Dead rows, at most": counted(count(t.overlaid_rows)),
+    "Waiting for a slot": counted(`${plural(t.ready_jobs, "job")}, ${bytes(t.ready_bytes)}`),
+    "Jobs committed": known(count(t.committed_jobs)),
+    Ingested: known(bytes(t.ingested_bytes)),
+    "Written by merges": known(bytes(t.merged_bytes)),
+    "Write amplification": known(amplification(t)),
+    "Garbage files": known(count(t.garbage_files)),
+    "Garbage size": counted(bytes(t.garbage_bytes)),
+    "Kept for backups": counted(bytes(t.backup_bytes)),
+    "Held files": known(count(t.held_files)),
+    "Quarantined runs": known(count(t.quarantined_runs)),
+    "Expired leases": known(count(t.expired_leases)),
+    "Last backup": backup ? `${seconds(Math.max(1, Math.round((Date.now() - backup) / 1000)))} ago` : known("none"),
   })];
 }
 

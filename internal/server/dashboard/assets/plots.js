@@ -8,10 +8,11 @@ const GAP_PERIODS = 2.5;
 // Only runs that are merging now count towards the time left.
 function trend({ backlog, resting, drain }) {
   const merging = Math.max(0, backlog - resting);
-  const rest = resting > 0 ? `; ${count(backlog - merging)} paused or resting` : "";
+  const rest = resting > 0 ? `; ${count(backlog - merging)} not merging` : "";
   if (backlog === 0) return "nothing to merge";
+  if (Number.isNaN(drain)) return "a shard has no leader";
   if (drain < 0) return `growing by ${rate(-drain)}/s${rest}`;
-  if (merging === 0) return "all paused or resting";
+  if (merging === 0) return "all paused, resting or with no worker";
   return (drain > 0 ? `−${rate(drain)}/s, ${seconds(Math.ceil(merging / drain))} to go` : "steady") + rest;
 }
 
