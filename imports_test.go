@@ -26,7 +26,6 @@ var core = map[string][]string{
 	"internal/core/garbage":   {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore"},
 	"internal/core/cluster":   {},
 	"internal/core/catalog":   {"internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster"},
-	"internal/core/level0":    {"internal/core/level0/wire"},
 	"internal/core/dispatch":  {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":   {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":   {},
@@ -37,7 +36,7 @@ var core = map[string][]string{
 	"internal/core/placement": {},
 	"internal/core/recovery":  {},
 	"internal/core/replica":   {"internal/core/intact", "internal/core/recovery"},
-	"internal/core/shard":     {"internal/core/rules", "internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
+	"internal/core/shard":     {"internal/core/rules", "internal/core/catalog", "internal/legacy", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
 	"internal/core/door":      {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 

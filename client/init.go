@@ -43,15 +43,13 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 	}
 	var empty []int
 	founded, finished := "", false
-	// Nodes of an earlier release keep no record of whom init has reached, and ask nobody before they take one.
-	var earlier []string
 	for i, address := range addresses {
 		state, err := c.NodeStatus(ctx, address)
 		if err != nil {
 			return nil, fmt.Errorf("nothing was changed, because init needs every member to be up: %w", err)
 		}
-		if state.GetKnownLevel() < wire.ReleaseLevel {
-			earlier = append(earlier, address)
+		if state.GetKnownLevel() < wire.BaseLevel {
+			return nil, conflict("nothing was changed, because %s runs an earlier release; upgrade it first", address)
 		}
 		has := state.GetGenesis()
 		switch {
@@ -76,14 +74,11 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		}
 		// Init reaches the last member last. Until it has, an earlier one that has lost its disk has lost nothing,
 		// unless an earlier release made the cluster, whose shards did not wait for that, and may have run unseen by this member.
-		unseen := has.GetLevel() < wire.ReleaseLevel && int(has.GetReplicas()) < len(addresses)
+		unseen := has.GetLevel() < wire.BaseLevel && int(has.GetReplicas()) < len(addresses)
 		finished = finished || i == len(addresses)-1 || hasRun(state) || len(empty) > 0 && unseen
 	}
 	if finished && len(empty) > 0 {
 		return nil, conflict("%s is empty, but its cluster was already made; %s", addresses[empty[0]], genesis.AdviceForEmptyMember(founded))
-	}
-	if len(empty) > 0 && len(earlier) > 0 && len(earlier) < len(addresses) && int(genesis.GetReplicas()) < len(addresses) {
-		return nil, conflict("nothing was changed, because %s runs an earlier release than others; with more members than replicas, init needs one release on all", earlier[0])
 	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {

@@ -14,7 +14,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A founder takes any init, as a node of an earlier release does.
+// A founder takes any init.
 type founder struct {
 	tampv1.UnimplementedTampServer
 	state *tampv1.NodeStatus
@@ -30,7 +30,7 @@ func (f founder) Init(context.Context, *tampv1.InitRequest) (*tampv1.NodeStatus,
 	return f.state, nil
 }
 
-// startFounders returns five empty nodes of the second release, whose states the test may change before its first call.
+// startFounders returns five empty nodes, whose states the test may change before its first call.
 func startFounders(t *testing.T) (c *client.Client, states []*tampv1.NodeStatus, members []*tampv1.Member, inits *atomic.Int32) {
 	inits = new(atomic.Int32)
 	var addresses []string
@@ -64,14 +64,11 @@ func TestInitMakesNoLostShardOfAnEarlierReleaseAnew(t *testing.T) {
 	}
 }
 
-func TestInitRefusesFoundersOfTwoReleasesThatWouldHaveToMeet(t *testing.T) {
+func TestInitRefusesAFounderOfAnEarlierRelease(t *testing.T) {
 	c, states, _, inits := startFounders(t)
-	states[1].KnownLevel = wire.ReleaseLevel
+	states[1].KnownLevel = wire.BaseLevel - 1
 	_, err := c.Init(t.Context(), client.InitOptions{Replicas: 3})
-	if err == nil || !strings.Contains(err.Error(), "one release") || inits.Load() > 0 {
+	if err == nil || !strings.Contains(err.Error(), "an earlier release") || inits.Load() > 0 {
 		t.Errorf("init reached %d nodes, and gave %v", inits.Load(), err)
-	}
-	if _, err := c.Init(t.Context(), client.InitOptions{Replicas: 5}); err != nil {
-		t.Errorf("with every shard on every member: %v", err)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -184,10 +183,7 @@ func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_
 	}
 	tables := make([]*importing, len(read))
 	for i, t := range read {
-		tables[i] = &importing{Table: t, edited: c.Edited}
-		if conn.node.GetStoredLevel() >= wire.Level2 { // Until then a member may not know the field.
-			tables[i].importName = nameOfImport(t)
-		}
+		tables[i] = &importing{Table: t, edited: c.Edited, importName: nameOfImport(t)}
 	}
 	return tables, inspected, err
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -370,31 +369,8 @@ func TestABackupsManifestCanBeRepeatedOnceItsRetentionIsResumed(t *testing.T) {
 	r.expect("the manifest keeps them for ever", ofBackup(86400, 2), "import", "-")
 }
 
-func TestAnImportSendsAMemberOfLevel1NoFieldThatItLacks(t *testing.T) {
-	conn := &connection{node: &tampv1.NodeStatus{StoredLevel: wire.BaseLevel}}
-	tables, _, err := (&importCmd{Manifest: "-"}).read(t.Context(), &console{stdin: strings.NewReader(manifestOf("t", 0, 1))}, conn)
-	if err != nil {
-		t.Fatal(err)
-	}
-	tables[0].unfinished = &tampv1.Table{Importing: true}
-	if request := tables[0].batches(nil, false)[0].request; request.Name != "" || request.TakeOverVersion != nil {
-		t.Errorf("it sends %v", request)
-	}
-}
-
-func TestAtLevel1AnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
-	r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	text := manifestOf("t", 0, 2*importBatchFiles)
-	_ = Run(ctx, []string{"import", "-", "--cluster", r.address}, strings.NewReader(text), io.Discard, interrupter{cancel})
-	r.expect("an unfinished import of another manifest", manifestOf("t", -2, 0), "import", "-")
-	r.expect("level 2", "", "upgrade", "finish")
-	r.expect("Imported 2,000 files", text, "import", "-")
-}
-
 // endAfterMakingTable runs an import of "old/0" that makes its table and adds nothing.
-func (r importRig) endAfterMakingTable(text string, level uint32) *client.Client {
+func (r importRig) endAfterMakingTable(text string) *client.Client {
 	r.Helper()
 	r.expect("Imported 1 file", manifestOf("other", 0, 1), "import", "-")
 	c, err := client.New(client.Config{Addresses: []string{r.address}})
@@ -402,7 +378,7 @@ func (r importRig) endAfterMakingTable(text string, level uint32) *client.Client
 		r.Fatal(err)
 	}
 	r.Cleanup(func() { _ = c.Close() })
-	conn := &connection{Client: c, timeout: time.Minute, node: &tampv1.NodeStatus{StoredLevel: level}}
+	conn := &connection{Client: c, timeout: time.Minute, node: &tampv1.NodeStatus{}}
 	tables, _, err := (&importCmd{Manifest: "-"}).read(r.Context(), &console{stdin: strings.NewReader(text)}, conn)
 	if err == nil {
 		err = tables[0].find(r.Context(), conn)
@@ -421,7 +397,7 @@ func (r importRig) endAfterMakingTable(text string, level uint32) *client.Client
 func TestAnImportThatEndsJustAfterItMadeItsTableLeavesThatClosed(t *testing.T) {
 	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
 	text := manifestOf("t", 0, 1)
-	c := r.endAfterMakingTable(text, wire.Level2)
+	c := r.endAfterMakingTable(text)
 	r.expect("unfinished", "", "files", "t")
 	if _, err := c.BeginIngest(t.Context(), "t"); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
 		t.Errorf("a write gives %v", err)

@@ -66,12 +66,16 @@ func (t *importing) coversUnfinished() bool {
 }
 
 // checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
-// Of an import with no name, only what has come is known. The right manifest names the run that came last.
+// The right manifest names the run that came last.
 func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	if t.unfinished == nil || t.givesUp {
 		return nil
 	}
-	if name := t.unfinished.GetImportName(); name != "" && !t.coversUnfinished() {
+	switch name := t.unfinished.GetImportName(); {
+	case name == catalog.UnknownImport:
+		return fmt.Errorf("table %q has an unfinished import that an earlier release began, and nothing shows whether this manifest has all of it. "+
+			"End it by importing a manifest with only the table's spec, and then repeat the whole import before anything reads or writes the table", t.Name)
+	case !t.coversUnfinished():
 		return t.otherManifest(fmt.Sprintf("is called %q, and may have files that this one lacks", name))
 	}
 	var last *tampv1.Run
@@ -91,10 +95,7 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	if !slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
 		return t.otherManifest(fmt.Sprintf("names %q", last.Files[0].Path))
 	}
-	// That run may be an earlier import's. But an import with no name may be this very manifest's, if runs are left.
-	if t.unfinished.GetImportName() == "" && len(t.fresh) > 0 {
-		return nil
-	}
+	// That run may be an earlier import's.
 	return t.checkSequencesGoOn(ctx, conn)
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,9 +9,8 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -73,13 +71,12 @@ func TestAnExportEndsAnInterruptedImportOnlyIfItHasAllOfIt(t *testing.T) {
 	r.expect("Imported 4,001 files", export([2]int{0, batch}, [2]int{2 * batch, 4*batch + 1}), "import", "-")
 }
 
-// An import has no name at level 1, so only the sequences show that a manifest is another.
-func TestAtLevel1AManifestWithoutTheSequencesThatCameEndsNoImport(t *testing.T) {
+func TestNoManifestEndsAnImportThatBeganAtLevel1(t *testing.T) {
 	sequence := func(last int) string {
 		return fmt.Sprintf(`{"table":"t","sequence":{"producer":"p","last":"%d"}}`, last)
 	}
 	for _, earlierRuns := range []int{0, 2} {
-		r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
+		r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
 		r.expect("Imported", manifestOf("t", 0, earlierRuns), "import", "-")
 		c, err := client.New(client.Config{Addresses: []string{r.address}})
 		if err != nil {
@@ -88,15 +85,16 @@ func TestAtLevel1AManifestWithoutTheSequencesThatCameEndsNoImport(t *testing.T) 
 		t.Cleanup(func() { _ = c.Close() })
 		table, err := c.GetTable(t.Context(), "t")
 		if err == nil {
-			_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+			_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: catalog.UnknownImport, More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, other := range []string{manifestOf("t", 0, 2), manifestOf("t", 0, 2) + sequence(2)} {
-			r.expect(`another manifest, which names "p"`, other, "import", "-")
+		for _, other := range []string{manifestOf("t", 0, 2), manifestOf("t", 0, 2) + sequence(2), manifestOf("t", 0, 3) + sequence(3)} {
+			r.expect("that an earlier release began", other, "import", "-")
 			r.expect("unfinished", "", "files", "t")
 		}
+		r.expect("", manifestOf("t", 0, 0), "import", "-")
 		r.expect("Imported", manifestOf("t", 0, 3)+sequence(3), "import", "-")
 		r.expect("old/2", "", "files", "t")
 	}
@@ -133,27 +131,9 @@ func TestOnlyAllOfAFolderOrAnExportTakesOverAnImportOfOtherFiles(t *testing.T) {
 	}
 }
 
-func TestKnownBugAtLevel1AnOverlappingManifestEndsAnImport(t *testing.T) {
-	r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
+func TestAnOverlappingManifestEndsNoImport(t *testing.T) {
+	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
 	r.interrupt(manifestOf("t", 0, 2*importBatchFiles))
-	_, err := r.run(manifestOf("t", importBatchFiles-1, importBatchFiles+1), "import", "-")
-	var wrong error
-	if err == nil {
-		wrong = errors.New("two files ended an import that lacked 2,000")
-	} else if !strings.Contains(fmt.Sprint(err), "unfinished import") {
-		t.Fatal(err)
-	}
-	known.Bug(t, wrong)
-}
-
-func TestKnownBugAtLevel1AnImportThatEndsJustAfterItMadeItsTableLeavesThatOpen(t *testing.T) {
-	r := importRig{t, servertest.StartAtLevel(t, wire.BaseLevel, 1, 1, 1, nil)[0].Address}
-	r.endAfterMakingTable(manifestOf("t", 0, 1), wire.BaseLevel)
-	var wrong error
-	if _, err := r.run("", "files", "t"); err == nil {
-		wrong = errors.New("a table whose import is unfinished is listed as empty")
-	} else if !strings.Contains(err.Error(), "unfinished") {
-		t.Fatal(err)
-	}
-	known.Bug(t, wrong)
+	r.expect("an unfinished import of another manifest", manifestOf("t", importBatchFiles-1, importBatchFiles+1), "import", "-")
+	r.expect("unfinished", "", "files", "t")
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -253,11 +252,6 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 		return err
 	}
 	for sequences := range slices.Chunk(producersOf(image), importBatchSequences/2) {
-		if r.conn.node.GetStoredLevel() < wire.Level2 { // A member may not know these fields.
-			for _, s := range sequences {
-				s.First, s.Recent = nil, nil
-			}
-		}
 		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Sequences: sequences}); err != nil {
 			return err
 		}

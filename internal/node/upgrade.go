@@ -9,16 +9,16 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// upgrade migrates a folder of level 0. That cannot be undone, and the two releases cannot work
-// together, so a node that finds a peer still on the old one stops before it has changed anything.
+// upgrade migrates a folder from below level 3. That cannot be undone, and the releases on either side cannot work
+// together, so a node that finds a peer still on an earlier one stops before it has changed anything.
 func (n *Node) upgrade(identity *wire.Identity) error {
-	if identity.Level == 0 {
+	if identity.Level < wire.BaseLevel {
 		addresses := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
-		if peer := transport.FindLevel0Peer(n.ctx, addresses, n.cfg.DialOptions); peer != "" {
-			return fmt.Errorf("%s still runs the previous release, and this upgrade cannot roll. "+
+		if peer := transport.FindEarlierPeer(n.ctx, identity.Genesis.GetClusterId(), addresses, n.cfg.DialOptions); peer != "" {
+			return fmt.Errorf("%s still runs an earlier release, and this upgrade cannot roll. "+
 				"Stop every member, replace the program on each, and then start them all. Nothing has been changed here", peer)
 		}
-		n.cfg.Logger.Info("migrating the data folder; the previous release will refuse it from now on", "level", wire.BaseLevel)
+		n.cfg.Logger.Info("migrating the data folder; earlier releases will refuse it from now on", "from", identity.Level, "to", wire.BaseLevel)
 	}
 	damaged, err := n.folder.Migrate(identity, n.markers)
 	if errors.Is(err, logstore.ErrCorrupt) {

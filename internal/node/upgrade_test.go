@@ -2,6 +2,8 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,10 +17,26 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestANodeMigratesOnlyOnceNoPeerRunsThePreviousRelease(t *testing.T) {
+func TestANodeMigratesOnlyOnceNoPeerRunsAnEarlierRelease(t *testing.T) {
+	for level := range uint32(wire.BaseLevel) {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { migrateBesideAnEarlierRelease(t, level) })
+	}
+}
+
+type earlierRelease struct {
+	wire.UnimplementedLevelsServer
+	level uint32
+}
+
+func (r earlierRelease) StoreLevel(context.Context, *wire.StoreLevelRequest) (*wire.MemberLevels, error) {
+	return &wire.MemberLevels{Known: r.level, Stored: r.level}, nil
+}
+
+func migrateBesideAnEarlierRelease(t *testing.T, level uint32) {
 	c := emptyCluster(t, 3, 1, 3)
+	c.genesis.Level = level
 	n := c.nodes[0]
-	identity, err := (&wire.Identity{Genesis: c.genesis, Id: 1}).MarshalVT()
+	identity, err := (&wire.Identity{Genesis: c.genesis, Id: 1, Level: level}).MarshalVT()
 	must(t, err)
 	var old bytes.Buffer
 	must(t, logstore.WriteFramed(&old, "TAMPMEMB", bytes.NewReader(identity)))
@@ -30,14 +48,16 @@ func TestANodeMigratesOnlyOnceNoPeerRunsThePreviousRelease(t *testing.T) {
 		return err == nil && bytes.Equal(now, old.Bytes())
 	}
 
-	// Like the previous release, this peer does not know the call that identifies it.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	peer := grpc.NewServer()
+	if level > 0 {
+		wire.RegisterLevelsServer(peer, earlierRelease{level: level})
+	}
 	defer peer.Stop()
 	go func() { _ = peer.Serve(listener) }()
 	c.ports.Store(c.nodes[2].member.Address, listener.Addr().String())
-	if _, err := Open(n.cfg); err == nil || !strings.Contains(err.Error(), "n3 at n3.invalid:1 still runs the previous release") || !unchanged() {
+	if _, err := Open(n.cfg); err == nil || !strings.Contains(err.Error(), "n3 at n3.invalid:1 still runs an earlier release") || !unchanged() {
 		t.Fatalf("opening gave %v", err)
 	}
 

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,18 +11,11 @@ import (
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Shard 1's folder is copied before an operator accepts the store, and shard 0's after.
 func TestACopyPassesOnItsSettingsButNotItsOriginalsAcceptance(t *testing.T) {
-	for _, level := range []uint32{wire.BaseLevel, wire.Level2} {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { copyAcrossAnAcceptance(t, level) })
-	}
-}
-
-func copyAcrossAnAcceptance(t *testing.T, level uint32) {
 	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
 	store, dirs := storetest.Start(t).Store, []string{t.TempDir(), t.TempDir()}
@@ -40,7 +32,7 @@ func copyAcrossAnAcceptance(t *testing.T, level uint32) {
 		return copied
 	}
 	first, second := run(dirs[0], ""), run(dirs[1], "")
-	servertest.InitAtLevel(t, level, []*servertest.Node{first, second}, 2, 1, &tampv1.Settings{Store: store})
+	servertest.Init(t, []*servertest.Node{first, second}, 2, 1, &tampv1.Settings{Store: store})
 	_, err := first.Configure(t.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{LeaseMs: 7000}}) // Each shard has then logged its start.
 	check(t, err)
 	early := stopAndCopy(second, dirs[1])

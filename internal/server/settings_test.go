@@ -7,7 +7,6 @@ import (
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -80,21 +79,4 @@ func TestTheSettingsCanBeReadWithoutShardZero(t *testing.T) {
 	if got := leaseThrough(t, nodes[1])(); got != 7000 {
 		t.Errorf("the other shard gave a lease of %d", got)
 	}
-}
-
-func TestTheDeleteDelayIsNotLoweredAtLevel1(t *testing.T) {
-	t.Parallel()
-	n := servertest.StartAtLevel(t, wire.BaseLevel, 1, 2, 1, &tampv1.Settings{DeleteDelayMs: 1000})[0]
-	c := connectTo(t, client.Config{}, n)
-	set := func(delayMs uint64) error {
-		_, err := c.Configure(t.Context(), &tampv1.Settings{DeleteDelayMs: delayMs})
-		return err
-	}
-	check(t, set(2000))
-	if err := set(1000); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-		t.Fatalf("got %v", err)
-	}
-	_, err := n.FinishUpgrade(t.Context(), &tampv1.FinishUpgradeRequest{})
-	check(t, err)
-	check(t, set(1000))
 }

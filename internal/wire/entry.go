@@ -22,18 +22,6 @@ const (
 	kindBits   = 2
 )
 
-// Level 0 had no byte for the level, but its entries are protobuf messages, which never start with a byte up to
-// this one: that would be a field numbered 0.
-const maxLevelByte = 7
-
-// EntryLevel returns the level of a stored entry's layout.
-func EntryLevel(data []byte) int {
-	if len(data) == 0 || data[0] > maxLevelByte {
-		return 0
-	}
-	return int(data[0])
-}
-
 // framingBytes is at least what an entry's header takes, and what it adds to each command's Size.
 const framingBytes = 24
 
@@ -121,8 +109,8 @@ type EntryReader struct {
 
 // ReadEntry starts to read what EncodeEntry wrote. It copies no result, so data must not change while they are in use.
 func ReadEntry(data []byte) (EntryReader, error) {
-	if level := EntryLevel(data); level != BaseLevel {
-		return EntryReader{}, fmt.Errorf("it is of level %d, and this release reads level %d: run the release that wrote it", level, BaseLevel)
+	if len(data) == 0 || data[0] != BaseLevel {
+		return EntryReader{}, fmt.Errorf("it is not laid out as level %d does it: run the release that wrote it", BaseLevel)
 	}
 	r := EntryReader{data: data, packed: runstore.NewReader(unsafe.String(&data[0], len(data))[1:])}
 	runstore.Prefetch(r.packed.Rest())

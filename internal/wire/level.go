@@ -8,13 +8,10 @@ import (
 // A level says what a shard may log and store. Package upgrade explains how it rises, and what a new one must obey.
 
 const (
-	// BaseLevel is the level to which a cluster of the first release rises by itself, and at which one starts if its
-	// genesis names none.
-	BaseLevel = 1
-	// Level2 has the same layouts, and mends rules of level 1. It is not an alias of ReleaseLevel: rules are gated on it.
-	Level2 = 2
+	// BaseLevel is the lowest at which a cluster serves. One of an earlier release rises to it by itself: see package legacy.
+	BaseLevel = 3
 	// ReleaseLevel is the highest level of this release, at which it starts a cluster.
-	ReleaseLevel = Level2
+	ReleaseLevel = BaseLevel
 )
 
 // A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has

@@ -90,7 +90,7 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The credential that sent it, or 0.
 	Owner uint64 `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	// The level that it needs, if that is above 1. A leader refuses it until its shard is there.
+	// The level that it needs, if that is above 3. A leader refuses it until its shard is there.
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// With alter_table: the new format options only add to those of this table at this revision, so its files still fit them.
 	Extends *TableRevision `protobuf:"bytes,161,opt,name=extends,proto3" json:"extends,omitempty"`

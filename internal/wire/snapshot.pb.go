@@ -71,10 +71,11 @@ func (LeaseKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{0}
 }
 
-// Comes first. Then come the tables, the jobs, the leases and the verdict pages.
+// Comes first. Then come the tables, the jobs, the leases, the verdict pages and the ledger. Last are the parts that
+// are not empty, each as its name and its message, by name, and then an empty string.
 type CatalogHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The level in force. 0 means 1.
+	// The level in force.
 	Level        uint32             `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	Shard        uint32             `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Incarnations []uint32           `protobuf:"fixed32,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
@@ -105,12 +106,9 @@ type CatalogHeader struct {
 	LastTable      uint64 `protobuf:"varint,61,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
 	ForgottenTable uint64 `protobuf:"varint,62,opt,name=forgotten_table,json=forgottenTable,proto3" json:"forgotten_table,omitempty"`
 	// By rising counter.
-	Blocks     []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	Epoch      uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Divergence *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
-	// Only in shard 0, once members have changed.
-	Placement     *v1.Placement `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
-	Promise       *DelayPromise `protobuf:"bytes,170,opt,name=promise,proto3" json:"promise,omitempty"`
+	Blocks        []*SavedBlock `protobuf:"bytes,63,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Epoch         uint64        `protobuf:"varint,64,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Divergence    *Divergence   `protobuf:"bytes,65,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,20 +328,6 @@ func (x *CatalogHeader) GetEpoch() uint64 {
 func (x *CatalogHeader) GetDivergence() *Divergence {
 	if x != nil {
 		return x.Divergence
-	}
-	return nil
-}
-
-func (x *CatalogHeader) GetPlacement() *v1.Placement {
-	if x != nil {
-		return x.Placement
-	}
-	return nil
-}
-
-func (x *CatalogHeader) GetPromise() *DelayPromise {
-	if x != nil {
-		return x.Promise
 	}
 	return nil
 }
@@ -653,7 +637,7 @@ type TableHeader struct {
 	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	Retention *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
 	Forced    []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
-	// The fingerprints of the latest alterations, oldest first. Level 0 kept one.
+	// The fingerprints of the latest alterations, oldest first.
 	RecentAlters []uint64 `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
 	Exported     bool     `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
 	Id           uint64   `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
@@ -1973,7 +1957,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\b\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xdf\a\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -2005,9 +1989,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18@ \x01(\x04R\x05epoch\x125\n" +
 	"\n" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
-	"divergence\x121\n" +
-	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x122\n" +
-	"\apromise\x18\xaa\x01 \x01(\v2\x17.tamp.wire.DelayPromiseR\apromise\"\x8a\x01\n" +
+	"divergenceJ\x06\b\x8c\x01\x10\x8d\x01J\x06\b\xaa\x01\x10\xab\x01\"\x8a\x01\n" +
 	"\fDelayPromise\x12\x12\n" +
 	"\x04made\x18\x01 \x01(\bR\x04made\x12 \n" +
 	"\fold_delay_ms\x18\x02 \x01(\x04R\n" +
@@ -2206,12 +2188,11 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*Backups)(nil),           // 21: tamp.wire.Backups
 	(*Stamps)(nil),            // 22: tamp.wire.Stamps
 	(*Divergence)(nil),        // 23: tamp.wire.Divergence
-	(*v1.Placement)(nil),      // 24: tamp.v1.Placement
-	(*v1.TableSpec)(nil),      // 25: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 26: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 27: tamp.v1.Cells
-	(*Part)(nil),              // 28: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 29: tamp.v1.ReleaseCause
+	(*v1.TableSpec)(nil),      // 24: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 25: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 26: tamp.v1.Cells
+	(*Part)(nil),              // 27: tamp.wire.Part
+	(v1.ReleaseCause)(0),      // 28: tamp.v1.ReleaseCause
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	19, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -2223,28 +2204,26 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	13, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
 	17, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
 	23, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	24, // 9: tamp.wire.CatalogHeader.placement:type_name -> tamp.v1.Placement
-	2,  // 10: tamp.wire.CatalogHeader.promise:type_name -> tamp.wire.DelayPromise
-	4,  // 11: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	25, // 12: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	10, // 13: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	11, // 14: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	26, // 15: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	8,  // 16: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	9,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	7,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	27, // 19: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	27, // 20: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	14, // 21: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	28, // 22: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	29, // 23: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	15, // 24: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 25: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	24, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	10, // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	11, // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	25, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	8,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	9,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	7,  // 16: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	26, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	26, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	14, // 19: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	27, // 20: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	28, // 21: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	15, // 22: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	0,  // 23: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }

@@ -9,12 +9,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/stamp"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles(t *testing.T) {
@@ -45,35 +43,6 @@ func TestKnownBugAMoveFromAStoreThatIsDownLeavesARelativesExportedFiles(t *testi
 	if _, err := run(r.ctx, "", other.move...); err == nil {
 		wrong = errors.New("the cluster moved to a store that lacks an exported file")
 	} else if !strings.Contains(err.Error(), "exported") {
-		t.Fatal(err)
-	}
-	known.Bug(t, wrong)
-}
-
-func TestKnownBugAtLevel1ACopyThatLosesItsStoreReturnsThroughAThird(t *testing.T) {
-	r := start(t, local.Config{Nodes: 1, Shards: 1})
-	must(t, r.Nodes[0].Stop())
-	copied, second, third := r.startCopyAtLevel1(), r.otherStore(), r.otherStore()
-	t.Setenv("TAMP_CLUSTER", copied)
-	second.copyUnder("tamp/")
-	r.tamp(second.move...)
-	r.awaitTrouble(copied, func(trouble string) bool { return trouble == "" })
-	member := servertest.Dial(t, copied)
-	r.await("the folder to count as the copy's own", func() bool {
-		status, err := member.Status(r.ctx, &tampv1.StatusRequest{})
-		return err == nil && !status.CopiedFolder
-	})
-	id, err := backup.ParseID(r.tamp("backup", "create"))
-	must(t, err)
-	must(t, stamp.Records{Store: second.Store, Root: "tamp", Cluster: id.Cluster}.ForgetCopy(r.ctx))
-	_, err = run(r.ctx, "", slices.Concat(third.move, []string{"--allow-missing"})...)
-	if err == nil {
-		_, err = run(r.ctx, "", "config", "set", "--allow-missing", "--store-endpoint", r.Settings.Store.Endpoint)
-	}
-	var wrong error
-	if err == nil {
-		wrong = errors.New("a copy that nobody has accepted takes its original's store for its own")
-	} else if !strings.Contains(err.Error(), "a copy of this cluster") {
 		t.Fatal(err)
 	}
 	known.Bug(t, wrong)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -80,7 +81,7 @@ func decodePart(from io.Reader, want *wire.BackupHeader, load func(io.Reader) (*
 
 // Load reads and verifies one shard of a complete backup.
 func (v *Vault) Load(ctx context.Context, in Info, shard uint32) (*catalog.Catalog, error) {
-	return v.loadWith(ctx, in, shard, catalog.Load)
+	return v.loadWith(ctx, in, shard, legacy.Load)
 }
 
 func (v *Vault) loadWith(ctx context.Context, in Info, shard uint32, load func(io.Reader) (*catalog.Catalog, error)) (*catalog.Catalog, error) {

@@ -17,7 +17,6 @@ import (
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -352,12 +351,12 @@ func TestARestoredClusterPartsFromOneWhoseOnlyBackupIsExported(t *testing.T) {
 	r.awaitBackups(id)
 }
 
-// startCopyAtLevel1 is startCopy for a cluster whose upgrade is not finished. Its store is that of the rig.
-func (r *rig) startCopyAtLevel1() (address string) {
+// startCopyInProcess is startCopy for a cluster that runs in this process. Its store is that of the rig.
+func (r *rig) startCopyInProcess() (address string) {
 	dir, copied := r.t.TempDir(), r.t.TempDir()
 	original := servertest.Run(r.t, server.Config{Node: node.Config{DataDir: dir}})
 	original.TampClient = servertest.Dial(r.t, original.Address)
-	servertest.InitAtLevel(r.t, wire.BaseLevel, []*servertest.Node{original}, 1, 1, &tampv1.Settings{Store: r.Settings.Store})
+	servertest.Init(r.t, []*servertest.Node{original}, 1, 1, &tampv1.Settings{Store: r.Settings.Store})
 	r.tamp("backup", "create", "-c", original.Address)
 	r.await("the folder to be marked", func() bool {
 		_, err := os.Stat(dir + "/home")
@@ -377,10 +376,10 @@ func (r *rig) awaitTrouble(address string, wanted func(string) bool) {
 	})
 }
 
-func TestAtLevel1ACopyIsNotAllowedBackWithFilesMissing(t *testing.T) {
+func TestACopyIsNotAllowedBackWithFilesMissing(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 1})
 	must(t, r.Nodes[0].Stop())
-	copied, other := r.startCopyAtLevel1(), r.otherStore()
+	copied, other := r.startCopyInProcess(), r.otherStore()
 	t.Setenv("TAMP_CLUSTER", copied)
 	other.copyUnder("tamp/")
 	var down atomic.Bool

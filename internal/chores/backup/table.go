@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/legacy"
 )
 
 const copyingPrefix = "copying-"
@@ -17,7 +18,7 @@ var ErrNoTable = errors.New("has no table")
 
 // LoadTable reads one table of a complete backup. That takes its whole shard into memory for a moment.
 func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (*catalog.Image, error) {
-	c, err := v.loadWith(ctx, in, rules.ShardOf(name, in.Shards), catalog.LoadPast)
+	c, err := v.loadWith(ctx, in, rules.ShardOf(name, in.Shards), legacy.LoadPast)
 	if err != nil {
 		return nil, err
 	}

@@ -145,7 +145,6 @@ func TestNoExportIsConfirmedDuringAMovesLastLook(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		id := c.backUp()
 		stepFence := func(count uint64) {
-			c.apply(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
 			c.apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: &tampv1.Settings{StoreFence: count}}}})
 		}
 		stepFence(1)

@@ -137,11 +137,7 @@ func (s *Stamper) reconcile(ctx context.Context, v view, step *wire.StampStep) e
 		for _, credential := range c.Credentials().GetCredentials() {
 			if v.lostHistory || credential.Revoked && s.id == catalog.CredentialShard {
 				revocations = append(revocations, fact{revocationName(credential), credential.Revoked, func() {
-					if v.level2 {
-						step.RevokedDigests = append(step.RevokedDigests, credential.Digest)
-					} else {
-						step.Revoked = append(step.Revoked, credential.Name)
-					}
+					step.RevokedDigests = append(step.RevokedDigests, credential.Digest)
 				}})
 			}
 		}

@@ -109,14 +109,14 @@ type view struct {
 	firstIncarnation, incarnation uint32
 	coldStartName                 uint32
 
-	everStamped, current, lostHistory, coldStart, overridden, acceptanceWaits, level2 bool
+	everStamped, current, lostHistory, coldStart, overridden, acceptanceWaits bool
 }
 
 // into returns a function that takes a view.
 func (s *Stamper) into(v *view) func(*catalog.Catalog) {
 	return func(c *catalog.Catalog) {
 		*v = view{
-			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(), coldStartName: c.ColdStartName(), level2: c.AtLevel2(),
+			stamps: c.Stamps(), settings: c.Settings(), coldStart: c.AfterColdStart(), coldStartName: c.ColdStartName(),
 			firstIncarnation: c.Incarnations()[0], incarnation: c.Incarnation(),
 			everStamped: c.EverStamped(), current: c.StampsAreCurrent(), lostHistory: c.LostHistory(),
 			overridden: c.Incarnation() != rules.FirstIncarnation(s.genesis, s.id), acceptanceWaits: c.AcceptanceWaits(),
@@ -424,15 +424,6 @@ func (s *Stamper) step(ctx context.Context) (time.Duration, error) {
 func (s *Stamper) acceptanceStands(ctx context.Context, v view) (stands bool, err error) {
 	if !v.acceptanceWaits || v.lostHistory {
 		return true, nil
-	}
-	// Level 1 cannot say whether shard 0 has passed on an acceptance from before its own cold start. So the others go by shard 0.
-	if member, ok := s.shard.(Member); ok && !v.level2 && s.id != catalog.ClusterShard {
-		switch copied, known := member.FirstShardIsACopy(ctx); {
-		case !known:
-			return false, nil
-		case copied:
-			return false, s.report(ctx, v, errCopied)
-		}
 	}
 	if err := s.shard.Stamp(ctx, EmptyStep()); err != nil {
 		return false, err

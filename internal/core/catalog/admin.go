@@ -63,7 +63,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	case t == nil:
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), spec)
-		if importName != "" && c.AtLevel2() {
+		if importName != "" {
 			t.importing, t.importName = true, importName
 		}
 		c.name(t)
@@ -103,7 +103,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 // createCredential answers with what the other shards are to copy.
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
 	outcome := c.credentials.Create(req, c.LostHistory())
-	if outcome.Credential != nil && c.AtLevel2() {
+	if outcome.Credential != nil {
 		outcome.Credential = clone(outcome.Credential)
 		outcome.Credential.Incarnation = c.Incarnation()
 	}
@@ -114,7 +114,7 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 // It has none until history is lost.
 func (c *Catalog) EndedIncarnations() []uint32 {
 	ended := slices.Clone(c.incarnations[:len(c.incarnations)-1])
-	if len(ended) > 0 && c.AtLevel2() {
+	if len(ended) > 0 {
 		ended = append(ended, 0)
 	}
 	return ended

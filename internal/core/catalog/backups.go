@@ -226,7 +226,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	c.cluster.Settings, c.stamps = settings, nil
 	settings.StoreMove = nil // It was the old cluster's.
 	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
-	c.placement = nil // Its members are those of its genesis.
+	placement.set(c, nil) // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
 	for _, old := range c.credentials.List.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {

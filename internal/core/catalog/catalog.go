@@ -49,7 +49,6 @@ type Catalog struct {
 	ageMs int64
 	// When files last became garbage.
 	lastRemovalMs int64
-	promise       *wire.DelayPromise // It is replaced, never changed.
 	// The last number issued of each kind.
 	lastTable, lastCounter uint64
 	lastJob                JobID
@@ -57,9 +56,8 @@ type Catalog struct {
 	totals                 *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
-	divergence     *wire.Divergence  // Replaced, never changed.
-	placement      *tampv1.Placement // Only in shard 0.
-	epoch          uint64            // See Epoch.
+	divergence     *wire.Divergence // Replaced, never changed.
+	epoch          uint64           // See Epoch.
 
 	tables   flatmap.Map[TableID, *Table] // Dropped ones too.
 	byName   map[string]*Table
@@ -72,6 +70,8 @@ type Catalog struct {
 	ledger   ledger
 	backups  backups
 	stamps   *wire.Stamps // Replaced, never changed.
+
+	parts []part // See parts.go.
 
 	waste waste
 
@@ -98,8 +98,6 @@ type Catalog struct {
 	staleGoal      int // How many the last Prepare left, or 0 after a Freeze.
 	freezing       gradualFreeze
 	activity       uint64 // See Activity.
-	// As starts has it from level 2. Below that, only a replica that applied the cold start knows it, and no entry's outcome depends on it.
-	acceptedAtColdStart uint64
 
 	entries    uint64 // Applied by this process.
 	followed   followed
@@ -132,13 +130,14 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return NewAtLevel(wire.ReleaseLevel, shard, incarnation, settings)
 }
 
-// NewAtLevel returns an empty catalog. Level 0 means wire.BaseLevel.
+// NewAtLevel returns an empty catalog. A lower level means wire.BaseLevel.
 func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
 		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
+		parts:          newParts(),
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},

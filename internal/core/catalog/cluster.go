@@ -35,7 +35,7 @@ func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
 func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
 	next := c.cluster.Merge(record, c.shard)
 	accepted := next.Settings.GetStoreAccepted()
-	if record.GetAcceptanceLapsed() && next.Level >= wire.Level2 && accepted > c.Settings().GetStoreAccepted() && c.starts != nil {
+	if record.GetAcceptanceLapsed() && accepted > c.Settings().GetStoreAccepted() && c.starts != nil {
 		c.endAcceptance(accepted)
 	}
 	return c.setCluster(next)
@@ -60,42 +60,15 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		// Going on would apply later entries by the wrong rules. Peers refuse such a node, so this is a last defence.
 		panic(fmt.Sprintf("the log rises to level %d, and this release knows only level %d: upgrade this node", next.Level, wire.Level))
 	}
-	rises := !c.AtLevel2() && next.Level >= wire.Level2
-	if rises {
-		c.oweDelay(c.timeMs) // Level 1 keeps no record of its readers.
-	}
 	if next.Settings != c.Settings() {
 		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
 			c.storeMoved()
 		}
-		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() && next.Level >= wire.Level2 {
+		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
 			c.keepPromise()
 		}
 		c.epoch++
 	}
-	if rises {
-		// Level 1 does not save whether an acceptance came before the last cold start.
-		if c.starts.GetPausedUntilMs() != 0 {
-			c.endAcceptance(next.Settings.GetStoreAccepted())
-		}
-		c.cancelReordering()
-		for t := range c.TablesAfter(0) {
-			c.touch(t) // Its digest now covers more.
-			t.emptied.level1 = t.version
-		}
-	}
 	c.cluster = next
 	return &wire.Outcome{Cluster: c.Cluster()}
-}
-
-// Placement returns the latest placement that shard 0 has decided, or nil if it has decided none. It must not be changed.
-func (c *Catalog) Placement() *tampv1.Placement { return c.placement }
-
-// place takes the first placement that is proposed for each version. Its proposer made it from the version before, which
-// members keep on their own disks, so versions do not go back even if an override makes this shard forget some.
-func (c *Catalog) place(proposed *tampv1.Placement) *wire.Outcome {
-	if proposed.GetVersion() > c.placement.GetVersion() {
-		c.placement = proposed
-	}
-	return &wire.Outcome{Placement: c.placement}
 }

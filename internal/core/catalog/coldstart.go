@@ -47,9 +47,7 @@ func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 	c.starts.Incarnation, c.starts.Lives = c.Incarnation(), slices.Clone(req.GetLives())
 	if cold {
 		c.starts.PausedUntilMs = c.timeMs + coldStartPauseMs
-		if c.acceptedAtColdStart = c.Settings().GetStoreAccepted(); c.AtLevel2() {
-			c.starts.StoreAccepted = c.acceptedAtColdStart
-		}
+		c.starts.StoreAccepted = c.Settings().GetStoreAccepted()
 		// Their names are random, so they serve as the source of chance.
 		c.skipTokens(leastSkip + mix(req.GetLives()...)%skipChoices)
 	}

@@ -37,11 +37,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if fault != nil {
 		return fault
 	}
-	fingerprint := result.Fingerprint
-	if c.AtLevel2() {
-		fingerprint = wholeFingerprint(result)
-	}
-	c.closeLease(l, committedVerdict(l.table.version, fingerprint))
+	c.closeLease(l, committedVerdict(l.table.version, wholeFingerprint(result)))
 	if c.replaying {
 		return nil
 	}
@@ -50,7 +46,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.Runs
-	if c.AtLevel2() && Blocked(c.Settings(), j.build) {
+	if Blocked(c.Settings(), j.build) {
 		return c.endLate(l, "an operator has blocked the worker's build")
 	}
 	in, out := c.leaving(j.inputs), sumRuns(packed)
@@ -72,7 +68,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if out.files > 0 {
 		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
 		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
-		if flags == 0 && c.AtLevel2() {
+		if flags == 0 {
 			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
 		}
 	}

@@ -64,14 +64,9 @@ func TestACredentialIsCopiedWithAnIncarnationThatHasNotEnded(t *testing.T) {
 		{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 8}}},
 		{Op: &wire.Command_CreateCredential{CreateCredential: request}},
 	}}
-	for level, want := range map[uint32]struct {
-		copied uint32
-		ended  []uint32
-	}{1: {0, []uint32{7}}, 2: {8, []uint32{7, 0}}} {
-		c := catalog.NewAtLevel(level, 0, 7, nil)
-		copied := c.Apply(entry)[1].Credential
-		if copied.Incarnation != want.copied || !slices.Equal(c.EndedIncarnations(), want.ended) || c.Credentials().Credentials[0].Incarnation != 0 {
-			t.Errorf("level %d copies %v, keeps %v and has ended %v", level, copied, c.Credentials(), c.EndedIncarnations())
-		}
+	c := catalog.New(0, 7, nil)
+	copied := c.Apply(entry)[1].Credential
+	if copied.Incarnation != 8 || !slices.Equal(c.EndedIncarnations(), []uint32{7, 0}) || c.Credentials().Credentials[0].Incarnation != 0 {
+		t.Errorf("it copies %v, keeps %v and has ended %v", copied, c.Credentials(), c.EndedIncarnations())
 	}
 }

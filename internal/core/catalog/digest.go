@@ -17,8 +17,8 @@ import (
 // The digest is made of sums, of a hash of each run, garbage record, producer, lease and verdict. So it is kept up
 // as they come and go, and a replica that loads a snapshot works out the same one from scratch. It is never stored.
 //
-// Replicas of different releases compare it, so level 1 keeps its own, which leaves out much. From level 2 it covers all
-// that a snapshot has. What is small, or soon gone, is hashed at each checkpoint in the form in which it is saved.
+// It covers all that a snapshot has. What is small, or soon gone, is hashed at each checkpoint in the form in which it is
+// saved. Replicas of different releases compare it, so it may change only with the level.
 
 const (
 	// A checkpoint is taken before the first entry of each such period of shard time.
@@ -41,6 +41,7 @@ type digests struct {
 
 type savedMessage interface {
 	SizeVT() int
+	MarshalVT() ([]byte, error)
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
@@ -82,15 +83,12 @@ func (t *tableState) digest() uint64 {
 }
 
 func (c *Catalog) digestOf(t *Table) uint64 {
-	if !c.AtLevel2() {
-		return t.digest()
-	}
 	header := t.header()
 	header.Emptied = nil
 	return mix(t.digest(), c.digests.hash(header), t.summarySum, t.emptied.sum, t.keptSum, t.unneeded.Digest())
 }
 
-// digestOfRest covers what level 1 leaves out, apart from the tables.
+// digestOfRest covers all but the tables.
 func (c *Catalog) digestOfRest() uint64 {
 	d := &c.digests
 	var leases, jobs, pages uint64
@@ -107,7 +105,7 @@ func (c *Catalog) digestOfRest() uint64 {
 	for _, p := range c.verdicts.pages.All {
 		pages += mix(p.number, uint64(p.closedMs))
 	}
-	return mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum)
+	return mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum, c.digestOfParts())
 }
 
 func (l *lease) digest() uint64 {
@@ -142,16 +140,11 @@ func (c *Catalog) revisit() {
 	d.revisited = 0
 }
 
-// Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and from level 2 every lease and job.
+// Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and every lease and job.
 func (c *Catalog) Digest() uint64 {
 	c.visitChanged()
 	d := &c.digests
-	digest := mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), uint64(c.timeMs), uint64(c.ageMs), uint64(c.merges.Len()), uint64(c.Incarnation()),
-		c.lastTable, uint64(c.lastJob), c.lastCounter, c.cluster.Version, c.credentials.List.GetStamp(), c.backups.GetLast(), uint64(len(c.backups.GetHolds())))
-	if c.AtLevel2() {
-		return mix(digest, c.digestOfRest())
-	}
-	return digest
+	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), c.digestOfRest())
 }
 
 // checkpointBefore precedes an entry with this time.
@@ -160,11 +153,8 @@ func (c *Catalog) checkpointBefore(timeMs int64) {
 	if number <= c.timeMs/checkpointEveryMs {
 		return
 	}
-	// At level 1 a replica may be of a release that does not.
-	if c.AtLevel2() {
-		c.visitChanged()
-		c.revisit()
-	}
+	c.visitChanged()
+	c.revisit()
 	kept := c.digests.checkpoints[max(0, len(c.digests.checkpoints)+1-keptCheckpoints):]
 	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})
 	c.digests.activity = c.activity

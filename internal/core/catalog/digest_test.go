@@ -68,16 +68,6 @@ func TestDamageToATableThatIsIdleShowsAtACheckpoint(t *testing.T) {
 	}
 }
 
-func TestTheRiseToLevel2WidensTheDigestOfIdleTables(t *testing.T) {
-	c := NewAtLevel(wire.BaseLevel, 0, 1, nil)
-	churn(t, c, 3)
-	reloaded(t, c)
-	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
-	if want, got := lastCheckpoint(reloaded(t, c)), lastCheckpoint(c); !proto.Equal(got, want) {
-		t.Errorf("a replica that restarted has %v, and one that did not %v", want, got)
-	}
-}
-
 func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
 	c := New(0, 1, nil)
 	churn(t, c, 3)

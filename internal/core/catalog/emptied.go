@@ -12,8 +12,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A cell's "written" lives in its runs, and the guard of a replacement needs it also after the last has gone. So from
-// level 2 a table remembers its latest emptied cells. Of the others it keeps the greatest "written", and a replacement
+// A cell's "written" lives in its runs, and the guard of a replacement needs it also after the last has gone. So
+// a table remembers its latest emptied cells. Of the others it keeps the greatest "written", and a replacement
 // that was read before that version is a conflict, since Tamp cannot tell whether the write was to one of its cells.
 
 const (
@@ -39,12 +39,10 @@ func digestOfEmptied(cell *wire.EmptiedCell) uint64 {
 
 // noteEmptied follows the raising of the table's version.
 func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
-	if c.AtLevel2() {
-		c.forgetEmptied(t, maxEmptiedCells-1)
-		t.emptied.add(&wire.EmptiedCell{
-			Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.version), AgeMs: c.ageMs,
-		})
-	}
+	c.forgetEmptied(t, maxEmptiedCells-1)
+	t.emptied.add(&wire.EmptiedCell{
+		Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.version), AgeMs: c.ageMs,
+	})
 }
 
 func (c *Catalog) forgetEmptied(t *Table, keep int) {
@@ -67,7 +65,7 @@ func (c *Catalog) noteIfMergedAway(t *Table, cell Cell, written Version, around 
 
 // noteDropped follows the tidying of some packed runs. It passes over the cells that have, or are about to get, newer runs.
 func (c *Catalog) noteDropped(t *Table, packed string) {
-	if !c.AtLevel2() || t.dropped {
+	if t.dropped {
 		return
 	}
 	c.forgetEmptied(t, maxEmptiedCells)

@@ -3,8 +3,6 @@ package catalog
 import (
 	"testing"
 
-	"github.com/cockroachdb/datadriven"
-
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,7 +13,7 @@ func applyLines(t *testing.T, c *Catalog, lines ...string) (last *wire.Outcome) 
 		if last.GetRefusal() != nil || last.GetVerdict().GetReason() != "" {
 			t.Fatalf("before %s: %v", line, last)
 		}
-		last = c.Apply(parseEntry(t, &datadriven.TestData{Input: line}))[0]
+		last = c.Apply(entryOf(t, line))[0]
 	}
 	return last
 }
@@ -50,29 +48,28 @@ func TestOneOfTwoImportsAtOnceDoesNotLiftTheOthersGuard(t *testing.T) {
 	}
 }
 
-func TestOnlyAnImportThatBeganAtLevel1GoesOnWithNoName(t *testing.T) {
-	c := NewAtLevel(wire.BaseLevel, 0, 1, nil)
-	outcome := applyLines(t, c,
-		`create_table {spec {name: "t" format: "f"}}`,
-		`import {table: "t" id: 64 runs {old(a)} more: true}`,
-		`copy_cluster {level: 2}`,
-		`import {table: "t" id: 64 runs {old(b)} more: true}`,
-		`import {table: "t" id: 64 runs {old(c)}}`,
-		`import {table: "t" id: 64 runs {old(d)} more: true}`)
-	if info := c.Table("t").Info(); outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST || info.GetImporting() || info.GetRuns() != 3 {
-		t.Errorf("a new import with no name got %v, and left %v", outcome, info)
+func TestAnImportThatBeganAtLevel1EndsOnlyByATakeOver(t *testing.T) {
+	c := upgraded(t, nil, entryOf(t, `create_table {spec {name: "t" format: "f"}}`, `import {table: "t" id: 64 runs {old(a)} more: true}`))
+	for _, other := range []string{`runs {old(a)} runs {old(b)}`, `name: "n" runs {old(b)}`, `runs {old(b)} more: true`, ``} {
+		outcome := applyLines(t, c, `import {table: "t" id: 64 `+other+`}`)
+		if info := c.Table("t").Info(); outcome.GetRefusal() == nil || !info.GetImporting() || info.GetRuns() != 1 {
+			t.Errorf("{%s} got %v, and left %v", other, outcome, info)
+		}
+	}
+	applyLines(t, c, `import {table: "t" id: 64 take_over_version: 1}`, `import {table: "t" id: 64 runs {old(a)} runs {old(b)}}`)
+	if info := c.Table("t").Info(); info.GetImporting() || info.GetRuns() != 2 {
+		t.Errorf("giving it up and repeating it left %v", info)
 	}
 }
 
 func TestAReplacementWithNoVersionUndoesNoWriteOfLevel1(t *testing.T) {
-	outcome := applyLines(t, NewAtLevel(wire.BaseLevel, 0, 1, nil),
+	c := upgraded(t, nil, entryOf(t,
 		`create_table {spec {name: "t" format: "f"}}`,
 		`take_block {count: 40}`,
 		`commit {#2@0 runs {window: 1 file(2, a, 1, k, k tombstones: 1)}}`,
 		`grant {table: 64 window: 1 positions: [1] call: 1}`,
-		`commit {#42 drops {tombstones: 1}}`,
-		`copy_cluster {level: 2}`,
-		`commit {#3@0 replace {table_id: 64 incarnation: 1 cells {}} runs {window: 1 file(3, a, 1, k, k)}}`)
+		`commit {#42 drops {tombstones: 1}}`))
+	outcome := applyLines(t, c, `commit {#3@0 replace {table_id: 64 incarnation: 1 cells {}} runs {window: 1 file(3, a, 1, k, k)}}`)
 	if outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_INVALID {
 		t.Errorf("a replacement that may have been read before the delete got %v", outcome)
 	}

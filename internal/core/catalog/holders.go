@@ -48,9 +48,9 @@ func (c *Catalog) storeMoved() {
 }
 
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
-// may have been restored from a copy of it. Below level 2 not every member can look for a holder's upload.
+// may have been restored from a copy of it.
 func (c *Catalog) storeMayHaveMoved() bool {
-	return (c.Settings().GetStoreAccepted() != 0 || len(c.incarnations) > 1) && c.AtLevel2()
+	return c.Settings().GetStoreAccepted() != 0 || len(c.incarnations) > 1
 }
 
 // Fenced reports whether no table may gain a file, for the reason in fencedReason.

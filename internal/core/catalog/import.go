@@ -20,10 +20,13 @@ var (
 	released = Origin{Incarnation: 1}
 )
 
+// UnknownImport names an unfinished import that began at level 1, which kept nothing by which to know the rest of it.
+const UnknownImport = "begun by an earlier release"
+
 // imports is a table's state that only imports give it.
 type imports struct {
 	importedRuns uint64
-	importName   string // That of the unfinished import, from level 2.
+	importName   string // That of the unfinished import.
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -98,12 +101,11 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 		return t.producers == nil || s.GetLast() > t.Sequence(s.GetProducer())
 	})
 	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
-	unnamedGoesOn := t.importing && t.importName == ""
 	switch {
 	case !t.mayEndImport(req) && (adds || onlyEnds):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
-	case c.AtLevel2() && adds && req.GetMore() && req.GetName() == "" && !unnamedGoesOn:
+	case adds && req.GetMore() && req.GetName() == "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
 			`an import of several requests needs a "name", which tells them from another import's: give one, or use a newer "tamp import"`)
 	}
@@ -148,7 +150,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if t.importing {
 		c.epoch++
 	}
-	if t.importName = ""; t.importing && c.AtLevel2() {
+	if t.importName = ""; t.importing {
 		t.importName = req.GetName()
 	}
 	t.importedRuns += uint64(len(fresh))
@@ -171,7 +173,7 @@ func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) 
 	t.unneeded = garbage.Resume(h.GetReleased(), nil)
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {
-			c.keepUnneeded(t, garbage.Parse(string(r.upgradeGarbage(c, body))))
+			c.keepUnneeded(t, garbage.Parse(string(body)))
 		}
 	}
 }

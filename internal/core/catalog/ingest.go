@@ -67,7 +67,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if t.exported || t.importing && c.AtLevel2() {
+	if t.exported || t.importing {
 		return c.endLate(l, t.noWrites())
 	}
 	c.advanceProducer(t, req)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ func (c *Catalog) Check() error {
 			return fmt.Errorf("lease %d is both open and closed", l.counter)
 		}
 	}
-	return c.checkBlocks()
+	return cmp.Or(c.checkBlocks(), c.checkParts())
 }
 
 func (c *Catalog) checkTable(t *Table) error {

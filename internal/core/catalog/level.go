@@ -8,10 +8,6 @@ import (
 // Level returns what this shard may log and store. It never falls.
 func (c *Catalog) Level() uint32 { return c.cluster.Level }
 
-// AtLevel2 reports whether the rules of level 2 are in force. Until then an entry must be applied, and the state
-// stored, exactly as a release that knows only level 1 does it.
-func (c *Catalog) AtLevel2() bool { return c.cluster.Level >= wire.Level2 }
-
 // RefuseAboveLevel returns the refusal of a command that the shard may not log yet, or nil. A door of a later release
 // says which level each of its commands needs, so a leader can refuse one that it does not understand.
 func (c *Catalog) RefuseAboveLevel(cmd *wire.Command) *wire.Outcome {

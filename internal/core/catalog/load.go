@@ -21,18 +21,15 @@ const maxSnapshotItemBytes = 1 << 30
 // ErrNewerFormat means that a later release wrote the snapshot. It is not damage.
 var ErrNewerFormat = errors.New("the snapshot was written by a newer release: upgrade this node")
 
-// Load reads what a frozen catalog wrote, to its end, and checks it.
-func Load(from io.Reader) (*Catalog, error) { return load(from, false) }
-
-// LoadPast is Load for a catalog that is only listed, beside a cluster that has gone on from it.
-func LoadPast(from io.Reader) (*Catalog, error) { return load(from, true) }
-
-func load(from io.Reader, past bool) (*Catalog, error) {
-	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10), past: past}
-	version := r.length()
-	r.levelZero = version == levelZeroVersion
-	if r.err == nil && version != snapshotVersion && !r.levelZero {
-		return nil, fmt.Errorf("%w (format %d, and this release reads %d)", ErrNewerFormat, version, snapshotVersion)
+// Load reads what a frozen catalog wrote, to its end, and checks it. For what an earlier level may have written, use legacy.Load.
+func Load(from io.Reader) (*Catalog, error) {
+	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10)}
+	switch version := r.length(); {
+	case r.err != nil:
+	case version > SnapshotVersion:
+		return nil, fmt.Errorf("%w (format %d, and this release reads %d)", ErrNewerFormat, version, SnapshotVersion)
+	case version < SnapshotVersion:
+		return nil, fmt.Errorf("the snapshot has format %d, and was not converted to %d", version, SnapshotVersion)
 	}
 	h := &wire.CatalogHeader{}
 	r.message(h)
@@ -42,21 +39,14 @@ func load(from io.Reader, past bool) (*Catalog, error) {
 	if h.GetLevel() > wire.Level {
 		return nil, fmt.Errorf("%w (level %d, and this release knows %d)", ErrNewerFormat, h.GetLevel(), wire.Level)
 	}
-	r.upgradeHeader(h)
 	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
 	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
-	c.promise = h.GetPromise()
 	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
-	c.placement = h.GetPlacement()
 	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.stamps = h.GetStamps()
 	c.starts = h.GetStarts()
-	// Level 1 does not save whether an acceptance came before the last cold start, so the operator of a shard in trouble is asked again.
-	if !c.AtLevel2() && c.starts.GetPausedUntilMs() != 0 && c.stamps.GetTrouble() != "" {
-		c.acceptedAtColdStart = c.Settings().GetStoreAccepted()
-	}
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}
@@ -67,6 +57,7 @@ func load(from io.Reader, past bool) (*Catalog, error) {
 	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
 	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
 	r.fail(c.loadBlocks(h.GetBlocks()))
+	r.fail(c.loadParts(r))
 	if r.err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
 	}
@@ -74,7 +65,6 @@ func load(from io.Reader, past bool) (*Catalog, error) {
 	if _, err := r.in.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
-	r.finishUpgrade(c)
 	slices.SortFunc(c.verdicts.full, timed.compare)
 	return c, nil
 }
@@ -85,7 +75,6 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	if err := rules.CheckSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
-	r.upgradeTable(c, h)
 	if last, _, _ := c.tablesInOrder.Max(); TableID(h.GetId()) <= last || TableID(h.GetId()) > c.tableID(c.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
@@ -111,7 +100,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
 	for data := r.item(); len(data) > 0; data = r.item() {
-		t.runs.Load(r.upgradePage(c, t, string(data)))
+		t.runs.Load(string(data))
 	}
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
 	c.loadMarks(t, h.GetMarks())
@@ -121,12 +110,8 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	size, pairs := t.measure()
 	c.setSize(t, size, pairs)
 
-	for _, held := range h.GetHeld() {
-		held.Record = r.upgradeGarbage(c, held.GetRecord())
-	}
 	t.garbage = garbage.Resume(h.GetCollected(), h.GetHeld())
 	for packed := r.item(); len(packed) > 0; packed = r.item() {
-		packed = r.upgradeGarbage(c, packed)
 		record := garbage.Parse(string(packed))
 		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
 	}
@@ -206,10 +191,6 @@ type snapshotReader struct {
 	in  *bufio.Reader
 	buf []byte
 	err error
-	// The snapshot is of level 0, so its records go through upgrade.go.
-	levelZero bool
-	// It is read by LoadPast.
-	past bool
 	// The runs of the last merge whose part was loaded.
 	merge  *Merge
 	drafts []draft

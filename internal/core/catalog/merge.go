@@ -212,9 +212,9 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 	return string(packed)
 }
 
-// spanChangedBy returns the runs that a part's commit packs again. Level 1 works out the facts of all the merge's anew.
+// spanChangedBy returns the runs that a part's commit packs again.
 func (c *Catalog) spanChangedBy(j *Job) Span {
-	if c.AtLevel2() && j.part.GetPosition() != 0 {
+	if j.part.GetPosition() != 0 {
 		return j.spans[0]
 	}
 	return j.merge.Span()

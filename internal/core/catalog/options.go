@@ -47,7 +47,7 @@ func (t *tableState) judgeOptions(options string) *wire.Outcome {
 // noteOptions precedes a change of a table's spec, at its new revision. Whether the options only extend the old ones is
 // the door's judgement, since the rules for that may grow, and a log must replay as it was applied.
 func (c *Catalog) noteOptions(t *Table, options string, extended bool) {
-	if changesOrder(t.spec, options) || c.AtLevel2() && options != t.spec.GetFormatOptions() && !extended {
+	if changesOrder(t.spec, options) || options != t.spec.GetFormatOptions() && !extended {
 		c.closeIngests(t) // Their files were written for the old options.
 		t.optionsRevision = t.revision
 	} else if options != t.spec.GetFormatOptions() && t.spec.GetFormat() != parquetFormat {

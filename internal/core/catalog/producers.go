@@ -108,17 +108,14 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 		return nil
 	}
 	difference, alike := p.compare(sequence, c.summaryOf(req))
-	if difference != "" && (!c.AtLevel2() || !l.table.anyExpired(req.Runs)) {
+	if difference != "" && !l.table.anyExpired(req.Runs) {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	v := duplicateVerdict
-	if c.AtLevel2() {
-		v = repeatVerdict(alike, wholeFingerprint(req))
-	}
+	v := repeatVerdict(alike, wholeFingerprint(req))
 	c.closeLease(l, v)
 	return v.outcome()
 }
@@ -174,10 +171,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 	if p.sequence == 1 {
 		p.first = p.recent
 	}
-	c.touch(t)
-	if c.AtLevel2() {
-		c.raiseVersion(t) // A version has one set of sequences, even if this result has no rows.
-	}
+	c.raiseVersion(t)                             // A version has one set of sequences, even if this result has no rows.
 	t.setProducer(strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
 }
 
@@ -210,7 +204,7 @@ func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.O
 	for _, s := range sequences {
 		p := t.producer(s.GetProducer())
 		// A sequence that only an import has set has no summary, and is no sign of a writer.
-		last, committed := p.sequence, p.recent != "" || (p.sequence > 0 && !c.AtLevel2())
+		last, committed := p.sequence, p.recent != ""
 		if s.GetLast() > last && (committed || t.lastPosition != Position(t.importedRuns)) {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"the table is in use, and has producer %q at %d, not %d: import into a new table", s.GetProducer(), last, s.GetLast())
@@ -229,12 +223,8 @@ func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.O
 func (c *Catalog) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raised bool) {
 	for _, s := range sequences {
 		if s.GetLast() > t.Sequence(s.GetProducer()) {
-			p := producer{sequence: s.GetLast()}
-			if c.AtLevel2() {
-				p.first, p.recent = string(s.GetFirst()), string(s.GetRecent())
-				c.raiseVersion(t)
-			}
-			t.setProducer(s.GetProducer(), p)
+			c.raiseVersion(t)
+			t.setProducer(s.GetProducer(), producer{sequence: s.GetLast(), first: string(s.GetFirst()), recent: string(s.GetRecent())})
 			raised = true
 		}
 	}

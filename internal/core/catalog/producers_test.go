@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -116,16 +114,21 @@ func TestAClosedTokenAnswersForOnlyTheResultThatClosedIt(t *testing.T) {
 	c.wantVerdict(t, "another erasure", changed(erase, func(req *tampv1.CommitRequest) { req.Replace = erasure("y") }), invalidKind)
 }
 
+// afterLevel1 returns a catalog whose table "t" was given some steps at level 1. They were made on a twin, for their tokens.
+func afterLevel1(t *testing.T, steps ...*tampv1.CommitRequest) *backedUp {
+	entry := entryOf(t, `create_table {spec {name: "t" format: "f"}}`)
+	for _, step := range steps {
+		entry.Commands = append(entry.Commands, entryOf(t, `begin_ingest {table: "t"}`).Commands[0], commitOf(step))
+	}
+	return &backedUp{Catalog: upgraded(t, nil, entry)}
+}
+
 func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
-	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
-	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-	first, replay := c.step(1, "a", withDigests(1)), c.step(1, "a", withDigests(1))
-	c.wantVerdict(t, "a step", first, committedKind)
-	c.wantVerdict(t, "a replay", replay, duplicateKind)
+	twin := afterLevel1(t)
+	first, replay := twin.step(1, "a", withDigests(1)), twin.step(1, "a", withDigests(1))
+	c := afterLevel1(t, first, replay)
 	replay.Sequence++
 	c.wantVerdict(t, "the next step under the replay's token", replay, lateKind)
-
-	c.do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
 	c.wantVerdict(t, "a retry after the upgrade", first, alreadyKind)
 	c.wantVerdict(t, "the next step", c.step(2, "a", withDigests(2)), committedKind)
 	c.wantVerdict(t, "other rows", c.step(1, "a", withDigests(2)), invalidKind)
@@ -133,31 +136,20 @@ func TestVerdictsAndSummariesOfLevel1StillAnswer(t *testing.T) {
 	c.wantVerdict(t, "a replay of the next step", c.step(2, "a", withDigests(2)), duplicateKind)
 }
 
-func TestKnownBugAtLevel1OtherRowsUnderAUsedSequenceAreADuplicate(t *testing.T) {
-	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
-	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-	c.wantVerdict(t, "a step", c.step(1, "a", withChecksums(7)), committedKind)
-	var wrong error
-	if c.do(commitOf(c.step(1, "a", withChecksums(8)))).GetVerdict().GetKind() == duplicateKind {
-		wrong = errors.New("rows that were never saved are called a duplicate")
-	}
-	known.Bug(t, wrong)
+func TestOtherRowsUnderASequenceOfLevel1AreNoDuplicate(t *testing.T) {
+	c := afterLevel1(t, afterLevel1(t).step(1, "a", withChecksums(7)))
+	c.wantVerdict(t, "rows that were never saved", c.step(1, "a", withChecksums(8)), usedKind)
 }
 
 func TestAResentDuplicateOfLevel1IsADuplicate(t *testing.T) {
-	c := &backedUp{Catalog: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
-	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-	c.wantVerdict(t, "a step", c.step(1, "a", withDigests(1)), committedKind)
-	c.wantVerdict(t, "an empty step", c.step(2, "", nil), committedKind)
-	replays := []*tampv1.CommitRequest{c.step(1, "a", withDigests(1)), c.step(2, "", nil)}
-	for _, level := range []uint32{wire.BaseLevel, wire.BaseLevel, wire.Level2} {
-		c.do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: level}}})
-		for _, replay := range replays {
-			c.wantVerdict(t, "a replay", replay, duplicateKind)
-			other := proto.CloneOf(replay)
-			other.Sequence++
-			c.wantVerdict(t, "the next step under its token", other, lateKind)
-		}
+	twin := afterLevel1(t)
+	steps := []*tampv1.CommitRequest{twin.step(1, "a", withDigests(1)), twin.step(2, "", nil), twin.step(1, "a", withDigests(1)), twin.step(2, "", nil)}
+	c := afterLevel1(t, steps...)
+	for _, replay := range steps[2:] {
+		c.wantVerdict(t, "a replay", replay, duplicateKind)
+		other := proto.CloneOf(replay)
+		other.Sequence++
+		c.wantVerdict(t, "the next step under its token", other, lateKind)
 	}
 }
 

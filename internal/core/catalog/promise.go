@@ -7,12 +7,15 @@ import "github.com/quarrystone/tamp/internal/wire"
 //
 // Reads are not logged. So a shard logs once, before it first tells a follower the delay, that it does so.
 
+var promise = registerRecord[wire.DelayPromise]("promise", nil)
+
 // MayPromiseDelay reports whether a follower may be told the delete delay. If not, log a PromiseDelay first.
-func (c *Catalog) MayPromiseDelay() bool { return c.promise.GetMade() || !c.AtLevel2() }
+func (c *Catalog) MayPromiseDelay() bool { return promise.get(c).GetMade() }
 
 func (c *Catalog) promiseDelay() *wire.Outcome {
-	c.promise = clone(c.promise)
-	c.promise.Made = true
+	next := clone(promise.get(c))
+	next.Made = true
+	promise.set(c, next)
 	return &wire.Outcome{}
 }
 
@@ -23,21 +26,22 @@ func (c *Catalog) promisedUntilMs(toldMs int64) int64 {
 
 // oweDelay remembers a reader that was told the delay by this time, and of which the shard has no other record.
 func (c *Catalog) oweDelay(toldMs int64) {
-	c.promise = clone(c.promise)
-	c.promise.OwedUntilMs = max(c.promise.OwedUntilMs, c.promisedUntilMs(toldMs))
+	next := clone(promise.get(c))
+	next.OwedUntilMs = max(next.OwedUntilMs, c.promisedUntilMs(toldMs))
+	promise.set(c, next)
 }
 
 // noteLost precedes the end of a lease whose holder has not asked for that, and may not hear of it.
 func (c *Catalog) noteLost(l *lease) {
-	if l.kind == wire.LeaseKind_LEASE_KIND_PIN && c.AtLevel2() {
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		c.oweDelay(l.progressMs)
 	}
 }
 
 // keepPromise precedes a change of the delete delay.
 func (c *Catalog) keepPromise() {
-	untilMs := c.promise.GetOwedUntilMs()
-	if c.promise.GetMade() {
+	untilMs := promise.get(c).GetOwedUntilMs()
+	if promise.get(c).GetMade() {
 		untilMs = max(untilMs, c.promisedUntilMs(c.timeMs))
 	}
 	for l := range c.leases.all {
@@ -46,14 +50,14 @@ func (c *Catalog) keepPromise() {
 		}
 	}
 	if untilMs > c.timeMs {
-		c.promise = &wire.DelayPromise{OldDelayMs: c.deleteDelayMs(), OldUntilMs: max(untilMs, c.promise.GetOldUntilMs())}
+		promise.set(c, &wire.DelayPromise{OldDelayMs: c.deleteDelayMs(), OldUntilMs: max(untilMs, promise.get(c).GetOldUntilMs())})
 	}
 }
 
 // deleteDelayMs returns the delay that is set, or a longer one that readers may still rely on.
 func (c *Catalog) deleteDelayMs() uint64 {
-	if c.timeMs < c.promise.GetOldUntilMs() {
-		return max(c.promise.GetOldDelayMs(), c.Settings().GetDeleteDelayMs())
+	if c.timeMs < promise.get(c).GetOldUntilMs() {
+		return max(promise.get(c).GetOldDelayMs(), c.Settings().GetDeleteDelayMs())
 	}
 	return c.Settings().GetDeleteDelayMs()
 }

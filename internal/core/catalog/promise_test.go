@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -15,24 +14,22 @@ func TestALowerDeleteDelayWaitsForEveryReaderThatWasToldTheOldOne(t *testing.T) 
 		expire        = `expire {counter: 1}`
 		lower         = `configure {settings {delete_delay_ms: 1}}`
 	)
-	lowered := overlay(defaultSettings, &tampv1.Settings{DeleteDelayMs: 1})
 	for name, test := range map[string]struct {
-		level uint32
 		told  string
 		later []string
 		waits bool
 	}{
-		"a pin that is lost afterwards": {wire.Level2, pin, []string{lower, expire}, true},
-		"a pin that was lost":           {wire.Level2, pin, []string{expire, lower}, true},
-		"a pin past its maximum age":    {wire.Level2, pin, []string{`renew {#1}`, lower}, true},
-		"a pin before an override":      {wire.Level2, pin, []string{`reincarnate {incarnation: 2}`, lower}, true},
-		"two changes":                   {wire.Level2, pin, []string{expire, `configure {settings {delete_delay_ms: 2}}`, lower}, true},
-		"a pin that was released":       {wire.Level2, pin, []string{`release {#1}`, lower}, false},
-		"a follower at level 1":         {wire.BaseLevel, `copy_cluster {level: 2}`, []string{lower}, true},
-		"a copy that raises the level":  {wire.BaseLevel, fmt.Sprintf(`copy_cluster {level: 2 version: 9 settings {%v}}`, lowered), nil, true},
+		"a pin that is lost afterwards": {pin, []string{lower, expire}, true},
+		"a pin that was lost":           {pin, []string{expire, lower}, true},
+		"a pin past its maximum age":    {pin, []string{`renew {#1}`, lower}, true},
+		"a pin before an override":      {pin, []string{`reincarnate {incarnation: 2}`, lower}, true},
+		"two changes":                   {pin, []string{expire, `configure {settings {delete_delay_ms: 2}}`, lower}, true},
+		"a pin that was released":       {pin, []string{`release {#1}`, lower}, false},
+		"a follower at level 1":         {"", []string{lower}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := NewAtLevel(test.level, 0, 1, &tampv1.Settings{DeleteDelayMs: oldMs, MaxPinMs: 1000})
+			settings := &tampv1.Settings{DeleteDelayMs: oldMs, MaxPinMs: 1000}
+			c := New(0, 1, settings)
 			apply := func(timeMs int64, texts ...string) {
 				entry := &wire.Entry{TimeMs: timeMs}
 				for _, text := range texts {
@@ -42,7 +39,11 @@ func TestALowerDeleteDelayWaitsForEveryReaderThatWasToldTheOldOne(t *testing.T) 
 				c.Apply(entry)
 				c = reloaded(t, c)
 			}
-			apply(toldMs, `create_table {spec {name: "t" format: "f"}}`, test.told)
+			if test.told == "" {
+				c = upgraded(t, settings, &wire.Entry{TimeMs: toldMs})
+			} else {
+				apply(toldMs, `create_table {spec {name: "t" format: "f"}}`, test.told)
+			}
 			for _, text := range test.later {
 				apply(60_000, text)
 			}

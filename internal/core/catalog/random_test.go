@@ -154,8 +154,8 @@ func (s *scrambler) command() *wire.Command {
 }
 
 // next applies an entry, and returns it as the log holds it.
-func (s *scrambler) next(first ...*wire.Command) []byte {
-	entry := &wire.Entry{TimeMs: s.c.TimeMs() + s.Int64N(500), Commands: first}
+func (s *scrambler) next() []byte {
+	entry := &wire.Entry{TimeMs: s.c.TimeMs() + s.Int64N(500)}
 	for range 1 + s.IntN(3) {
 		entry.Commands = append(entry.Commands, s.command())
 	}
@@ -174,14 +174,10 @@ func (s *scrambler) next(first ...*wire.Command) []byte {
 // An entry that could not be applied would stop every replica, and again at each restart.
 func TestAnyLogAppliesAlikeOnALeaderAndOnAFollowerThatRestarts(t *testing.T) {
 	for seed := range uint64(40) {
-		s := &scrambler{Rand: rand.New(rand.NewPCG(seed, 0)), c: NewAtLevel(wire.BaseLevel, 0, 1, nil)}
-		follower, rise := NewAtLevel(wire.BaseLevel, 0, 1, nil), s.IntN(300)
+		s := &scrambler{Rand: rand.New(rand.NewPCG(seed, 0)), c: New(0, 1, nil)}
+		follower := New(0, 1, nil)
 		for i := range 600 {
-			var first []*wire.Command
-			if i == rise {
-				first = append(first, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level2}}})
-			}
-			entry, err := wire.ReadEntry(s.next(first...))
+			entry, err := wire.ReadEntry(s.next())
 			if err == nil {
 				_, err = follower.Replay(&entry)
 			}

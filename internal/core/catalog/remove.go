@@ -70,7 +70,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
 	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
-	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin, c.AtLevel2() && hasVersionColumn(t.spec)); len(hazards) > 0 && !req.GetForce() {
+	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin, hasVersionColumn(t.spec)); len(hazards) > 0 && !req.GetForce() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
@@ -204,7 +204,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if reason := t.noWrites(); reason != "" && c.AtLevel2() {
+	if reason := t.noWrites(); reason != "" {
 		return c.endLate(l, reason)
 	}
 	c.closeAttempt(j)
@@ -212,9 +212,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 		j.inputs = whole.Record
 	}
 	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
-	if c.AtLevel2() {
-		markHidingDeleted(j.inputs, files, false)
-	}
+	markHidingDeleted(j.inputs, files, false)
 	c.replaceInputs(j, in, files, from)
 	return nil
 }

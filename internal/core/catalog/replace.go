@@ -38,9 +38,7 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
-	if c.AtLevel2() {
-		now, unsure = t.withEmptied(r, &scan)
-	}
+	now, unsure = t.withEmptied(r, &scan)
 	for i, read := range r.GetRead() {
 		cell := rules.CellRead(read)
 		switch {

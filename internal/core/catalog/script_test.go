@@ -22,13 +22,10 @@ import (
 // command of one entry, in protobuf's text form, where #N is token N, #N@R is one from a block, used for
 // the first table at revision R, and file(N, name, rows, min, max)
 // is a file under its prefix; old(name) is one to import. After each entry the catalog is replaced by its own snapshot.
-// A script with "level1" in its path starts at that level. Those in the folder of that name have the answers of its release.
+// A script may begin with "level1": an entry that is applied by the rules of that level, before the upgrade.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := New(0, 1, nil)
-		if strings.Contains(path, "level1") {
-			c = NewAtLevel(wire.BaseLevel, 0, 1, nil)
-		}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
 			switch d.Cmd {
@@ -46,6 +43,8 @@ func TestScripts(t *testing.T) {
 					t.Error("the entry changed a state that was being frozen")
 				}
 				c = reloaded(t, c)
+			case "level1":
+				c = upgraded(t, nil, parseEntry(t, d))
 			case "list":
 				filter := &tampv1.ListFilesRequest{}
 				parse(t, d.Input, filter)
@@ -98,6 +97,22 @@ func TestScripts(t *testing.T) {
 			return out.String()
 		})
 	})
+}
+
+// FromLevel1 is set in level1_test.go.
+var FromLevel1 func(*tampv1.Settings, ...*wire.Entry) (*Catalog, error)
+
+// upgraded returns what a log of level 1 has become at level 3.
+func upgraded(t *testing.T, settings *tampv1.Settings, entries ...*wire.Entry) *Catalog {
+	c, err := FromLevel1(settings, entries...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reloaded(t, c)
+}
+
+func entryOf(t *testing.T, lines ...string) *wire.Entry {
+	return parseEntry(t, &datadriven.TestData{Input: strings.Join(lines, "\n")})
 }
 
 func parseEntry(t *testing.T, d *datadriven.TestData) *wire.Entry {

@@ -13,8 +13,8 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// snapshotVersion starts every snapshot. The layout is in wire/snapshot.proto.
-const snapshotVersion = 2
+// SnapshotVersion starts every snapshot. The layout is in wire/snapshot.proto.
+const SnapshotVersion = 3
 
 // A frozen catalog is written out while the live one moves on.
 type frozen struct {
@@ -24,6 +24,7 @@ type frozen struct {
 	leases []*wire.SavedLease
 	pages  []verdictPage
 	ledger ledger
+	parts  []savedPart
 }
 
 // tablesPerStep take about a millisecond to prepare.
@@ -95,7 +96,7 @@ func (c *Catalog) continueFreeze() {
 }
 
 func (c *Catalog) freezeAllButStale() *frozen {
-	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy()}
+	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts()}
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
@@ -119,8 +120,8 @@ func (c *Catalog) header() *wire.CatalogHeader {
 	return &wire.CatalogHeader{
 		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
-		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, Promise: c.promise, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
-		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
+		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
+		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
 		Tables: uint64(c.tables.Len()), Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
 		LedgerPages: c.ledger.pages(),
@@ -153,7 +154,7 @@ func (j *Job) save() *wire.SavedJob {
 
 func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 	w := &snapshotWriter{out: bufio.NewWriterSize(to, 64<<10)}
-	w.length(snapshotVersion)
+	w.length(SnapshotVersion)
 	w.message(f.header)
 	f.images.Scan(func(_ TableID, im *Image) bool {
 		w.table(im)
@@ -174,6 +175,7 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 		w.message(&wire.SavedVerdicts{Number: p.number, ClosedMs: p.closedMs, Words: words})
 	}
 	f.ledger.write(w)
+	w.parts(f.parts)
 	return w.written, cmp.Or(w.err, w.out.Flush())
 }
 

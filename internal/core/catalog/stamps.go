@@ -35,7 +35,7 @@ func (c *Catalog) StampsAreCurrent() bool {
 // A cold start ends that: the operator may have meant the cluster of which this one is a copy.
 func (c *Catalog) AcceptanceWaits() bool {
 	accepted := c.Settings().GetStoreAccepted()
-	return c.stamps.GetStoreAccepted() != accepted && (accepted > max(c.starts.GetStoreAccepted(), c.acceptedAtColdStart) || c.LostHistory())
+	return c.stamps.GetStoreAccepted() != accepted && (accepted > c.starts.GetStoreAccepted() || c.LostHistory())
 }
 
 // LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.

@@ -62,7 +62,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
 	}
 	cell := rules.CellOf(req.GetInputs()[0])
-	if c.AtLevel2() && !t.NewestWins() && t.mayReorder(cell, positions) {
+	if !t.NewestWins() && t.mayReorder(cell, positions) {
 		return wire.Refuse(conflict, "a run between the inputs may share keys with a later input, whose rows would then come before its own: give adjacent runs")
 	}
 	j := c.reserve(t, c.lastJob+1, cell, positions)
@@ -97,15 +97,6 @@ func (t *Table) mayReorder(cell Cell, positions []Position) bool {
 		}
 	}
 	return false
-}
-
-// cancelReordering ends the jobs that level 1 took and level 2 would refuse.
-func (c *Catalog) cancelReordering() {
-	for _, j := range c.allJobs() {
-		if j.merge == nil && !j.Table.NewestWins() && j.Table.mayReorder(j.spans[0].Cell, j.positions) {
-			c.cancel(j)
-		}
-	}
 }
 
 // holds reports whether one of a run's files has a path.

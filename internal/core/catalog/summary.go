@@ -51,9 +51,6 @@ func (c *Catalog) summaryOf(req *wire.Result) summary {
 		has:  summaryFlags(^sum.lacking) & (summaryDigest | summaryColumnDigest),
 		rows: sum.rows, digest: uint32(sum.digest), columnDigest: uint32(sum.columnDigest),
 	}
-	if !c.AtLevel2() {
-		return s
-	}
 	var turns map[uint64]uint64
 	if sum.runs > 1 {
 		turns = make(map[uint64]uint64, sum.runs)

@@ -49,7 +49,7 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 
 // startWait dates a quarantine's long wait, so that a new leader does not start it again.
 func (c *Catalog) startWait(trouble *wire.Trouble) {
-	if trouble.GetQuarantined() && c.AtLevel2() {
+	if trouble.GetQuarantined() {
 		trouble.WaitsSinceMs = max(c.ageMs, 1)
 	}
 }

@@ -149,7 +149,7 @@ func (s *Shard) Advance(now time.Duration) (more bool) {
 	s.Exchange(now)
 	more = s.replica.Apply()
 	if !more && !s.copied {
-		s.Current() // So that a replica which waits at level 0 shows what it holds.
+		s.Current() // So that a replica which waits below level 3 shows what it holds.
 	}
 	if s.leader != nil {
 		more = s.leader.report() || more
@@ -232,7 +232,7 @@ func (m machine) Restore(decoded any) {
 }
 
 // Lead raises the level one entry early, since a leader plans on the live catalog. That is safe: its term's first
-// entry has committed, so no entry of level 0 can follow. It then logs an entry, so that the followers rise too.
+// entry has committed, so no entry of a lower level can follow. It then logs an entry, so that the followers rise too.
 func (m machine) Lead(term uint64) {
 	raised := m.raiseLevel()
 	m.leader = newLeader(m.Shard, term)

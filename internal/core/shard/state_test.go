@@ -8,8 +8,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestAShardKeepsTheLevelOfItsGenesis(t *testing.T) {
-	for named, want := range map[uint32]uint32{0: wire.BaseLevel, wire.BaseLevel: wire.BaseLevel, wire.Level2: wire.Level2} {
+func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
+	const want = wire.BaseLevel
+	for named := range uint32(want + 1) {
 		for entries := range 2 {
 			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0)
 			for range entries {

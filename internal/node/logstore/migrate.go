@@ -8,7 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Migrate brings a folder of level 0 to this release's, or finishes doing so. It does nothing to any other.
+// Migrate brings a folder from below wire.BaseLevel to that level, or finishes doing so. Only level 0 needs more than a new member file.
 // A shard whose old log is damaged is set aside, and its fault returned in damaged, unless it has no other replica.
 //
 // A crash may come at any point, since each step is atomic or can be repeated:
@@ -26,6 +26,11 @@ func (f *Folder) Migrate(identity *wire.Identity, markers *Markers) (damaged []e
 			return nil, err
 		}
 		hasOld = hasOld || exists
+	}
+	if identity.Level > 0 && identity.Level < wire.BaseLevel {
+		if err := f.UpdateIdentity(identity); err != nil {
+			return nil, err
+		}
 	}
 	if identity.Level > 0 {
 		if hasNew, err = f.exists(f.path(logName)); err != nil || !hasOld {

@@ -1,9 +1,7 @@
 package transport
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,23 +163,3 @@ func identify(ctx context.Context, address string, options []grpc.DialOption) (*
 }
 
 func (t *Transport) name(member uint64) string { return t.cfg.Addresses.Placement().Name(member) }
-
-// FindLevel0Peer returns the name and address of a peer that runs a release of level 0, or "" if none is found to.
-func FindLevel0Peer(ctx context.Context, addresses *AddressBook, options []grpc.DialOption) string {
-	members := addresses.Placement().Members
-	found := make([]string, len(members))
-	var asking sync.WaitGroup
-	for i, m := range members {
-		if m.Id == addresses.self {
-			continue
-		}
-		asking.Go(func() {
-			address := addresses.Address(m.Id)
-			if _, err := identify(ctx, address, options); status.Code(err) == codes.Unimplemented {
-				found[i] = fmt.Sprintf("%s at %s", m.Name, address)
-			}
-		})
-	}
-	asking.Wait()
-	return cmp.Or(found...)
-}

@@ -70,7 +70,7 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 	case g.To != t.cfg.ID:
 		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
 			t.name(t.cfg.ID))
-	case g.Level == 0, g.Level < t.storedLevel():
+	case g.Level < max(wire.BaseLevel, t.storedLevel()):
 		return nil, status.Error(codes.FailedPrecondition, "that node has been upgraded, and cannot work with this release; stop this node, and upgrade it too")
 	case g.StoredLevel > wire.Level:
 		return nil, status.Error(codes.FailedPrecondition, "that node runs an earlier release than this cluster's; stop it, and upgrade it too")

@@ -18,27 +18,28 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
-	"github.com/quarrystone/tamp/internal/core/level0"
-	old "github.com/quarrystone/tamp/internal/core/level0/wire"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level0"
+	old "github.com/quarrystone/tamp/internal/legacy/level0/wire"
+	second "github.com/quarrystone/tamp/internal/legacy/level2/wire"
 	"github.com/quarrystone/tamp/internal/node/logstore"
-	"github.com/quarrystone/tamp/internal/wire"
 )
 
 var leftOut = []protoreflect.FullName{
 	// This never reaches a disk.
-	"tamp.wire.Command.claim",
+	"tamp.legacy.level2.Command.claim",
 	// A member in these states serves nothing until it has recovered.
 	"tamp.wire.ORIGIN_INIT", "tamp.wire.ORIGIN_OLD", "tamp.wire.Identity.founding",
 	// A replica in the middle of a move serves nothing either. records_test.go freezes these, and the next two.
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// Only a table that has lived through an upgrade has this. records_test.go freezes it.
-	"tamp.wire.TableHeader.level1_version",
+	"tamp.legacy.level2.TableHeader.level1_version",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }
 
-// A new field or enum value of a stored message of our own fails here, until a fixture has it.
+// A field or enum value of a stored message of our own fails here, until a fixture has it. Entries and snapshots
+// are judged by the frozen messages of the released levels. Add those of level 3 with its fixture, when it is released.
 func TestOldFixturesHaveEveryStoredField(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/*")
 	must(t, err)
@@ -67,7 +68,7 @@ func TestOldFixturesHaveEveryStoredField(t *testing.T) {
 		must(t, folder.Close())
 	}
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		if !c[name] && !strings.HasPrefix(string(name), "tamp.v1.") {
+		if !c[name] && !strings.HasPrefix(string(name), "tamp.v1.") && !strings.HasPrefix(string(name), "tamp.legacy.api.") {
 			t.Errorf("no fixture has %s: add it to the script and write a new fixture, or say in leftOut why none can", name)
 		}
 	}
@@ -110,23 +111,29 @@ func (c coverage) addValue(field protoreflect.FieldDescriptor, value protoreflec
 }
 
 func (c coverage) addEntry(t *testing.T, data []byte) {
-	if wire.EntryLevel(data) == 0 {
+	if second.EntryLevel(data) == 0 {
 		entry := &old.Entry{}
 		must(t, entry.UnmarshalVT(data))
 		c.add(entry.ProtoReflect())
 		return
 	}
-	entry, err := wire.DecodeEntry(data)
+	entry, err := second.ReadEntry(data)
 	must(t, err)
-	for _, cmd := range entry.GetCommands() {
-		c.add(cmd.ProtoReflect())
-		if cmd.GetResult() == "" {
-			continue
+	for entry.More() {
+		step, err := entry.Next(&second.Grant{})
+		must(t, err)
+		switch {
+		case step.Result != "":
+			var result second.Result
+			result.Unpack(step.Result)
+			c.add((&second.Command{Op: &second.Command_Result{Result: step.Result}}).ProtoReflect())
+			c.add(result.Rare.ProtoReflect())
+			c.addStruct(reflect.ValueOf(result))
+		case step.Grant != nil:
+			c.add((&second.Command{Op: &second.Command_Grant{Grant: step.Grant}}).ProtoReflect())
+		default:
+			c.add(step.Other.ProtoReflect())
 		}
-		var result wire.Result
-		result.Unpack(cmd.GetResult())
-		c.add(result.Rare.ProtoReflect())
-		c.addStruct(reflect.ValueOf(result))
 	}
 }
 
@@ -141,7 +148,7 @@ func (c coverage) addStruct(v reflect.Value) {
 	}
 }
 
-// addSnapshot follows the layout of wire/snapshot.proto. Each packed section has a count in a header, or is always there.
+// addSnapshot follows the layout of legacy/level2/wire/level2.proto. Each packed section has a count in a header, or is always there.
 // It returns how the packed records of level 1 are read, since much of them shows in no answer until later.
 func (c coverage) addSnapshot(t *testing.T, data []byte) (described string) {
 	r := bufio.NewReader(bytes.NewReader(data))
@@ -171,7 +178,7 @@ func (c coverage) addSnapshot(t *testing.T, data []byte) (described string) {
 		}
 	}
 	// Both levels have the same sections.
-	kinds := []proto.Message{&wire.CatalogHeader{}, &wire.TableHeader{}, &wire.KeptRuns{}, &wire.SavedJob{}, &wire.SavedLease{}, &wire.SavedVerdicts{}}
+	kinds := []proto.Message{&second.CatalogHeader{}, &second.TableHeader{}, &second.KeptRuns{}, &second.SavedJob{}, &second.SavedLease{}, &second.SavedVerdicts{}}
 	if levelZero {
 		kinds = []proto.Message{&old.CatalogHeader{}, &old.TableHeader{}, &old.KeptRuns{}, &old.SavedJob{}, &old.SavedLease{}, &old.SavedVerdicts{}}
 	}

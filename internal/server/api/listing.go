@@ -87,7 +87,7 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 			changed, _ = t.Signal(changed).(changeSignal)
 		})
 		if err == nil && !mayPromise {
-			promise := &wire.Command{Level: wire.Level2, Op: &wire.Command_PromiseDelay{PromiseDelay: true}}
+			promise := &wire.Command{Op: &wire.Command_PromiseDelay{PromiseDelay: true}}
 			if _, err = s.perform(ctx, door.Call{Shard: shard, Command: promise}); err == nil {
 				continue
 			}

@@ -13,7 +13,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Nothing else reads the copies here, and at level 1 nothing else would suspend one.
+// Nothing else reads the copies here.
 func TestShard0sLeaderSuspendsACopyThatItLacks(t *testing.T) {
 	r, log := &seatRig{t: t}, slog.New(slog.DiscardHandler)
 	n, err := node.Open(node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir(), Logger: log})

@@ -32,11 +32,9 @@ func (s *Service) vetMove(ctx context.Context, seen, change *tampv1.Settings) (m
 	if err != nil {
 		return false, err
 	}
-	if now.GetLevel() >= wire.Level2 {
-		change.StoreFence = cluster.RaisedFence(now.GetSettings())
-		if err := s.stepFence(ctx, change.StoreFence); err != nil {
-			return false, err
-		}
+	change.StoreFence = cluster.RaisedFence(now.GetSettings())
+	if err := s.stepFence(ctx, change.StoreFence); err != nil {
+		return false, err
 	}
 	m.again = true
 	err = s.refuseLack(ctx, m)
@@ -159,9 +157,6 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 	if !moves && !asCopy {
 		return nil
 	}
-	if now, err := s.clusterRecord(ctx); err != nil || now.GetLevel() < wire.Level2 {
-		return err
-	}
 	change.StoreMove = &tampv1.StoreMove{}
 	if moves {
 		change.StoreMove.Revision, change.StoreMove.From = change.StoreAccepted, seen.GetStore()
@@ -258,7 +253,7 @@ func (s *Service) refuseLack(ctx context.Context, m *move) error {
 // stepFence returns once every shard's count of the fence has reached this one.
 func (s *Service) stepFence(ctx context.Context, count uint64) error {
 	step := &tampv1.ConfigureRequest{Settings: &tampv1.Settings{StoreFence: count}}
-	decided, err := s.command(ctx, &wire.Command{Level: wire.Level2, Op: &wire.Command_Configure{Configure: step}})
+	decided, err := s.command(ctx, &wire.Command{Op: &wire.Command_Configure{Configure: step}})
 	if err == nil {
 		_, err = s.CopyClusterRecord(ctx, decided.GetCluster())
 	}

@@ -37,7 +37,6 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	}
 	asCopy, err := s.vetStore(ctx, req)
 	if fence := req.GetSettings().GetStoreFence(); fence != 0 {
-		change.Level = wire.Level2
 		defer func() {
 			if err != nil {
 				_ = s.LowerFence(ctx, fence) // Shard 0's leader does it too, later.
@@ -47,18 +46,12 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if req.GetSettings().GetStoreMove() != nil {
-		change.Level = wire.Level2
-	}
-	if cluster.ChangesSettings(req.Settings) && (req.Settings.Revision == 0 || req.Settings.DeleteDelayMs != 0) {
+	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {
 			return nil, err
 		}
-		req.Settings.Revision = cmp.Or(req.Settings.Revision, seen.Revision)
-		if delay := req.Settings.DeleteDelayMs; delay != 0 && delay < seen.DeleteDelayMs {
-			change.Level = wire.Level2 // Level 1 would free files that readers were promised.
-		}
+		req.Settings.Revision = seen.Revision
 	}
 	var before *tampv1.Settings
 	var trouble string

@@ -91,23 +91,17 @@ func Dial(t testing.TB, address string, options ...grpc.DialOption) tampv1.TampC
 // Start runs a cluster of so many nodes, and returns once each reaches every shard's leader.
 func Start(t testing.TB, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	return StartAtLevel(t, wire.ReleaseLevel, members, shards, replicas, settings)
-}
-
-// StartAtLevel is Start for a cluster that an earlier release may have made.
-func StartAtLevel(t testing.TB, level uint32, members int, shards, replicas uint32, settings *tampv1.Settings) []*Node {
-	t.Helper()
 	nodes := make([]*Node, members)
 	for i := range nodes {
 		nodes[i] = StartNode(t)
 	}
-	return InitAtLevel(t, level, nodes, shards, replicas, settings)
+	return Init(t, nodes, shards, replicas, settings)
 }
 
-// InitAtLevel makes such a cluster of nodes that are empty.
-func InitAtLevel(t testing.TB, level uint32, nodes []*Node, shards, replicas uint32, settings *tampv1.Settings) []*Node {
+// Init makes such a cluster of nodes that are empty.
+func Init(t testing.TB, nodes []*Node, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: level}
+	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: wire.ReleaseLevel}
 	for i := range nodes {
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Address: nodes[i].Address})
 	}

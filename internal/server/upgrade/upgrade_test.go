@@ -22,7 +22,7 @@ type model struct {
 var errCrash = errors.New("crash")
 
 func newModel(known ...uint32) *model {
-	return &model{known: known, stored: []uint32{1, 1, 1}, inForce: []uint32{1, 1}, steps: 100}
+	return &model{known: known, stored: []uint32{3, 3, 3}, inForce: []uint32{3, 3}, steps: 100}
 }
 
 func (m *model) step() error {
@@ -61,7 +61,7 @@ func (m *model) describe() string {
 
 func TestFinishMayBeCutShortAtAnyStep(t *testing.T) {
 	for steps := 0; ; steps++ {
-		m := newModel(2, 2, 2)
+		m := newModel(4, 4, 4)
 		m.steps = steps
 		if _, err := Finish(t.Context(), m, three); err == nil {
 			return
@@ -69,27 +69,27 @@ func TestFinishMayBeCutShortAtAnyStep(t *testing.T) {
 		if slices.Max(m.inForce) > slices.Min(m.stored) {
 			t.Errorf("after %d steps the shards are at %v, and the folders at %v", steps, m.inForce, m.stored)
 		}
-		if text := m.describe(); strings.Contains(text, "any member may go back") != (slices.Max(m.stored) == 1) || !strings.Contains(text, "upgrade finish") {
+		if text := m.describe(); strings.Contains(text, "any member may go back") != (slices.Max(m.stored) == 3) || !strings.Contains(text, "upgrade finish") {
 			t.Errorf("with folders at %v, the status says %q", m.stored, text)
 		}
 		m.steps = 100
-		if level, err := Finish(t.Context(), m, three); err != nil || level != 2 || slices.Min(m.inForce) != 2 || m.describe() != "" {
+		if level, err := Finish(t.Context(), m, three); err != nil || level != 4 || slices.Min(m.inForce) != 4 || m.describe() != "" {
 			t.Errorf("repeated after %d steps: level %d, %v, %q", steps, level, err, m.describe())
 		}
 	}
 }
 
 func TestOneOldMemberLeavesEveryFolderAsItIs(t *testing.T) {
-	m := newModel(2, 2, 1)
+	m := newModel(4, 4, 3)
 	_, err := Finish(t.Context(), m, three)
-	if !errors.Is(err, ErrNotReady) || !strings.Contains(err.Error(), "n3") || slices.Max(m.stored) != 1 || !strings.HasSuffix(m.describe(), "waits for n3") {
+	if !errors.Is(err, ErrNotReady) || !strings.Contains(err.Error(), "n3") || slices.Max(m.stored) != 3 || !strings.HasSuffix(m.describe(), "waits for n3") {
 		t.Errorf("%v; folders at %v; %q", err, m.stored, m.describe())
 	}
 }
 
 func TestAMemberThatCameBackEmptyWithTheOldReleaseIsNamed(t *testing.T) {
-	m := &model{known: []uint32{2, 2, 1}, stored: []uint32{2, 2, 1}, inForce: []uint32{2, 2}}
-	if text := m.describe(); !strings.Contains(text, "n3 knows only level 1") {
+	m := &model{known: []uint32{4, 4, 3}, stored: []uint32{4, 4, 3}, inForce: []uint32{4, 4}}
+	if text := m.describe(); !strings.Contains(text, "n3 knows only level 3") {
 		t.Errorf("the status says %q", text)
 	}
 }

@@ -1,0 +1,162 @@
+package legacy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/legacy/level2"
+	old "github.com/quarrystone/tamp/internal/legacy/level2/wire"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// convert uses up a frozen catalog. It writes that as a snapshot of level 2, rewrites this as one of level 3, and loads it.
+//
+// Messages are carried over by their fields' numbers, and what the live ones lack is left behind.
+// TestEveryOldFieldIsCarriedOrLeftOnPurpose watches over that. Packed runs and garbage are copied as they are.
+func convert(c *level2.Catalog) (*catalog.Catalog, error) {
+	level, untouched := c.Level(), c.Untouched()
+	if !untouched {
+		c.Finish()
+	}
+	var saved bytes.Buffer
+	if _, err := c.Freeze().WriteTo(&saved); err != nil {
+		return nil, err
+	}
+	r := &rewriter{from: saved.Bytes()[1:], to: append(make([]byte, 0, saved.Len()+1<<10), catalog.SnapshotVersion)}
+	header, inheritance := &old.CatalogHeader{}, &old.Inheritance{}
+	r.rewriteHeader(header)
+	for range header.GetTables() {
+		if table := r.rewriteTable(); table.GetExported() {
+			inheritance.Exported = append(inheritance.Exported, table.GetId())
+		}
+	}
+	r.carryEach(header.GetJobs(), &wire.SavedJob{})
+	r.carryEach(header.GetLeases(), &wire.SavedLease{})
+	for range header.GetVerdictPages() + header.GetLedgerPages() {
+		r.put(r.next())
+	}
+	if !untouched {
+		inheritance.Header = inherited(header, level)
+		r.putPart("inheritance", &wire.Inheritance{Packed: r.marshal(inheritance)})
+	}
+	if header.GetPlacement() != nil {
+		r.putPart("placement", header.GetPlacement())
+	}
+	if header.GetPromise() != nil {
+		r.putPart("promise", header.GetPromise())
+	}
+	r.put(nil)
+	if r.err != nil {
+		return nil, fmt.Errorf("converting the state of level %d: %w", level, r.err)
+	}
+	return catalog.Load(bytes.NewReader(r.to))
+}
+
+func inherited(h *old.CatalogHeader, level uint32) *old.CatalogHeader {
+	return &old.CatalogHeader{
+		Level: level, Shard: h.GetShard(), Incarnations: h.GetIncarnations(), Settings: h.GetSettings(), Credentials: h.GetCredentials(),
+		TimeMs: h.GetTimeMs(), LastCounter: h.GetLastCounter(), Starts: h.GetStarts(), Backups: h.GetBackups(), Stamps: h.GetStamps(),
+	}
+}
+
+// Inherited returns what a shard knew of its store when it rose to level 3, or nil if it has nothing from before.
+func Inherited(c *catalog.Catalog) (*old.Inheritance, error) {
+	if c.Inheritance() == nil {
+		return nil, nil
+	}
+	inheritance := &old.Inheritance{}
+	return inheritance, inheritance.UnmarshalVT(c.Inheritance().GetPacked())
+}
+
+// A rewriter reads the items of one snapshot, and writes those of another. It keeps its first error.
+type rewriter struct {
+	from, to []byte
+	err      error
+}
+
+func (r *rewriter) rewriteHeader(header *old.CatalogHeader) {
+	item, live := r.next(), &wire.CatalogHeader{}
+	r.fail(header.UnmarshalVT(item))
+	r.carry(item, live)
+	live.Level = wire.BaseLevel
+	r.put(r.marshal(live))
+}
+
+func (r *rewriter) rewriteTable() *old.TableHeader {
+	item, table, live := r.next(), &old.TableHeader{}, &wire.TableHeader{}
+	r.fail(table.UnmarshalVT(item))
+	r.carry(item, live)
+	if table.GetImporting() && table.GetImportName() == "" {
+		live.ImportName = catalog.UnknownImport
+	}
+	r.put(r.marshal(live))
+	r.copyPacked() // Runs.
+	r.copyPacked() // Garbage.
+	if table.GetImportedRuns() > 0 {
+		r.copyPacked()
+	}
+	r.carryEach(table.GetKept(), &wire.KeptRuns{})
+	return table
+}
+
+// copyPacked copies items through an empty one.
+func (r *rewriter) copyPacked() {
+	for more := true; more; {
+		item := r.next()
+		r.put(item)
+		more = len(item) > 0
+	}
+}
+
+func (r *rewriter) carryEach(n uint64, live message) {
+	for range n {
+		r.carry(r.next(), live)
+		r.put(r.marshal(live))
+	}
+}
+
+func (r *rewriter) carry(item []byte, live proto.Message) {
+	r.fail(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(item, live))
+}
+
+func (r *rewriter) next() []byte {
+	size, n := binary.Uvarint(r.from)
+	if n <= 0 || size > uint64(len(r.from)-n) {
+		r.fail(errors.New("it ends too soon"))
+		return nil
+	}
+	item := r.from[n:][:size]
+	r.from = r.from[n+int(size):]
+	return item
+}
+
+func (r *rewriter) put(item []byte) {
+	r.to = append(binary.AppendUvarint(r.to, uint64(len(item))), item...)
+}
+
+func (r *rewriter) putPart(name string, m message) {
+	r.put([]byte(name))
+	r.put(r.marshal(m))
+}
+
+type message interface {
+	proto.Message
+	MarshalVT() ([]byte, error)
+}
+
+func (r *rewriter) marshal(m message) []byte {
+	item, err := m.MarshalVT()
+	r.fail(err)
+	return item
+}
+
+func (r *rewriter) fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}

@@ -1,0 +1,43 @@
+package level0
+
+import (
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+)
+
+const (
+	// A build's number takes at most two bytes of a run.
+	maxBuilds = 1<<14 - 1
+	noBuild   = 0
+)
+
+// A buildList numbers, from 1, the builds that have committed a job. It only grows, so images share it.
+type buildList struct {
+	names   []string
+	numbers map[string]uint64
+}
+
+func (l *buildList) number(name string) uint64 {
+	if number, ok := l.numbers[name]; ok || name == "" || len(l.names) == maxBuilds {
+		return number
+	}
+	if l.numbers == nil {
+		l.numbers = map[string]uint64{}
+	}
+	l.names = append(l.names, name)
+	l.numbers[name] = uint64(len(l.names))
+	return uint64(len(l.names))
+}
+
+// numberBuild returns the number by which a new run of a table names a build.
+func (c *Catalog) numberBuild(t *Table, name string) uint64 {
+	number := c.builds.number(name)
+	t.builds = c.builds.names
+	return number
+}
+
+// Blocked reports whether workers of a build may have no jobs.
+func Blocked(settings *tampv1.Settings, build string) bool {
+	return slices.Contains(settings.GetBlocked().GetBuilds(), build)
+}

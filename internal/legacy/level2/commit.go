@@ -1,0 +1,113 @@
+package level2
+
+import (
+	"cmp"
+
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// commit judges one result. Nothing changes unless all of it is sound.
+func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
+	l, earlier, answer := c.findLease(owner, result.Token)
+	switch {
+	case l == nil:
+		return cmp.Or(c.answerTo(earlier, result), answer)
+	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
+		return invalid("a pin has nothing to commit")
+	case result.Rare.GetFault() != "":
+		return invalid("%s", result.Rare.GetFault())
+	case result.Runs != "" && c.Fenced():
+		return c.endLate(l, fencedReason)
+	}
+	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
+	if in := (folder{result.Root, result.Table}); in.table != 0 && in != l.table.folder {
+		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
+	}
+	var fault *wire.Outcome
+	switch {
+	case l.job != nil:
+		fault = c.commitAttempt(l, result, from)
+	case result.Rare.GetReplaces() != "":
+		fault = c.commitReplacement(l, result, from)
+	default:
+		fault = c.commitIngest(l, result, from)
+	}
+	if fault != nil {
+		return fault
+	}
+	fingerprint := result.Fingerprint
+	if c.AtLevel2() {
+		fingerprint = wholeFingerprint(result)
+	}
+	c.closeLease(l, committedVerdict(l.table.version, fingerprint))
+	return nil
+}
+
+func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	j, t, packed := l.job, l.table, req.Runs
+	if c.AtLevel2() && Blocked(c.Settings(), j.build) {
+		return c.endLate(l, "an operator has blocked the worker's build")
+	}
+	in, out := c.leaving(j.inputs), sumRuns(packed)
+	switch {
+	case out.runs > 1:
+		return invalid("a job's outputs are one run, not %d", out.runs)
+	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
+		return invalid("only an ingest has a producer, or a path or cells to replace")
+	}
+	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil {
+		return fault
+	}
+
+	c.reportEnd(j, AttemptEnd{Committed: true})
+	for _, counter := range j.Trouble.GetCounters() {
+		c.verdicts.supersede(counter)
+	}
+	var files []File
+	if out.files > 0 {
+		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
+		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
+		if flags == 0 && c.AtLevel2() {
+			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
+		}
+	}
+	c.replaceInputs(j, in, files, from)
+	c.totals.CommittedJobs++
+	c.totals.RetiredFiles += in.files - min(in.files, out.files)
+	c.totals.MergedBytes += out.bytes
+	t.mergedBytes += out.bytes
+	return nil
+}
+
+// replaceInputs ends a job by putting new files in the place of its inputs.
+func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin) {
+	t, output := j.Table, j.output(len(files))
+	c.endJob(j)
+	c.discard(t, in, Successor{From: from, At: output})
+	if j.merge != nil {
+		c.commitPart(j, output, files)
+		return
+	}
+	facts := in.facts
+	facts.Last = j.lastAdjacentNumber(facts.Last)
+	c.buf = t.appendLive(c.buf[:0], output, facts, files)
+	around := c.replaceRuns(t, j.spans[0], c.buf)
+	c.noteIfMergedAway(t, output.Cell, facts.Written, around)
+	for _, s := range j.spans[1:] {
+		c.replaceRuns(t, s, nil)
+	}
+}
+
+// lastAdjacentNumber returns the last number of the last input that no other run parts from the first. The output takes
+// the numbers up to there. Only a job that an own planner submitted has several spans, and the runs between them may have
+// gone since. A replica that loaded the job after that has fewer spans, so this goes by the runs that are live now.
+func (j *Job) lastAdjacentNumber(ofLastInput uint64) uint64 {
+	for i, s := range j.spans[1:] {
+		before := j.spans[i]
+		if len(j.Table.Around(Span{Cell: s.Cell, First: before.Last + 1, Last: s.First - 1}, 0, nil)) > 0 {
+			return j.Table.Around(before.LastPlace().Span(), 0, nil)[0].Facts().Last
+		}
+	}
+	return ofLastInput
+}

@@ -1,0 +1,103 @@
+package level2
+
+import (
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A dropped table keeps a record while anything is left of it: garbage, files that backups name, imported objects
+// or pins. Then it is spent. The record stays for the verdict memory, so that a retry of the drop hears that it
+// worked, and is then forgotten. The orphan sweep takes a forgotten table for an empty one.
+
+// An entry forgets at most this many tables.
+const forgetStepTables = 512
+
+// createUnlessDropped keeps a request that was made before a drop from taking effect after it.
+func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
+	name := req.GetSpec().GetName()
+	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
+	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
+		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
+		outcome.Refusal.DroppedId = uint64(id)
+		outcome.NameDropped = c.droppedIDs[name] != 0
+		return outcome
+	}
+	return c.createTable(req.GetSpec(), req.GetImportName())
+}
+
+// dropTable leaves a record, so that the table's garbage and orphans are still collected.
+// Pins stay open.
+func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
+	t := c.tables.Get(TableID(req.GetId()))
+	if t == nil || t.spec.GetName() != req.GetTable() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+	}
+	outcome := &wire.Outcome{Table: t.Info()}
+	if t.dropped {
+		return outcome
+	}
+	if req.GetIfEmpty() {
+		if refusal := t.judgeEmpty("is no longer empty, so it was not dropped"); refusal != nil {
+			return refusal
+		}
+	}
+	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
+	if t.deletingPaused {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
+			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
+	}
+	c.cancelIn(t, func(Span) bool { return true })
+	c.closeIngests(t)
+	c.dropCells(t, &tampv1.Cells{})
+	c.raiseVersion(t)
+	t.dropped = true
+	c.epoch++
+	t.producers, t.producerSum, t.summarySum = newProducers(), 0, 0
+	delete(c.byName, req.GetTable())
+	c.droppedIDs[req.GetTable()] = t.table
+	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}
+	t.spec = clone(t.spec)
+	t.spec.FormatOptions = ""
+	c.setRetention(t, nil)
+	c.formats[t.spec.GetFormat()]--
+	if c.formats[t.spec.GetFormat()] == 0 {
+		delete(c.formats, t.spec.GetFormat())
+	}
+	c.noteIfSpent(t)
+	return outcome
+}
+
+// noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
+func (c *Catalog) noteIfSpent(t *Table) {
+	left := t.garbage.Totals().Files + t.unneeded.Totals().Files + uint64(len(t.kept)+len(t.runs.Marks)+t.pins.Len())
+	if t.dropped && left == 0 && t.forgetMs == 0 {
+		c.touch(t)
+		t.forgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())
+		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
+	}
+}
+
+func (c *Catalog) forgetSpentTables() {
+	for range forgetStepTables {
+		next, ok := c.spent.Min()
+		if !ok || next.timeMs > c.timeMs {
+			return
+		}
+		c.spent.Delete(next)
+		t := c.tables.Get(TableID(next.id))
+		c.touch(t)
+		c.tables.Delete(t.table)
+		c.tablesInOrder.Delete(t.table)
+		c.images.Delete(t.table)
+		c.forgottenTable = max(c.forgottenTable, t.table)
+		if name := t.spec.GetName(); c.droppedIDs[name] == t.table {
+			delete(c.droppedIDs, name)
+		}
+	}
+}
+
+// forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
+func (c *Catalog) forgotten(id TableID) bool {
+	return c.tables.Get(id) == nil && rules.ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
+}

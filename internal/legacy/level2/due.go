@@ -1,0 +1,175 @@
+package level2
+
+import (
+	"math"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/garbage"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+)
+
+// Garbage is a table's view for the collector. What it yields is never needed again, however long
+// the collector takes to act: time only rises, and a new pin covers only files that are still live.
+// Only an operator takes it back, by a pause or a longer delay, and those hold from the collector's next view on.
+type Garbage struct {
+	image       *Image
+	incarnation uint32
+	dueBeforeMs int64
+	oldestPin   uint64
+	// The outputs that were last looked up, and their token.
+	outputs     []*tampv1.File
+	outputsFrom Origin
+	lineages    map[Cell]*lineage
+}
+
+// A Removal is the files that one change removed from a table.
+type Removal struct {
+	// What wire.Collected calls it.
+	Number uint64
+	// Imported objects are left out, unless an operator has released them.
+	Paths []string
+	// The files that replaced them, if those are still live. Paths may go only if these exist.
+	Outputs []*tampv1.File
+
+	imported    []string
+	heirs       []*tampv1.File
+	overwritten bool
+}
+
+// Heirs returns the live files that may have the rows of outputs that were merged in turn. Paths may go only if these exist too.
+func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
+
+// Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
+func (r *Removal) Overwritten() bool { return r.overwritten }
+
+// Imported returns the objects that Paths leaves out. They become unneeded, and so an operator's to delete, when those go.
+func (r *Removal) Imported() []string { return r.imported }
+
+func (c *Catalog) garbageOf(t *Table) *Garbage {
+	g := &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), dueBeforeMs: c.dueBeforeMs(), oldestPin: math.MaxUint64}
+	if pin, ok := t.pins.Min(); ok {
+		g.oldestPin = pin
+	}
+	return g
+}
+
+// deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
+func (c *Catalog) deletingStopped() bool { return c.AfterColdStart() || len(c.Diverged()) > 0 }
+
+// DeletingWaits reports whether a table's files must stay for now, even those that an earlier view called garbage.
+func (c *Catalog) DeletingWaits(id TableID) bool {
+	t := c.tables.Get(id)
+	return c.deletingStopped() || t != nil && t.deletingPaused
+}
+
+// DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
+// It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
+func (c *Catalog) DueGarbage(limit int) []*Garbage {
+	if c.deletingStopped() {
+		return nil
+	}
+	var due []*Garbage
+	var blocked []timed
+	c.dueGarbage.Scan(func(head timed) bool {
+		if head.timeMs > c.dueBeforeMs() {
+			return false
+		}
+		if t := c.tables.Get(TableID(head.id)); t.garbageBlocked() {
+			blocked = append(blocked, head)
+		} else {
+			due = append(due, c.garbageOf(t))
+		}
+		return len(due) < limit
+	})
+	for _, head := range blocked {
+		c.dueGarbage.Delete(head)
+		c.blockedGarbage.Set(head)
+	}
+	return due
+}
+
+// garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
+func (t *Table) garbageBlocked() bool {
+	if pin, pinned := t.pins.Min(); pinned && !t.deletingPaused {
+		oldest, ok := t.garbage.Oldest()
+		return ok && oldest.Stamp >= pin
+	}
+	return t.deletingPaused
+}
+
+// unblockGarbage follows the end of a pause or a pin.
+func (c *Catalog) unblockGarbage(t *Table) {
+	if head, ok := t.garbageHead(); ok && !t.garbageBlocked() {
+		c.blockedGarbage.Delete(head)
+		c.dueGarbage.Set(head)
+	}
+}
+
+// HeldGarbage returns the tables that have held garbage.
+func (c *Catalog) HeldGarbage() []*Garbage {
+	var held []*Garbage
+	for _, t := range c.holding.Values() {
+		if !t.deletingPaused && !c.deletingStopped() {
+			held = append(held, c.garbageOf(t))
+		}
+	}
+	return held
+}
+
+// Table returns the table's id.
+func (g *Garbage) Table() TableID { return g.image.table }
+
+// Incarnation returns the one in which the removals have these numbers.
+func (g *Garbage) Incarnation() uint32 { return g.incarnation }
+
+// Name returns the table's name.
+func (g *Garbage) Name() string { return g.image.spec.GetName() }
+
+func (g *Garbage) isDue(r garbage.Record) bool {
+	return r.RemovedMs <= g.dueBeforeMs && r.Stamp < g.oldestPin
+}
+
+// Due yields, in order, the removals whose delay has passed and that no pin holds.
+func (g *Garbage) Due(yield func(Removal) bool) {
+	for number, body := range g.image.garbage.Packed {
+		if r := garbage.Parse(body); !g.isDue(r) || !yield(g.removal(number, r)) {
+			return
+		}
+	}
+}
+
+// Held yields the removals that were kept because their outputs were missing.
+func (g *Garbage) Held(yield func(Removal) bool) {
+	for number, r := range g.image.garbage.Held {
+		if !yield(g.removal(number, r)) {
+			return
+		}
+	}
+}
+
+func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
+	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
+	for from, name := range r.Files {
+		if from != imported {
+			removal.Paths = append(removal.Paths, g.image.path(from, name))
+		} else {
+			removal.imported = append(removal.imported, g.image.path(from, name))
+		}
+	}
+	// One commit's removals are side by side, and its files may take a long search.
+	if r.By.From != g.outputsFrom {
+		g.outputs, g.outputsFrom = nil, r.By.From
+		g.image.runs.LiveFiles(r.By, func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
+	}
+	removal.Outputs, removal.heirs, removal.overwritten = g.outputs, g.heirsOf(r.By), r.By.In != nil
+	return removal
+}
+
+// describe returns what the collector compares with the store.
+func (g *Garbage) describe(f *File) *tampv1.File {
+	described := &tampv1.File{Path: g.image.path(f.Origin, f.Name), Bytes: f.Bytes}
+	if f.Has(runstore.HasChecksum) {
+		described.Checksum = new(f.Checksum)
+	}
+	return described
+}

@@ -1,0 +1,140 @@
+package level2
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A cell's "written" lives in its runs, and the guard of a replacement needs it also after the last has gone. So from
+// level 2 a table remembers its latest emptied cells. Of the others it keeps the greatest "written", and a replacement
+// that was read before that version is a conflict, since Tamp cannot tell whether the write was to one of its cells.
+
+const (
+	maxEmptiedCells = 4096
+	emptiedMemoryMs = 24 * 3600 * 1000
+)
+
+type emptiedCells struct {
+	latest    []*wire.EmptiedCell // Oldest first. Images share it, so it is only appended to or cut at the front.
+	forgotten Version
+	level1    Version // The table's last version at that level, which notes no emptied cell.
+	sum       uint64  // See digest.go.
+}
+
+func (e *emptiedCells) add(cell *wire.EmptiedCell) {
+	e.latest = append(e.latest, cell)
+	e.sum += digestOfEmptied(cell)
+}
+
+func digestOfEmptied(cell *wire.EmptiedCell) uint64 {
+	return mix(xxhash.Sum64String(cell.Partition), uint64(cell.Window), cell.Written, flagBits(cell.Merged), cell.Version, uint64(cell.AgeMs))
+}
+
+// noteEmptied follows the raising of the table's version.
+func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
+	if c.AtLevel2() {
+		c.forgetEmptied(t, maxEmptiedCells-1)
+		t.emptied.add(&wire.EmptiedCell{
+			Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.version), AgeMs: c.ageMs,
+		})
+	}
+}
+
+func (c *Catalog) forgetEmptied(t *Table, keep int) {
+	e := &t.emptied
+	for len(e.latest) > keep || len(e.latest) > 0 && e.latest[0].AgeMs < c.ageMs-emptiedMemoryMs {
+		e.sum -= digestOfEmptied(e.latest[0])
+		e.forgotten, e.latest = max(e.forgotten, Version(e.latest[0].Written)), e.latest[1:]
+	}
+	if len(e.latest) == 0 {
+		e.latest = nil
+	}
+}
+
+// noteIfMergedAway follows a job's commit. The job's runs had this "written".
+func (c *Catalog) noteIfMergedAway(t *Table, cell Cell, written Version, around []Run) {
+	if len(around) == 0 {
+		c.noteEmptied(t, cell, written, true)
+	}
+}
+
+// noteDropped follows the tidying of some packed runs. It passes over the cells that have, or are about to get, newer runs.
+func (c *Catalog) noteDropped(t *Table, packed string) {
+	if !c.AtLevel2() || t.dropped {
+		return
+	}
+	c.forgetEmptied(t, maxEmptiedCells)
+	var recent []cellVersion
+	for run := range runstore.Each(packed) {
+		switch facts := run.Facts(); {
+		case c.refilled[run.Cell]:
+		case facts.ArrivedMs < c.ageMs-emptiedMemoryMs:
+			t.emptied.forgotten = max(t.emptied.forgotten, facts.Written) // So retention fills no memory.
+		default:
+			recent = noteVersion(recent, run.Cell, facts.Written)
+		}
+	}
+	for _, v := range recent {
+		if _, hasRuns := t.Newest(v.Cell); !hasRuns {
+			c.noteEmptied(t, v.Cell, v.written, false)
+		}
+	}
+}
+
+// emptiedSince returns the last write to each of some cells that has been emptied after a version, in order.
+// It is given those whose dropped runs are not yet tidied.
+func (t *Table) emptiedSince(cells *tampv1.Cells, since Version, untidied []cellVersion) []cellVersion {
+	found := untidied
+	for _, e := range slices.Backward(t.emptied.latest) {
+		if Version(e.Version) <= since {
+			break
+		}
+		if cell := (Cell{Partition: e.Partition, Window: e.Window}); cell.In(cells) {
+			found = append(found, cellVersion{Cell: cell, written: Version(e.Written), merged: e.Merged})
+		}
+	}
+	slices.SortStableFunc(found, func(a, b cellVersion) int { return a.Compare(b.Cell) })
+	last := found[:0]
+	for _, v := range found {
+		if n := len(last); n == 0 || last[n-1].Cell != v.Cell {
+			last = append(last, v)
+		} else if v.written > last[n-1].written || v.written == last[n-1].written && v.merged {
+			last[n-1] = v
+		}
+	}
+	return last
+}
+
+// withEmptied returns what a replacement's read must equal: the cells that have runs, those of the read that a merge has
+// emptied, and those that were written to after the read and are empty again.
+// It also reports whether it cannot tell: a write is forgotten, or the read gives no version and a write may be older or newer.
+func (t *Table) withEmptied(r *tampv1.Replacement, scan *cellScan) (now []cellVersion, unsure bool) {
+	since := Version(r.GetVersion())
+	for _, read := range r.GetRead() {
+		since = max(since, Version(read.GetWritten()))
+	}
+	live := scan.versions
+	now, unsure = live, since < t.emptied.forgotten || r.Version == nil && since < t.emptied.level1
+	for _, v := range t.emptiedSince(r.GetCells(), since, scan.untidied) {
+		_, hasRuns := slices.BinarySearchFunc(live, v.Cell, cellVersion.Compare)
+		_, wasRead := slices.BinarySearchFunc(r.GetRead(), v.Cell, func(read *tampv1.CellVersion, cell Cell) int { return rules.CellRead(read).Compare(cell) })
+		switch later := !wasRead && v.written > since; {
+		case hasRuns:
+		case later && r.Version == nil:
+			unsure = true
+		case later, wasRead && v.merged:
+			now = append(now, v)
+		}
+	}
+	if len(now) > len(live) {
+		slices.SortFunc(now, func(a, b cellVersion) int { return a.Compare(b.Cell) })
+	}
+	return now, unsure
+}

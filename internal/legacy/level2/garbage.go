@@ -1,0 +1,115 @@
+package level2
+
+import (
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/garbage"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+func (t *tableState) garbageHead() (timed, bool) {
+	oldest, ok := t.garbage.Oldest()
+	return timed{oldest.RemovedMs, uint64(t.table)}, ok
+}
+
+// indexGarbage enters a table in the catalog's indexes of garbage.
+func (c *Catalog) indexGarbage(t *Table) {
+	if head, ok := t.garbageHead(); ok {
+		c.dueGarbage.Set(head)
+	}
+	if t.garbage.Holds() {
+		c.holding.Set(t.table, t)
+	} else {
+		c.holding.Delete(t.table)
+	}
+}
+
+// leavingRuns are packed runs on their way out of a table, with all that their removal needs from one reading.
+type leavingRuns struct {
+	contents
+	packed string
+	// What a run that takes all their rows inherits.
+	facts Facts
+	// The files that become garbage now, as a record has them. The others are in a backup.
+	names                 []byte
+	garbage, garbageBytes uint64
+	holds                 []*wire.BackupHold
+}
+
+// leaving's result lasts until it is next called.
+func (c *Catalog) leaving(packed string) *leavingRuns {
+	return c.leavingRuns.read(packed, c.backups.inForce())
+}
+
+func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
+	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds, facts: Facts{TombstoneMs: runstore.Never}}
+	for run := range runstore.Each(packed) {
+		of := run.Facts()
+		l.facts.TakeRows(of)
+		if l.runs == 0 {
+			l.facts.First = of.First
+		}
+		l.facts.Last = of.Last
+		l.count(run, l)
+	}
+	return l
+}
+
+func (l *leavingRuns) see(f *File) {
+	if !inBackup(l.holds, f.Origin) {
+		l.names = garbage.AppendFile(l.names, f.Origin, f.Name)
+		l.garbage++
+		l.garbageBytes += f.Bytes
+	}
+}
+
+// discard makes garbage of runs. They are deleted only once their successor's files are in the store.
+func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
+	if runs.garbage < runs.files {
+		c.keepForBackups(t, runs, by)
+	}
+	if runs.garbage > 0 {
+		c.addGarbage(t, runs.names, runs.garbage, runs.garbageBytes, by)
+	}
+}
+
+// dueBeforeMs returns the latest time of removal whose garbage is due. A change of the delay
+// also applies to garbage that is already waiting. A reader may list removed files until the entry that removes
+// them is applied, which can be MaxClockLeadMs after that entry's time.
+func (c *Catalog) dueBeforeMs() int64 {
+	return c.timeMs - MaxClockLeadMs - int64(c.deleteDelayMs())
+}
+
+// addGarbage records the removal of some files, whose names garbage.AppendFile has packed.
+func (c *Catalog) addGarbage(t *Table, names []byte, files, bytes uint64, by Successor) {
+	c.touch(t)
+	c.buf = append(garbage.AppendHead(c.buf[:0], garbage.Record{RemovedMs: c.timeMs, Bytes: bytes, Stamp: c.lastCounter, By: by}), names...)
+	t.garbage.Append(c.buf, files, bytes)
+	if t.garbage.Last() == t.garbage.Collected()+1 {
+		c.indexGarbage(t)
+	}
+	c.gauges.garbage += int64(files)
+	c.lastRemovalMs = c.timeMs
+}
+
+func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
+	t := c.tables.Get(TableID(req.GetTable()))
+	if t == nil && !c.forgotten(TableID(req.GetTable())) {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
+	}
+	if t == nil || req.GetIncarnation() != c.Incarnation() {
+		return &wire.Outcome{}
+	}
+	c.touch(t)
+	if head, ok := t.garbageHead(); ok {
+		c.dueGarbage.Delete(head)
+		c.blockedGarbage.Delete(head)
+	}
+	before := t.garbage.Totals()
+	t.garbage.Collect(req, func(r garbage.Record) { c.keepUnneeded(t, r) })
+	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)
+	c.indexGarbage(t)
+	c.noteIfSpent(t)
+	return &wire.Outcome{}
+}

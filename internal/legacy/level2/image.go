@@ -1,0 +1,62 @@
+package level2
+
+import (
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+)
+
+// An Image is one version of a table. It never changes.
+type Image struct{ tableState }
+
+// Image returns the table as it is now. It copies no run, and the tree's nodes are copied only as they next change,
+// so a table that nobody reads pays nothing for copy-on-write.
+func (t *Table) Image() *Image {
+	if t.image == nil {
+		t.image = t.imageWith(t.runs.Frozen())
+	}
+	return t.image
+}
+
+// ImageFor returns an Image that is good only for listings with a filter. It may lack runs of other cells.
+func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
+	if t.image != nil {
+		return t.image
+	}
+	runs, whole := t.runs.FrozenIn(cellsOf(filter))
+	image := t.imageWith(runs)
+	if whole {
+		t.image = image
+	}
+	return image
+}
+
+func (t *Table) imageWith(runs runstore.List) *Image {
+	image := &Image{t.tableState}
+	image.runs, image.producers = runs, t.producers.Copy()
+	return image
+}
+
+func cellsOf(filter *tampv1.ListFilesRequest) *tampv1.Cells {
+	return &tampv1.Cells{Partition: filter.Partition, MinWindow: filter.MinWindow, MaxWindow: filter.MaxWindow}
+}
+
+// runsIn yields the runs of some cells. The Run is reused.
+func (im *Image) runsIn(cells *tampv1.Cells, yield func(*Run) bool) {
+	im.runs.PackedIn(cells, func(packed string) bool {
+		for run := range runstore.Each(packed) {
+			if !yield(run) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// keyFilter returns a test of a file's keys, or nil if all pass.
+func keyFilter(filter *tampv1.ListFilesRequest) func(minKey, maxKey string) bool {
+	if filter.MinKey == nil && filter.MaxKey == nil {
+		return nil
+	}
+	from, to := string(filter.GetMinKey()), string(filter.GetMaxKey())
+	return func(minKey, maxKey string) bool { return maxKey >= from && (filter.MaxKey == nil || minKey <= to) }
+}

@@ -1,0 +1,174 @@
+package level2
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/garbage"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// No token has counter 0, so such an origin marks files whose name is their whole path.
+var (
+	imported = Origin{}
+	// Only in garbage: an operator has allowed these to be deleted.
+	released = Origin{Incarnation: 1}
+)
+
+// imports is a table's state that only imports give it.
+type imports struct {
+	importedRuns uint64
+	importName   string // That of the unfinished import, from level 2.
+	// Garbage records that were collected, cut down to their imported objects.
+	unneeded garbage.Log
+}
+
+// JudgeImport returns the refusal that an import would get, or else which of its runs are present.
+func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
+	if req.GetUndo() {
+		return c.judgeUndo(req)
+	}
+	if c.Fenced() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fencedReason)
+	}
+	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
+	t := c.byName[req.GetTable()]
+	switch {
+	case req.GetId() == 0 && req.GetDryRun():
+		t = &Table{}
+	case t == nil || t.table != TableID(req.GetId()):
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
+	default:
+		if refusal := c.judgeSequences(t, req.GetSequences()); refusal != nil {
+			return refusal
+		}
+		outcome.Table = t.Info()
+		if req.GetDryRun() {
+			outcome.Table.ImportedRuns = t.importedRuns
+		}
+	}
+	for i, run := range req.GetRuns() {
+		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+		}
+		for _, f := range run.GetFiles() {
+			e, ok := c.ledger.get(f.GetPath())
+			if !ok || outcome.Present[i] {
+				continue
+			}
+			if e.table != t.table {
+				return c.importedElsewhere(f.GetPath(), e.table)
+			}
+			outcome.Present[i] = e == c.entryOf(t, run)
+			if !outcome.Present[i] {
+				return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
+			}
+		}
+		if reason := t.expired(run.GetWindow()); reason != "" && !outcome.Present[i] {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+		}
+		if !outcome.Present[i] && t.exported {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
+		}
+		if !outcome.Present[i] && t.lastPosition != Position(t.importedRuns) {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
+		}
+	}
+	if refusal := c.judgeImportName(t, req, outcome.Present); refusal != nil {
+		return refusal
+	}
+	return outcome
+}
+
+// mayEndImport reports whether a request is part of the table's unfinished import, if there is one.
+func (t *Table) mayEndImport(req *tampv1.ImportRequest) bool {
+	return t.importName == "" || t.importName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.version
+}
+
+// judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
+func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
+	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
+		return t.producers == nil || s.GetLast() > t.Sequence(s.GetProducer())
+	})
+	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
+	unnamedGoesOn := t.importing && t.importName == ""
+	switch {
+	case !t.mayEndImport(req) && (adds || onlyEnds):
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
+	case c.AtLevel2() && adds && req.GetMore() && req.GetName() == "" && !unnamedGoesOn:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
+			`an import of several requests needs a "name", which tells them from another import's: give one, or use a newer "tamp import"`)
+	}
+	return nil
+}
+
+func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
+	return ledgerEntry{t.table, xxhash.Sum64String(rules.PackImported(run))}
+}
+
+// importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
+func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
+	outcome := c.JudgeImport(req)
+	if outcome.GetRefusal() != nil || req.GetDryRun() {
+		return outcome
+	}
+	if req.GetUndo() {
+		return c.undoImport(outcome.GetTable())
+	}
+	t := c.tables.Get(TableID(req.GetId()))
+	if !t.mayEndImport(req) { // A repeat, during another import.
+		return outcome
+	}
+	c.touch(t)
+	var fresh []*tampv1.Run
+	for i, run := range req.GetRuns() {
+		if !outcome.GetPresent()[i] {
+			fresh = append(fresh, run)
+			e := c.entryOf(t, run)
+			for _, f := range run.GetFiles() {
+				c.ledger.set(f.GetPath(), e)
+			}
+		}
+	}
+	if len(fresh) > 0 && !t.mergingPaused {
+		t.mergingPaused = true
+		t.revision++
+	}
+	raised := c.raiseSequences(t, req.GetSequences())
+	t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised)
+	if t.importing {
+		c.epoch++
+	}
+	if t.importName = ""; t.importing && c.AtLevel2() {
+		t.importName = req.GetName()
+	}
+	t.importedRuns += uint64(len(fresh))
+	c.addRuns(t, rules.PackImported(fresh...), imported)
+	outcome.Table = t.Info()
+	return outcome
+}
+
+func (s *imports) writeUnneeded(w *snapshotWriter) {
+	if s.importedRuns > 0 {
+		for _, body := range s.unneeded.Packed {
+			w.string(body)
+		}
+		w.string("")
+	}
+}
+
+func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
+	t.importedRuns, t.importing, t.importName = h.GetImportedRuns(), h.GetImporting(), h.GetImportName()
+	t.unneeded = garbage.Resume(h.GetReleased(), nil)
+	if t.importedRuns > 0 {
+		for body := r.item(); len(body) > 0; body = r.item() {
+			c.keepUnneeded(t, garbage.Parse(string(r.upgradeGarbage(c, body))))
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package level2
+
+import (
+	"fmt"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// noWrites says why the table takes no new rows now, or "".
+func (t *tableState) noWrites() string {
+	switch {
+	case t.importing:
+		return fmt.Sprintf("table %q is part-way through an import, whose older rows would hide this write: let the import finish, or run it again", t.spec.GetName())
+	case t.exported:
+		return fmt.Sprintf("table %q was exported, and a cluster that imports it would never see this write: write to that cluster. "+
+			`If nothing needs the export, run "tamp resume --deleting --exported" on the table`, t.spec.GetName())
+	}
+	return ""
+}
+
+// endLate closes a lease that can no longer commit, and says why.
+func (c *Catalog) endLate(l *lease, reason string) *wire.Outcome {
+	c.abandon(l, nil)
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
+}
+
+// closeIngests ends a table's open ingests.
+func (c *Catalog) closeIngests(t *Table) {
+	if c.leases.holders.byTable[t.table] == 0 {
+		return
+	}
+	for _, l := range c.leasesWhere(func(l *lease) bool { return l.table == t && l.kind == wire.LeaseKind_LEASE_KIND_INGEST }) {
+		c.closeLease(l, lateVerdict)
+	}
+}
+
+// commitIngest returns nil if it added the result's runs, and otherwise the answer.
+func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	t := l.table
+	replay := req.Producer != "" && req.Sequence <= t.Sequence(req.Producer)
+	for run := range runstore.Each(req.Runs) {
+		if run.Bytes == 0 {
+			return invalid("a run has no files")
+		}
+		// A replayed step is a duplicate, even if its windows have expired since.
+		if reason := t.expired(run.Window); reason != "" && !replay {
+			return c.refuseForGood(l, req, invalid("%s", reason))
+		}
+	}
+	if t.cached.restoring && req.Producer != t.spec.GetRestoring() {
+		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
+	}
+	if req.Drops != (wire.Drops{}) {
+		return invalid("an ingest has no inputs, so it can drop no rows")
+	}
+	if answer := c.judgeSequence(l, req); answer != nil {
+		return answer
+	}
+	if r := req.Rare.GetReplace(); r != nil {
+		if answer := c.judgeReplacement(t, r); answer != nil {
+			return c.refuseForGood(l, req, answer)
+		}
+	}
+	if fault := l.checkRefused(req); fault != nil {
+		return fault
+	}
+	if t.exported || t.importing && c.AtLevel2() {
+		return c.endLate(l, t.noWrites())
+	}
+	c.advanceProducer(t, req)
+	c.dropReplaced(t, req, from)
+	c.addRuns(t, req.Runs, from)
+	if req.Rare.GetReplace() != nil {
+		t.runs.FlushAll() // The collector's view of the table must have these runs.
+	}
+	return nil
+}
+
+// addRuns makes each packed run in turn the newest of its cell.
+func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
+	// Slabs have room for more runs. A commit of this many is a bulk load, whose cells seldom get more soon.
+	const bulkRuns = 256
+	added := 0
+	for run := range runstore.Each(packed) {
+		c.addRun(t, run, from)
+		added++
+		if added%(4*bulkRuns) == 0 {
+			t.runs.FlushAll() // The next cells reuse these slabs, which are in the cache.
+		}
+	}
+	if added >= bulkRuns {
+		t.runs.FlushAll()
+	}
+}
+
+func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
+	c.raiseVersion(t)
+	s := t.runs.SlabFor(&c.slabPool, uint64(t.table), run.Cell, t.NewestWins())
+	cell, number := s.Next()
+	t.lastPosition++
+	t.lowestWindow = min(t.lowestWindow, run.Window)
+	at := Place{Cell: cell, Position: t.lastPosition}
+	facts := Facts{
+		First: number, Last: number, Written: t.version,
+		ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: from == imported,
+	}
+	// A result's files are packed just as a live run's are, when they all have its maker.
+	_, files := run.Open()
+	packedFiles := files.Rest()
+	var sum fileSum
+	var f File
+	for files.More() {
+		files.Next(&f)
+		sum.add(&f)
+	}
+	t.summarize(&facts, &sum)
+	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), packedFiles...), 0)
+	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts)
+
+	// This is setSize without its copies, which stall the processor just after the fields are written.
+	t.size.add(run, &facts)
+	t.size.overlaidRows += overlaidRows
+	t.pairs += pairs
+	c.gauges.files += int64(facts.Files)
+	c.gauges.pairs += pairs
+	c.totals.IngestedBytes += run.Bytes
+	t.ingestedBytes += run.Bytes
+}

@@ -1,0 +1,313 @@
+package level2
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A Job is reserved runs of one cell, or a part of a merge. It lasts from when it is planned until an attempt commits, or
+// until it is cancelled. Between attempts it waits, and keeps its inputs.
+type Job struct {
+	ID    JobID
+	Table *Table
+	// What went wrong so far. Nil until an attempt ends without committing; replaced, never changed.
+	Trouble *wire.Trouble
+
+	inputs            string // Packed runs.
+	spans             []Span // More than one only in an append-only table.
+	mayDropTombstones bool
+	attempts          uint32
+	worker, build     string
+	lease             *lease // Nil while it waits.
+	grantedMs         int64  // When its last attempt began. It is not saved, since only the leader that granted it asks.
+	bytes             uint64
+	listed            int // Its index in its table's jobList.
+	positions         []Position
+	ended             bool
+	// Set for a part of a merge. Its inputs may then be only some files of their runs, and the merge holds the runs.
+	merge *Merge
+	part  *wire.Part
+
+	// Room for what an ordinary job points to, so that it is one allocation, which can be prefetched whole.
+	ownLease     lease
+	ownSpan      [1]Span
+	ownPositions [defaultFanIn]Position
+}
+
+// Positions returns the positions of the job's inputs. They must not be changed.
+func (j *Job) Positions() []Position { return j.positions }
+
+// Merge returns the merge that the job is a part of, or nil.
+func (j *Job) Merge() *Merge { return j.merge }
+
+// HasCutKeys reports whether the job needs a worker that honours cuts.
+func (j *Job) HasCutKeys() bool { return len(j.part.GetCutKeys()) > 0 }
+
+// Indivisible reports whether the job cannot be split: it is one run or, in a merge, one file.
+func (j *Job) Indivisible() bool {
+	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).files == 1)
+}
+
+// output returns the place of the run that the job's outputs become, or join.
+func (j *Job) output(files int) Place {
+	if j.merge != nil && j.part.GetPosition() == 0 {
+		return j.merge.placeOfPack(j, files)
+	}
+	return j.spans[0].FirstPlace()
+}
+
+// Bytes returns the size of the job's inputs.
+func (j *Job) Bytes() uint64 { return j.bytes }
+
+// Worker returns the name of the worker of the job's last attempt.
+func (j *Job) Worker() string { return j.worker }
+
+// LeaseRanOut reports whether the job's last failure was a lease that expired.
+func (j *Job) LeaseRanOut() bool { return j.Trouble.GetReason() == expiryReason }
+
+// spec returns the table's spec as the job's next attempt should see it.
+func (j *Job) spec() *tampv1.TableSpec {
+	widenings := j.Trouble.GetOversized()
+	if widenings == 0 {
+		return j.Table.spec
+	}
+	spec := clone(j.Table.spec)
+	spec.Policy.TargetFileBytes = min(spec.Policy.TargetFileBytes, 1<<40) << (widenBits * widenings)
+	return spec
+}
+
+// An AttemptEnd says how an attempt ended.
+type AttemptEnd struct {
+	Committed bool
+	// Why it did not commit. A cancelled attempt counts as handed back.
+	Cause  tampv1.ReleaseCause
+	TookMs int64
+}
+
+// Failed reports whether anything went wrong.
+func (e AttemptEnd) Failed() bool { return e.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK }
+
+func (c *Catalog) reportEnd(j *Job, end AttemptEnd) {
+	end.TookMs = c.timeMs - j.grantedMs
+}
+
+// Waiting returns the job with this id if it needs an attempt, or nil.
+func (c *Catalog) Waiting(id JobID) *Job { return c.waiting[id] }
+
+// WaitingJobs returns the jobs that need an attempt, oldest first.
+func (c *Catalog) WaitingJobs() []*Job {
+	return slices.SortedFunc(maps.Values(c.waiting), byJobID)
+}
+
+func byJobID(a, b *Job) int { return cmp.Compare(a.ID, b.ID) }
+
+// NoJob returns the outcome of a claim that got nothing.
+func NoJob() *wire.Outcome {
+	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_NO_JOB}}
+}
+
+func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
+	claim := ClaimID{g.GetSession(), g.GetCall()}
+	if earlier := c.Granted(owner, claim); earlier != nil {
+		return earlier
+	}
+	t := c.tables.Get(TableID(g.GetTable()))
+	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) {
+		return NoJob()
+	}
+	var j *Job
+	switch cell := (Cell{Partition: g.GetPartition(), Window: g.GetWindow()}); {
+	case g.GetJob() != 0:
+		j = c.waiting[JobID(g.GetJob())]
+		delete(c.waiting, JobID(g.GetJob()))
+	case t.cached.ownPlanner:
+	case g.GetRound() != nil:
+		j = c.grantFirstPart(t, cell, g)
+	default:
+		j = c.reserve(t, c.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*defaultFanIn), g.GetPositions()))
+	}
+	if j == nil {
+		return NoJob()
+	}
+	j.attempts++
+	j.grantedMs = c.timeMs
+	j.worker, j.build = g.GetWorker(), g.GetBuild()
+	j.ownLease = lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim}
+	return c.openLease(&j.ownLease)
+}
+
+// reserve makes a job of the runs at some positions. It returns nil unless they are all live and
+// unreserved and, where order matters, contiguous among all the cell's runs.
+func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *Job {
+	if len(positions) == 0 {
+		return nil
+	}
+	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	t.runs.Check(s)
+	runs := t.runs.Around(s, 1, c.runs)
+	c.runs = runs
+	// The inputs lie in these parts of runs.
+	type part struct{ first, end int }
+	parts := make([]part, 0, 4)
+	matched := 0
+	for i := range runs {
+		if matched == len(positions) || runs[i].Position != positions[matched] || t.reserved.Has(runs[i].Position) {
+			continue
+		}
+		if matched == 0 || parts[len(parts)-1].end != i {
+			parts = append(parts, part{first: i})
+		}
+		parts[len(parts)-1].end = i + 1
+		matched++
+	}
+	newestWins := t.NewestWins()
+	if matched < len(positions) || (newestWins && len(parts) > 1) {
+		return nil
+	}
+
+	j := &Job{ID: id, Table: t, mayDropTombstones: newestWins && parts[0].first == 0}
+	j.positions, j.spans = append(j.ownPositions[:0], positions...), j.ownSpan[:0]
+	c.hold(t, j.positions)
+	for _, p := range parts {
+		j.inputs += runstore.Join(runs[p.first:p.end])
+		for i := p.first; i < p.end; i++ {
+			j.bytes += runs[i].Bytes
+		}
+		j.spans = append(j.spans, runstore.SpanOf(runs[p.first:p.end]))
+	}
+	c.addJob(j)
+	return j
+}
+
+// hold reserves runs.
+func (c *Catalog) hold(t *Table, positions []Position) {
+	for _, position := range positions {
+		t.reserved.Set(position, true)
+	}
+}
+
+func (c *Catalog) addJob(j *Job) {
+	j.listed = len(j.Table.jobList)
+	j.Table.jobList = append(j.Table.jobList, j)
+	c.lastJob = max(c.lastJob, j.ID)
+	c.countJob(j, 1)
+}
+
+// endJob forgets a job, and frees its runs unless a merge holds them.
+func (c *Catalog) endJob(j *Job) {
+	t := j.Table
+	j.ended = true
+	if j.merge != nil {
+		j.merge.dropPart(j)
+	} else {
+		for _, position := range j.positions {
+			t.reserved.Set(position, false)
+		}
+	}
+	last := len(t.jobList) - 1
+	t.jobList[j.listed], t.jobList[last].listed = t.jobList[last], j.listed
+	t.jobList = slices.Delete(t.jobList, last, last+1)
+	if j.lease == nil {
+		delete(c.waiting, j.ID)
+	}
+	c.countJob(j, -1)
+}
+
+func (c *Catalog) countJob(j *Job, n int64) {
+	c.touch(j.Table)
+	j.Table.jobs += n
+	c.gauges.jobs += n
+	if j.Trouble != nil {
+		c.countTroubled(j, n)
+	}
+	if j.Trouble.GetQuarantined() {
+		j.Table.quarantinedRuns.Set(j.positions[0], n > 0)
+		j.Table.quarantined += n
+		c.gauges.quarantined += n
+	}
+}
+
+func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
+	c.countJob(j, -1)
+	j.Trouble = trouble
+	c.countJob(j, 1)
+}
+
+// closeAttempt makes a job's open attempt late, if it has one.
+func (c *Catalog) closeAttempt(j *Job) {
+	if j.lease != nil {
+		c.closeLease(j.lease, lateVerdict)
+		c.reportEnd(j, AttemptEnd{})
+	}
+}
+
+// cancel ends a job in any state, and offers its inputs afresh. For a part, it gives up the whole merge.
+func (c *Catalog) cancel(j *Job) {
+	switch {
+	case j.ended:
+	case j.merge != nil:
+		c.giveUp(j.merge)
+	default:
+		c.closeAttempt(j)
+		c.endJob(j)
+		for _, s := range j.spans {
+			c.reportFreed(j.Table, s)
+		}
+	}
+}
+
+// cancelIn ends the table's jobs and merges that hold a span which matches.
+func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
+	for _, m := range slices.Clone(t.merges) {
+		if match(m.Span()) {
+			c.giveUp(m)
+		}
+	}
+	var matching []*Job
+	for _, j := range t.jobList {
+		if slices.ContainsFunc(j.spans, match) {
+			matching = append(matching, j)
+		}
+	}
+	slices.SortFunc(matching, byJobID)
+	for _, j := range matching {
+		c.cancel(j)
+	}
+}
+
+func (c *Catalog) reportFreed(t *Table, s Span) {
+	c.runs = t.runs.Around(s, 1, c.runs)
+}
+
+func (c *Catalog) wait(j *Job) {
+	c.waiting[j.ID] = j
+}
+
+func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID) }
+
+// status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
+func (j *Job) status() func() *tampv1.JobStatus {
+	s := &tampv1.JobStatus{
+		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
+		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
+		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
+	}
+	if j.lease != nil {
+		s.State = tampv1.JobState_JOB_STATE_RUNNING
+	} else if j.Trouble.GetQuarantined() {
+		s.State = tampv1.JobState_JOB_STATE_QUARANTINED
+	}
+	if blames := j.Trouble.GetBlames(); len(blames) > 0 {
+		s.BadPath = blames[len(blames)-1].GetPath()
+	}
+	inputs, root, table := j.inputs, j.Table.root, j.Table.table
+	return func() *tampv1.JobStatus {
+		s.Job.Inputs = Unpack(inputs, root, table)
+		return s
+	}
+}

@@ -1,0 +1,263 @@
+package level2
+
+import (
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A ClaimID names the poll that an attempt was granted to.
+type ClaimID struct{ Session, Call uint64 }
+
+// A lease is an open attempt, ingest or pin.
+type lease struct {
+	counter    uint64
+	kind       wire.LeaseKind
+	table      *Table
+	owner      uint64
+	durationMs int64 // Fixed at the grant, since the holder paces its renewals by it.
+	deadlineMs int64
+	progress   uint64
+	progressMs int64 // When progress last moved.
+	job        *Job
+	claim      ClaimID
+	block      *block // Set for an unspent token, whose lease is in no index.
+	// The next lease whose claim has the same hash.
+	sameHash *lease
+	refused  []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
+}
+
+// OpenLeases returns the number of open leases.
+func (c *Catalog) OpenLeases() int { return c.leases.byCounter.Len() }
+
+// Overdue returns the counters of the leases and blocks whose deadline is at or before a time, rising.
+func (c *Catalog) Overdue(timeMs int64) []uint64 {
+	counters := c.leases.overdue(timeMs)
+	c.blocks.byDeadline.Scan(func(b timed) bool {
+		if b.timeMs <= timeMs {
+			counters = append(counters, b.id)
+		}
+		return b.timeMs <= timeMs
+	})
+	slices.Sort(counters)
+	return counters
+}
+
+// TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
+func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
+	if l := c.leases.find(token.Counter); l != nil {
+		return l.table.table, l.job != nil
+	}
+	return token.Table, false
+}
+
+// Granted returns the open lease that a claim already has, or nil.
+func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
+	l := c.leases.findClaim(claim)
+	if l == nil {
+		return nil
+	}
+	if l.owner != owner {
+		return notOwner()
+	}
+	return c.describeLease(l)
+}
+
+// Committed returns the outcome of a result whose token has committed, which no later entry changes. For any
+// other command it returns nil.
+func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
+	token, _ := cmd.Token()
+	if cmd.GetResult() == "" || token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
+		return nil
+	}
+	var result wire.Result
+	result.Unpack(cmd.GetResult())
+	return c.commit(0, &result)
+}
+
+func (c *Catalog) openLease(l *lease) *wire.Outcome {
+	c.lastCounter++
+	l.counter = c.lastCounter
+	l.durationMs = int64(c.Settings().GetLeaseMs())
+	l.deadlineMs, l.progressMs = c.timeMs+l.durationMs, c.timeMs
+	c.addLease(l)
+	return nil
+}
+
+func (c *Catalog) addLease(l *lease) {
+	c.leases.add(l)
+	if l.job != nil {
+		l.job.lease = l
+	}
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
+		l.table.pins.Insert(l.counter)
+	}
+}
+
+func (c *Catalog) closeLease(l *lease, v verdict) {
+	if v.end() != endCommitted && l.kind != wire.LeaseKind_LEASE_KIND_PIN {
+		c.suspects.Insert(l.table.table)
+	}
+	c.verdicts.record(l.counter, v, c.timeMs)
+	if v.end() != endCommitted && l.job == nil {
+	}
+	if l.block != nil {
+		c.spend(l.block)
+		return
+	}
+	c.leases.remove(l)
+	if l.job != nil {
+		l.job.lease = nil
+	}
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
+		l.table.pins.Delete(l.counter)
+		c.unblockGarbage(l.table)
+		c.noteIfSpent(l.table)
+	}
+}
+
+// abandon closes a lease that did not commit. Its job, if it has one, waits for a new attempt.
+func (c *Catalog) abandon(l *lease, why *tampv1.ReleaseRequest) {
+	c.closeLease(l, lateVerdict)
+	if l.job != nil {
+		c.endAttempt(l.job, l.counter, why)
+	}
+}
+
+func (c *Catalog) describeLease(l *lease) *wire.Outcome {
+	// One allocation serves the whole reply.
+	m := new(struct {
+		outcome wire.Outcome
+		lease   tampv1.Lease
+		token   tampv1.Token
+		job     tampv1.Job
+	})
+	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
+	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
+	m.lease.Store, m.lease.StoreMoved = c.Settings().GetStore(), c.storeMayHaveMoved()
+	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, uint64(l.table.table)
+	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
+		m.lease.Revision = l.table.revision
+	}
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
+		m.lease.DeleteDelayMs = c.Settings().GetDeleteDelayMs()
+	}
+	if j := l.job; j != nil {
+		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = uint64(j.ID), j.attempts, j.mayDropTombstones
+		m.job.CutKeys, m.job.Merge = j.part.GetCutKeys(), uint64(j.merge.ID())
+		m.lease.Job, m.lease.Table, m.outcome.PackedInputs = &m.job, j.spec(), j.inputs
+	}
+	return &m.outcome
+}
+
+// findLease returns a token's open lease, or else what to answer.
+func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *wire.Outcome) {
+	counter := token.Counter
+	current := token.Incarnation == c.Incarnation()
+	switch {
+	case !current && slices.Contains(c.incarnations, token.Incarnation):
+		return nil, verdict{}, verdict{}.outcome()
+	case !current || token.Shard != c.shard || counter == 0 || counter > c.lastCounter:
+		return nil, verdict{}, invalid("this cluster never issued the token")
+	}
+	l := c.leases.find(counter)
+	if l == nil {
+		v := c.verdicts.lookUp(counter)
+		if b := c.blocks.find(counter); b != nil && v.end() == endUnknown {
+			l, answer := c.leaseOfUnspent(b, owner, token)
+			return l, v, answer
+		}
+		return nil, v, v.outcome()
+	}
+	if wire.CredentialOf(l.owner) != owner {
+		return nil, verdict{}, notOwner()
+	}
+	return l, verdict{}, nil
+}
+
+func notOwner() *wire.Outcome {
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the lease was taken with another credential")
+}
+
+func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wire.Outcome {
+	t := c.byName[name]
+	if t == nil {
+		return noTable(name)
+	}
+	if reason := t.noWrites(); reason != "" && kind == wire.LeaseKind_LEASE_KIND_INGEST {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+	}
+	return c.openLease(&lease{kind: kind, table: t, owner: owner})
+}
+
+// renew also accepts a lease past its deadline: only an Expire ends one.
+func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
+	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
+	if l == nil {
+		return answer
+	}
+	l = c.keepOpen(l)
+	limitMs, reason := c.Settings().GetNoProgressMs(), "it made no progress within the limit"
+	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
+		limitMs, reason = c.Settings().GetMaxPinMs(), "the pin reached its maximum age"
+	} else if req.GetProgress() != l.progress {
+		l.progress, l.progressMs = req.GetProgress(), c.timeMs
+	}
+	if c.timeMs-l.progressMs >= int64(limitMs) {
+		c.noteLost(l)
+		c.abandon(l, failure(reason))
+		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
+	}
+	l.deadlineMs = c.timeMs + l.durationMs
+	c.leases.noteDeadline(l)
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_RENEWED, 0, "")
+}
+
+func (c *Catalog) release(owner uint64, req *tampv1.ReleaseRequest) *wire.Outcome {
+	if answer, isBlock := c.releaseBlock(owner, req.GetToken()); isBlock {
+		return answer
+	}
+	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
+	if l == nil {
+		return answer
+	}
+	c.abandon(l, req)
+	return lateVerdict.outcome()
+}
+
+func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcome {
+	for _, call := range req.GetPolls() {
+		if l := c.leases.findClaim(ClaimID{req.GetSession(), call}); l != nil && l.owner == owner {
+			c.abandon(l, nil)
+		}
+	}
+	return &wire.Outcome{}
+}
+
+func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
+	if l := c.leases.find(req.GetCounter()); l != nil && l.deadlineMs <= c.timeMs {
+		c.totals.ExpiredLeases++
+		c.noteLost(l)
+		c.abandon(l, failure(expiryReason))
+	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {
+		c.closeBlock(b)
+	}
+	return &wire.Outcome{}
+}
+
+func failure(reason string) *tampv1.ReleaseRequest {
+	return &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: reason}
+}
+
+// leasesWhere returns the open leases that match, by rising counter.
+func (c *Catalog) leasesWhere(match func(*lease) bool) []*lease {
+	var found []*lease
+	for l := range c.leases.all {
+		if match(l) {
+			found = append(found, l)
+		}
+	}
+	slices.SortFunc(found, func(a, b *lease) int { return int(a.counter - b.counter) })
+	return found
+}

@@ -1,0 +1,120 @@
+package level2
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// LedgerShard knows every imported path of the cluster. Each other shard knows its own.
+const LedgerShard = 0
+
+const (
+	ledgerEntryBytes  = 24
+	ledgerPageEntries = 4096
+)
+
+// A ledger remembers imported paths for ever, by their hashes. If two tables could hold one object,
+// releasing it from one would delete it under the other. A collision can only refuse a path.
+type ledger struct {
+	entries btree.Map[uint64, ledgerEntry]
+	sum     uint64 // See digest.go.
+}
+
+type ledgerEntry struct {
+	table TableID
+	// Of the whole run, to tell a repeat from another use of the path. 0 for another shard's table.
+	fingerprint uint64
+}
+
+// get finds no path of a table whose import was undone.
+func (l *ledger) get(path string) (ledgerEntry, bool) {
+	e, ok := l.entries.Get(xxhash.Sum64String(path))
+	if !ok || l.undone(e.table) {
+		return ledgerEntry{}, false
+	}
+	return e, true
+}
+
+func (e ledgerEntry) digest(hash uint64) uint64 { return mix(hash, uint64(e.table), e.fingerprint) }
+
+func (l *ledger) set(path string, e ledgerEntry) {
+	hash := xxhash.Sum64String(path)
+	if old, had := l.entries.Set(hash, e); had {
+		l.sum -= old.digest(hash)
+	}
+	l.sum += e.digest(hash)
+}
+
+func (l *ledger) copy() ledger { return ledger{*l.entries.Copy(), l.sum} }
+
+func (l *ledger) pages() uint64 {
+	return uint64((l.entries.Len() + ledgerPageEntries - 1) / ledgerPageEntries)
+}
+
+func (l *ledger) write(w *snapshotWriter) {
+	var page []byte
+	left := l.entries.Len()
+	l.entries.Scan(func(hash uint64, e ledgerEntry) bool {
+		for _, word := range [...]uint64{hash, uint64(e.table), e.fingerprint} {
+			page = binary.LittleEndian.AppendUint64(page, word)
+		}
+		left--
+		if left == 0 || len(page) == ledgerPageEntries*ledgerEntryBytes {
+			w.string(string(page))
+			page = page[:0]
+		}
+		return w.err == nil
+	})
+}
+
+func (l *ledger) loadPage(from *snapshotReader) error {
+	r := runstore.NewReader(string(from.item()))
+	if len(r.Rest())%ledgerEntryBytes != 0 {
+		return errors.New("a page of imported paths is cut short")
+	}
+	for r.More() {
+		hash, e := r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()}
+		l.entries.Load(hash, e)
+		l.sum += e.digest(hash)
+	}
+	return nil
+}
+
+// JudgeReservation returns the refusal that a reservation would get, or nil.
+func (c *Catalog) JudgeReservation(req *wire.ReservePaths) *wire.Outcome {
+	for _, path := range req.GetPaths() {
+		if e, ok := c.ledger.get(path); ok && e.table != TableID(req.GetTable()) {
+			return c.importedElsewhere(path, e.table)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
+	if refusal := c.JudgeReservation(req); refusal != nil {
+		return refusal
+	}
+	if rules.ShardOfTableID(TableID(req.GetTable())) != c.shard {
+		for _, path := range req.GetPaths() {
+			c.ledger.set(path, ledgerEntry{table: TableID(req.GetTable())})
+		}
+	}
+	return &wire.Outcome{}
+}
+
+func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
+	which := "another table"
+	if t := c.tables.Get(table); (t != nil && t.dropped) || c.forgotten(table) {
+		which = "a table that was since dropped"
+	}
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
+		"%q was already imported into %s (id %d), and a path is imported only once: copy the object to a new path", path, which, table)
+}

@@ -1,0 +1,270 @@
+package level2
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/legacy/level2/garbage"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// No item of a snapshot comes near this size.
+const maxSnapshotItemBytes = 1 << 30
+
+// ErrNewerFormat means that a later release wrote the snapshot. It is not damage.
+var ErrNewerFormat = errors.New("the snapshot was written by a newer release: upgrade this node")
+
+// Load reads what a frozen catalog wrote, to its end, and checks it.
+func Load(from io.Reader) (*Catalog, error) { return load(from, false) }
+
+// LoadPast is Load for a catalog that is only listed, beside a cluster that has gone on from it.
+func LoadPast(from io.Reader) (*Catalog, error) { return load(from, true) }
+
+func load(from io.Reader, past bool) (*Catalog, error) {
+	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10), past: past}
+	version := r.length()
+	r.levelZero = version == levelZeroVersion
+	if r.err == nil && version != SnapshotVersion && !r.levelZero {
+		return nil, fmt.Errorf("%w (format %d, and this release reads %d)", ErrNewerFormat, version, SnapshotVersion)
+	}
+	h := &wire.CatalogHeader{}
+	r.message(h)
+	if len(h.GetIncarnations()) == 0 || h.GetShard() >= rules.MaxShards {
+		return nil, fmt.Errorf("reading the snapshot's header: %w", cmp.Or(r.err, errors.New("it names no shard")))
+	}
+	if h.GetLevel() > wire.Level2 {
+		return nil, fmt.Errorf("%w (level %d, and this release knows %d)", ErrNewerFormat, h.GetLevel(), wire.Level2)
+	}
+	r.upgradeHeader(h)
+	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
+	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
+	c.promise = h.GetPromise()
+	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
+	c.placement = h.GetPlacement()
+	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
+	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
+	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
+	c.stamps = h.GetStamps()
+	c.starts = h.GetStarts()
+	// Level 1 does not save whether an acceptance came before the last cold start, so the operator of a shard in trouble is asked again.
+	if !c.AtLevel2() && c.starts.GetPausedUntilMs() != 0 && c.stamps.GetTrouble() != "" {
+		c.acceptedAtColdStart = c.Settings().GetStoreAccepted()
+	}
+	for _, name := range h.GetBuilds() {
+		c.builds.number(name)
+	}
+	r.repeat(h.GetTables(), c.loadTable)
+	r.fail(c.loadMerges(h.GetMerges()))
+	r.repeat(h.GetJobs(), c.loadJob)
+	r.repeat(h.GetLeases(), c.loadLease)
+	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
+	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
+	r.fail(c.loadBlocks(h.GetBlocks()))
+	if r.err != nil {
+		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
+	}
+	// Reading to the end also lets the file's own reader check its sum.
+	if _, err := r.in.ReadByte(); !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
+	}
+	r.finishUpgrade(c)
+	slices.SortFunc(c.verdicts.full, timed.compare)
+	return c, nil
+}
+
+func (c *Catalog) loadTable(r *snapshotReader) error {
+	h := &wire.TableHeader{}
+	r.message(h)
+	if err := rules.CheckSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
+		return cmp.Or(err, errors.New("a table has no policy"))
+	}
+	r.upgradeTable(c, h)
+	if last, _, _ := c.tablesInOrder.Max(); TableID(h.GetId()) <= last || TableID(h.GetId()) > c.tableID(c.lastTable) {
+		return fmt.Errorf("table %d is out of order", h.GetId())
+	}
+	t := c.addTable(TableID(h.GetId()), h.GetSpec())
+	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
+	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
+	t.revision, t.builds = h.GetRevision(), c.builds.names
+	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
+	t.forgetMs, t.emptied.forgotten, t.emptied.level1 = h.GetForgetMs(), Version(h.GetForgottenWritten()), Version(h.GetLevel1Version())
+	for _, cell := range h.GetEmptied() {
+		t.emptied.add(cell)
+	}
+	if t.forgetMs != 0 {
+		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
+	}
+	c.setRetention(t, h.GetRetention())
+	if t.dropped {
+		c.droppedIDs[t.spec.GetName()] = t.table
+	} else {
+		c.name(t)
+	}
+	for _, p := range h.GetProducers() {
+		t.setProducer(p.GetName(), loadProducer(p))
+	}
+	for data := r.item(); len(data) > 0; data = r.item() {
+		t.runs.Load(r.upgradePage(c, t, string(data)))
+	}
+	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
+	c.loadMarks(t, h.GetMarks())
+	if err := t.checkOrder(); err != nil {
+		return err
+	}
+	size, pairs := t.measure()
+	c.setSize(t, size, pairs)
+
+	for _, held := range h.GetHeld() {
+		held.Record = r.upgradeGarbage(c, held.GetRecord())
+	}
+	t.garbage = garbage.Resume(h.GetCollected(), h.GetHeld())
+	for packed := r.item(); len(packed) > 0; packed = r.item() {
+		packed = r.upgradeGarbage(c, packed)
+		record := garbage.Parse(string(packed))
+		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
+	}
+	c.gauges.garbage += int64(t.garbage.Totals().Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
+	c.indexGarbage(t)
+	c.loadImports(t, h, r)
+	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
+	return nil
+}
+
+func (c *Catalog) loadJob(r *snapshotReader) error {
+	saved := &wire.SavedJob{}
+	r.message(saved)
+	var j *Job
+	m, _ := c.merges.Get(JobID(saved.GetMerge()))
+	switch t := c.tables.Get(TableID(saved.GetTable())); {
+	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
+	case m != nil:
+		if r.merge != m {
+			r.merge, r.drafts = m, c.drafts(m)
+		}
+		j = c.addPart(m, JobID(saved.GetId()), saved.GetPart(), r.drafts)
+	default:
+		j = c.reserve(t, JobID(saved.GetId()), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, wire.Convert[Position](saved.GetPositions()))
+	}
+	if j == nil {
+		return fmt.Errorf("job %d holds runs that it cannot", saved.GetId())
+	}
+	j.mayDropTombstones, j.attempts = saved.GetMayDropTombstones(), saved.GetAttempts()
+	j.worker, j.build = saved.GetWorker(), saved.GetBuild()
+	c.setTrouble(j, saved.GetTrouble())
+	c.waiting[j.ID] = j
+	return nil
+}
+
+func (c *Catalog) loadLease(r *snapshotReader) error {
+	saved := &wire.SavedLease{}
+	r.message(saved)
+	l := &lease{
+		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables.Get(TableID(saved.GetTable())), owner: saved.GetOwner(),
+		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
+		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
+		job: c.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
+	}
+	if l.table == nil || l.counter == 0 || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.find(l.counter) != nil {
+		return fmt.Errorf("lease %d is repeated, or has no table or job", l.counter)
+	}
+	delete(c.waiting, JobID(saved.GetJob()))
+	c.addLease(l)
+	return nil
+}
+
+func (m *verdictMemory) loadPage(r *snapshotReader) error {
+	saved := &wire.SavedVerdicts{}
+	r.message(saved)
+	words := saved.GetWords()
+	if len(words) != 2*verdictsPerPage || saved.GetNumber() == math.MaxUint64 || m.page(saved.GetNumber()) != nil {
+		return fmt.Errorf("verdict page %d is repeated or cut short", saved.GetNumber())
+	}
+	p := m.writable(saved.GetNumber())
+	p.closedMs = saved.GetClosedMs()
+	for i := range p.verdicts {
+		if v := (verdict{words[2*i], words[2*i+1]}); v.end() != endUnknown {
+			m.set(p, uint64(i), v)
+			p.closed++
+		}
+	}
+	if p.closed == verdictsPerPage {
+		m.full = append(m.full, timed{p.closedMs, p.number})
+	}
+	return nil
+}
+
+// A snapshotReader keeps its first error, and gives empty items after it.
+type snapshotReader struct {
+	in  *bufio.Reader
+	buf []byte
+	err error
+	// The snapshot is of level 0, so its records go through upgrade.go.
+	levelZero bool
+	// It is read by LoadPast.
+	past bool
+	// The runs of the last merge whose part was loaded.
+	merge  *Merge
+	drafts []draft
+}
+
+func (r *snapshotReader) fail(err error) {
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	r.err = cmp.Or(r.err, err)
+}
+
+func (r *snapshotReader) repeat(n uint64, load func(*snapshotReader) error) {
+	for ; n > 0 && r.err == nil; n-- {
+		r.fail(load(r))
+	}
+}
+
+func (r *snapshotReader) length() int {
+	n, err := binary.ReadUvarint(r.in)
+	if err == nil && n > maxSnapshotItemBytes {
+		err = fmt.Errorf("an item's length is %d, and the limit is %d", n, maxSnapshotItemBytes)
+	}
+	r.fail(err)
+	if r.err != nil {
+		return 0
+	}
+	return int(n)
+}
+
+// item returns the next item, which is valid until the next call. A damaged length allocates little.
+func (r *snapshotReader) item() []byte {
+	r.buf = r.buf[:0]
+	for n := r.length(); len(r.buf) < n; {
+		start, step := len(r.buf), min(n-len(r.buf), 1<<20)
+		r.buf = slices.Grow(r.buf, step)[:start+step]
+		if _, err := io.ReadFull(r.in, r.buf[start:]); err != nil {
+			r.fail(err)
+			return nil
+		}
+	}
+	return r.buf
+}
+
+func (r *snapshotReader) message(m interface{ UnmarshalVT([]byte) error }) {
+	r.fail(m.UnmarshalVT(r.item()))
+}
+
+func (t *tableState) checkOrder() error {
+	previous := firstPlace
+	for run := range t.runs.Stored(firstPlace) {
+		if !previous.Less(run.Place) || run.Position == 0 || run.Position > t.lastPosition {
+			return fmt.Errorf("the run at %v follows that at %v, with last position %d", run.Place, previous, t.lastPosition)
+		}
+		previous = run.Place
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package level2
+
+import (
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A drop can cover millions of runs, and other tables must not wait for it. So it takes effect by a mark, which
+// names some cells and the table's last position at that moment. From then on the runs under the mark are in no
+// listing, plan or backup, and their jobs are late. They stay in the pages, where the orphan sweep takes them for
+// live, until tidying makes them garbage. Each entry tidies a bounded amount, so a small drop is over in its own entry.
+//
+// Later runs have higher positions, so the marked runs of a cell are always its oldest. A table's marks are tidied in
+// order, and never withdrawn. totals.go keeps their runs out of what readers are told.
+
+const (
+	// An entry tidies about this many runs, which takes a millisecond or two.
+	tidyRunsPerEntry = 4096
+	// Of those, this many may be of earlier entries' drops. Every commit of the shard waits for a few such steps.
+	tidyOldRunsPerEntry = tidyRunsPerEntry / 2
+	// Finding the next stretch of marked runs costs as much as tidying this many.
+	tidySeekCost = 16
+	// Runs leave this many bytes at a time, which bounds the scratch space and each garbage record.
+	tidyStepBytes = 32 << 10
+)
+
+// Tidying reports whether the table has dropped runs that are not garbage yet.
+func (t *tableState) Tidying() bool { return len(t.runs.Marks) > 0 }
+
+// Tidying reports whether any table has. Every entry does some of that work, so the leader should log some.
+func (c *Catalog) Tidying() bool { return c.tidying.Len() > 0 }
+
+// dropCells empties whole cells, so no row that they hid can show again.
+func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
+	c.dropMarked(t, runstore.Mark{Cells: cells})
+}
+
+func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
+	if t.size.runs == 0 {
+		return
+	}
+	c.cancelIn(t, func(s Span) bool { return s.In(m.Cells) })
+	t.runs.FlushAll() // A slab would go on counting from a run that is dropped.
+	m.Through, m.Next = t.lastPosition, runstore.FirstPlaceIn(m.Cells)
+	if holds := c.backups.inForce(); len(holds) > 0 {
+		m.LastHold = holds[len(holds)-1].Number
+	}
+	if !t.Tidying() && c.tidyMark(t, &m, true) {
+		return
+	}
+	c.raiseVersion(t)
+	t.runs.Marks = append(slices.Clip(t.runs.Marks), m)
+	t.noteMarks()
+	c.tidying.Set(t.table, t)
+}
+
+// tidy spends what is left of the entry's budget.
+func (c *Catalog) tidy() {
+	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
+	for c.tidyBudget > 0 && c.Tidying() {
+		_, t, _ := c.tidying.Min()
+		c.touch(t)
+		marks := slices.Clone(t.runs.Marks)
+		for len(marks) > 0 && c.tidyMark(t, &marks[0], false) {
+			marks = marks[1:]
+		}
+		t.runs.Marks = marks
+		if len(marks) == 0 {
+			t.marked = markedRuns{}
+			c.tidying.Delete(t.table)
+			c.noteIfSpent(t)
+		}
+	}
+}
+
+// tidyMark makes garbage of a mark's runs while the budget lasts, and reports whether none is left.
+// If the runs are still listed, it also tells readers that they have gone.
+func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) {
+	c.touch(t)
+	for more := true; more; {
+		if c.tidyBudget <= 0 {
+			return false
+		}
+		var (
+			counter     runstore.PairCounter
+			first, last Place
+			packed      = c.tidied[:0]
+		)
+		end := t.runs.Stretch(m.Cells, m.Through, m.Next, func(run *Run) bool {
+			// The run that ends a step stays for now, but its pair with the one before goes.
+			counter.See(t.NewestWins(), run.Cell, run.Bytes, new(run.Facts()))
+			if len(packed) >= tidyStepBytes {
+				return false
+			}
+			if len(packed) == 0 {
+				first = run.Place
+			}
+			if listed && (len(packed) == 0 || run.Cell != last.Cell) {
+				c.raiseVersion(t)
+			}
+			last, packed = run.Place, append(packed, run.Record...)
+			c.tidyBudget--
+			return true
+		})
+		c.tidied, m.Next, more = packed, Place{Cell: end.Next.Detached(), Position: end.Next.Position}, end.More
+		t.lowestWindow = min(t.lowestWindow, end.Window)
+		c.tidyBudget -= tidySeekCost
+		if len(packed) > 0 {
+			holds := c.backups.inForce()
+			named, _ := findHold(holds, m.LastHold+1)
+			gone := string(packed)
+			runs := c.leavingRuns.read(gone, holds[:named])
+			c.discard(t, runs, m.Successor)
+			t.runs.Splice(first, last, "")
+			c.noteDropped(t, gone)
+			runs.overlaidRows = counter.OverlaidRows
+			c.setSize(t, t.size.minus(runs.size), t.pairs-counter.Pairs)
+			if !listed {
+				t.marked.tidied = t.marked.tidied.plus(tally{runs.size, counter.Pairs})
+			}
+		}
+	}
+	return true
+}
+
+func saveMarks(marks []runstore.Mark) (saved []*wire.SavedMark) {
+	for _, m := range marks {
+		places := runstore.AppendSuccessor(runstore.AppendPlace(nil, m.Next), m.Successor)
+		saved = append(saved, &wire.SavedMark{Cells: m.Cells, Through: uint64(m.Through), LastHold: m.LastHold, Places: places})
+	}
+	return saved
+}
+
+func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
+	for _, saved := range marks {
+		r := runstore.NewReader(string(saved.GetPlaces()))
+		t.runs.Marks = append(t.runs.Marks, runstore.Mark{
+			Cells: clone(saved.GetCells()), Through: Position(saved.GetThrough()), LastHold: saved.GetLastHold(),
+			Next: r.Place(), Successor: r.Successor(),
+		})
+	}
+	if t.Tidying() {
+		t.noteMarks()
+		c.tidying.Set(t.table, t)
+	}
+}

@@ -1,0 +1,310 @@
+package level2
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A Merge holds adjacent runs of a cell while rounds of jobs, its parts, turn them into one. It is for runs that
+// are too large for one job, or that have files which need no rewriting.
+//
+// There are two kinds of part, and neither changes what a reader sees:
+//
+//   - A part in place rewrites one file within its own run, and drops no tombstone. Its outputs lie in the file's
+//     key range, so the run stays key-disjoint.
+//   - A pack takes every file of the merge in a key range that none of them straddles. It so holds all of the
+//     merge's rows for those keys, and its outputs may join any of the merge's runs: the oldest, unless that
+//     has no room. If the merge has the cell's oldest run, nothing is left for a tombstone to hide.
+//
+// A round's parts share no file, and one round ends before the next begins. At the end, each run that overlaps
+// nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
+// a valid listing, so a merge can be given up at any time.
+type Merge struct {
+	Table *Table
+	saved *wire.SavedMerge
+	jobs  []*Job // The parts of this round that have not committed, by rising id.
+}
+
+// ID returns the merge's id, which is from the same series as those of jobs. It is 0 for nil.
+func (m *Merge) ID() JobID {
+	if m == nil {
+		return 0
+	}
+	return JobID(m.saved.GetId())
+}
+
+// State returns the merge's record. It must not be changed.
+func (m *Merge) State() *wire.SavedMerge { return m.saved }
+
+// Span returns the positions that the merge holds.
+func (m *Merge) Span() Span {
+	positions := m.saved.GetPositions()
+	return Span{Cell: Cell{Partition: m.saved.GetPartition(), Window: m.saved.GetWindow()}, First: Position(positions[0]), Last: Position(positions[len(positions)-1])}
+}
+
+// Runs returns the merge's runs as they are now.
+func (m *Merge) Runs() []Run { return m.Table.runs.Around(m.Span(), 0, nil) }
+
+// BetweenRounds reports whether the merge waits for its next step.
+func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
+
+// HasRunningPart reports whether a worker has a lease on one of the merge's jobs.
+func (m *Merge) HasRunningPart() bool {
+	return slices.ContainsFunc(m.jobs, func(j *Job) bool { return j.lease != nil })
+}
+
+// onlyJoinsFiles reports whether the merge is of one run, to make fewer files of it. One that isolates a bad file has had no round.
+func (m *Merge) onlyJoinsFiles() bool {
+	return len(m.saved.GetPositions()) == 1 && !m.saved.GetPurge() && m.saved.GetRounds() > 0
+}
+
+// placeOfPack returns the run that a pack's outputs join: the oldest that has room for them, or else the smallest.
+func (m *Merge) placeOfPack(j *Job, outputs int) Place {
+	runs := m.Runs()
+	if runs[0].Position != m.Span().First {
+		return m.Span().FirstPlace() // Earlier parts emptied it.
+	}
+	for i := range runs {
+		if fitOneRun(int(runs[i].Facts().Files)+outputs, runs[i].PackedBytes()+len(j.inputs)) {
+			return runs[i].Place
+		}
+	}
+	return slices.MinFunc(runs, func(a, b Run) int { return a.PackedBytes() - b.PackedBytes() }).Place
+}
+
+// Merges returns the merges in parts, oldest first.
+func (c *Catalog) Merges() []*Merge { return c.merges.Values() }
+
+// Merge returns the merge with this id, or nil.
+func (c *Catalog) Merge(id JobID) *Merge {
+	m, _ := c.merges.Get(id)
+	return m
+}
+
+// startMerge returns nil unless the runs at the positions are live, unreserved and adjacent.
+func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *wire.MergeRound) *Merge {
+	if len(positions) == 0 {
+		return nil
+	}
+	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	t.runs.Check(s)
+	runs := t.runs.Around(s, 1, nil)
+	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
+	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })
+	if !slices.EqualFunc(runs, positions, func(run Run, position Position) bool { return run.Position == position && !t.reserved.Has(position) }) {
+		return nil
+	}
+	c.lastJob++
+	saved := &wire.SavedMerge{
+		Id: uint64(c.lastJob), Table: uint64(t.table), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
+		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
+		Purge: first.GetPurge(), MayCut: first.GetMayCut(),
+	}
+	for i := range runs {
+		saved.Bytes += runs[i].Bytes
+	}
+	return c.addMerge(t, saved)
+}
+
+func (c *Catalog) addMerge(t *Table, saved *wire.SavedMerge) *Merge {
+	m := &Merge{Table: t, saved: saved}
+	c.merges.Set(m.ID(), m)
+	t.merges = append(t.merges, m)
+	c.hold(t, wire.Convert[Position](saved.GetPositions()))
+	return m
+}
+
+// grantFirstPart starts a merge, and returns the part that the grant is for. The others wait.
+func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
+	m := c.startMerge(t, cell, wire.Convert[Position](g.GetPositions()), g.GetRound())
+	if m == nil || !c.startRound(m, g.GetRound()) {
+		return nil
+	}
+	for _, j := range m.jobs[1:] {
+		c.wait(j)
+	}
+	return m.jobs[0]
+}
+
+func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
+	m, t := c.Merge(JobID(step.GetMerge())), c.tables.Get(TableID(step.GetTable()))
+	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
+		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
+	}
+	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
+		return NoJob()
+	}
+	if c.startRound(m, step.GetRound()) {
+		for _, j := range m.jobs {
+			c.wait(j)
+		}
+	}
+	return &wire.Outcome{}
+}
+
+// startRound makes a round's jobs, and reports whether the merge goes on. A round without parts finishes it, and one
+// whose parts are not sound gives it up.
+func (c *Catalog) startRound(m *Merge, round *wire.MergeRound) bool {
+	parts := round.GetParts()
+	if len(parts) == 0 {
+		c.finishMerge(m)
+		return false
+	}
+	drafts := c.drafts(m)
+	for i, part := range parts {
+		if (i > 0 && !inOrder(parts[i-1], part)) || c.addPart(m, c.lastJob+1, part, drafts) == nil {
+			c.giveUp(m)
+			return false
+		}
+	}
+	m.saved.Rounds++
+	m.saved.Ending = parts[0].GetPosition() == 0
+	return true
+}
+
+// inOrder reports whether two parts are of one kind, and the second lies wholly after the first.
+func inOrder(a, b *wire.Part) bool {
+	if a.GetPosition() != b.GetPosition() {
+		return a.GetPosition() != 0 && a.GetPosition() < b.GetPosition()
+	}
+	return string(a.GetMaxKey()) < string(b.GetMinKey())
+}
+
+// addPart makes the job of a part, or returns nil if the part is not sound.
+func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
+	j := &Job{
+		ID: id, Table: m.Table, merge: m, part: part, inputs: filesOfPart(part, drafts),
+		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
+	}
+	for run := range runstore.Each(j.inputs) {
+		j.positions, j.bytes = append(j.positions, run.Position), j.bytes+run.Bytes
+	}
+	if len(j.positions) == 0 {
+		return nil
+	}
+	j.spans = []Span{{Cell: m.Span().Cell, First: j.positions[0], Last: j.positions[len(j.positions)-1]}}
+	m.jobs = append(m.jobs, j)
+	c.addJob(j)
+	return j
+}
+
+// filesOfPart packs the files that a part takes. It returns "" if a file straddles an end of the part's range.
+func filesOfPart(part *wire.Part, drafts []draft) string {
+	var packed []byte
+	minKey, maxKey := string(part.GetMinKey()), string(part.GetMaxKey())
+	for i := range drafts {
+		d := &drafts[i]
+		if part.GetPosition() != 0 && Position(part.GetPosition()) != d.Position {
+			continue
+		}
+		first, end := d.overlapping(minKey, maxKey)
+		if first == end {
+			continue
+		}
+		if d.files[first].MinKey < minKey || d.files[end-1].MaxKey > maxKey {
+			return ""
+		}
+		packed = runstore.AppendPartial(packed, d.Place, d.files[first:end])
+	}
+	return string(packed)
+}
+
+// spanChangedBy returns the runs that a part's commit packs again. Level 1 works out the facts of all the merge's anew.
+func (c *Catalog) spanChangedBy(j *Job) Span {
+	if c.AtLevel2() && j.part.GetPosition() != 0 {
+		return j.spans[0]
+	}
+	return j.merge.Span()
+}
+
+// dropPart takes a part out of the merge's list. That is quick for the first, so all of them go in linear time.
+func (m *Merge) dropPart(j *Job) {
+	if i, _ := slices.BinarySearchFunc(m.jobs, j, byJobID); i > 0 {
+		m.jobs = slices.Delete(m.jobs, i, i+1)
+	} else {
+		m.jobs[0], m.jobs = nil, m.jobs[1:]
+	}
+}
+
+// commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
+func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
+	m, changed := j.merge, c.spanChangedBy(j)
+	edits := c.editsIn(j.Table, changed)
+	at := func(position Position) int {
+		return slices.IndexFunc(edits, func(e edit) bool { return e.Position == position })
+	}
+	if at(output.Position) < 0 {
+		// Earlier parts emptied the merge's oldest run.
+		first := m.saved.GetFirstNumber()
+		edits = slices.Insert(edits, 0, edit{Place: output, facts: Facts{First: first, Last: first, TombstoneMs: runstore.Never}})
+	}
+	target := &edits[at(output.Position)]
+	for run := range runstore.Each(j.inputs) {
+		source, taken := &edits[at(run.Position)], sumRuns(run.Record)
+		source.Removes, source.MinKey, source.MaxKey = true, taken.minKey, taken.maxKey
+		target.facts.TakeRows(source.facts)
+		if !m.onlyJoinsFiles() {
+			source.facts.MadeInParts, target.facts.MadeInParts = true, true
+		} else if uint64(len(outputs)) >= taken.files && !j.Trouble.GetNarrowed() {
+			target.facts.MadeInParts = false // This merger makes no fewer files, so another try would never end.
+		}
+	}
+	target.Inserts = outputs
+	c.saveEdits(m.Table, changed, edits)
+}
+
+// finishMerge moves each run into the one before it, where no files of theirs overlap, and ends the merge.
+func (c *Catalog) finishMerge(m *Merge) {
+	drafts, moved := c.drafts(m), false
+	for target, i := 0, 1; i < len(drafts); i++ {
+		if drafts[target].absorb(&drafts[i]) {
+			moved = true
+		} else {
+			target = i
+		}
+	}
+	if moved {
+		edits := make([]edit, len(drafts))
+		for i, d := range drafts {
+			edits[i] = edit{Place: d.Place, Edit: runstore.Edit{Inserts: d.files}, facts: d.facts}
+		}
+		c.saveEdits(m.Table, m.Span(), edits)
+	}
+	c.giveUp(m)
+}
+
+// giveUp ends a merge, and keeps what its parts have committed.
+func (c *Catalog) giveUp(m *Merge) {
+	for _, j := range slices.Clone(m.jobs) {
+		c.closeAttempt(j)
+		c.endJob(j)
+	}
+	t := m.Table
+	for _, position := range m.saved.GetPositions() {
+		t.reserved.Set(Position(position), false)
+	}
+	c.merges.Delete(m.ID())
+	t.merges = slices.DeleteFunc(t.merges, func(other *Merge) bool { return other == m })
+	c.reportFreed(t, m.Span())
+}
+
+func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
+	for _, m := range c.Merges() {
+		saved = append(saved, clone(m.saved))
+	}
+	return saved
+}
+
+func (c *Catalog) loadMerges(merges []*wire.SavedMerge) error {
+	for _, saved := range merges {
+		t := c.tables.Get(TableID(saved.GetTable()))
+		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(wire.Convert[Position](saved.GetPositions()), t.reserved.Has) {
+			return fmt.Errorf("merge %d holds runs that it cannot", saved.GetId())
+		}
+		c.addMerge(t, saved)
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package level2
+
+import (
+	"encoding/json"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// Format options belong to a table's writers and mergers. The catalog reads only those of the built-in Parquet
+// format, and only to tell which changes the table's files can bear.
+
+const parquetFormat = "parquet"
+
+// changesOrder reports whether files written with new options would be sorted otherwise than the table's are.
+func changesOrder(spec *tampv1.TableSpec, options string) bool {
+	order := func(options string) []string {
+		var parsed struct {
+			SortBy []string `json:"sort_by"`
+			// The version column orders the rows of one key.
+			Version string `json:"version"`
+		}
+		_ = json.Unmarshal([]byte(options), &parsed) // Options that do not parse give no order.
+		if parsed.Version != "" {
+			return append(parsed.SortBy, "", parsed.Version)
+		}
+		return parsed.SortBy
+	}
+	if spec.GetFormat() != parquetFormat || options == spec.GetFormatOptions() {
+		return false
+	}
+	// No built-in writer can have written files without an order, so giving the first one changes none.
+	before := order(spec.GetFormatOptions())
+	return len(before) > 0 && !slices.Equal(before, order(options))
+}
+
+// judgeOptions refuses a new sort order for a table that has files: their rows and key ranges are in the old one.
+func (t *tableState) judgeOptions(options string) *wire.Outcome {
+	if changesOrder(t.spec, options) {
+		return t.judgeEmpty("has files, and these options would change the columns that they are sorted by: " +
+			"keep sort_by as it is, or create a table with the new order and copy the rows to it")
+	}
+	return nil
+}
+
+// noteOptions precedes a change of a table's spec, at its new revision. Whether the options only extend the old ones is
+// the door's judgement, since the rules for that may grow, and a log must replay as it was applied.
+func (c *Catalog) noteOptions(t *Table, options string, extended bool) {
+	if changesOrder(t.spec, options) || c.AtLevel2() && options != t.spec.GetFormatOptions() && !extended {
+		c.closeIngests(t) // Their files were written for the old options.
+		t.optionsRevision = t.revision
+	} else if options != t.spec.GetFormatOptions() && t.spec.GetFormat() != parquetFormat {
+		t.optionsRevision = t.revision
+	}
+}

@@ -1,0 +1,219 @@
+package level2
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+const (
+	// A refusal names this many paths.
+	namedPaths = 10
+)
+
+// Retention returns how long the table keeps its windows, or nil.
+func (t *tableState) Retention() *tampv1.Retention { return t.retention }
+
+func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
+	if r.GetSeconds() == 0 {
+		t.retention = nil
+		c.retaining.Delete(t.table)
+	} else {
+		t.retention = r
+		c.retaining.Set(t.table, t)
+	}
+}
+
+// retain searches the table only if the cutoff has passed its lowest window, since a search visits every partition.
+// That search also finds the new lowest.
+func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
+	c.touch(t)
+	c.setRetention(t, r)
+	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (r.GetCutoff() <= t.lowestWindow && !t.Tidying()) {
+		return
+	}
+	t.lowestWindow = math.MaxInt64
+	c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+}
+
+// expired says why the table takes no runs in a window, or "".
+func (t *tableState) expired(window int64) string {
+	if cutoff := t.retention.GetCutoff(); t.retention != nil && window < cutoff {
+		return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
+			window, cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
+	}
+	return ""
+}
+
+func (s size) minus(less size) size {
+	return size{
+		s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows,
+		s.untimedRuns - less.untimedRuns, s.overlaidRows - less.overlaidRows,
+	}
+}
+
+// removeFile returns nil if the file is gone, and otherwise the answer.
+func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
+	run := t.Image().runWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	if run.Record == "" {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
+	}
+	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
+	kept := run.AppendFiles(nil)
+	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
+	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin, c.AtLevel2() && hasVersionColumn(t.spec)); len(hazards) > 0 && !req.GetForce() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
+			req.GetPath(), strings.Join(hazards, "; and because "))
+	}
+	if req.GetDryRun() {
+		return &wire.Outcome{Table: t.Info()}
+	}
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
+	c.raiseVersion(t)
+	facts := run.Facts()
+	facts.Written = t.version
+	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
+	left := c.replaceRuns(t, run.Span(), rest)
+	if len(left) > 0 {
+		c.noteWritten(t, run.Cell)
+	} else {
+		c.noteEmptied(t, run.Cell, t.version, false)
+	}
+	return nil
+}
+
+// noteWritten has a cell's newest run say that the cell changed in this version. An older run would not do:
+// it can be merged to nothing while newer ones stay, and the cell's "written" would fall back.
+func (c *Catalog) noteWritten(t *Table, cell Cell) {
+	run := t.runs.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
+	facts := run.Facts()
+	if facts.Written == t.version {
+		return
+	}
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	facts.Written = t.version
+	c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.AppendFiles(nil)))
+}
+
+// runWith returns the live run in some cells that has a path, or the zero Run.
+func (im *Image) runWith(path string, cells *tampv1.Cells) (found Run) {
+	im.runsIn(cells, func(run *Run) bool {
+		if im.holds(run, path) {
+			found = *run
+		}
+		return found.Record == ""
+	})
+	return found
+}
+
+// Locate returns the one cell in which a removal need look for a path, whether or not the path is live.
+// It reads every run, so it must not be called on the shard's loop.
+func (im *Image) Locate(path string) *tampv1.Cells {
+	cell := im.runWith(path, &tampv1.Cells{}).Detached()
+	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
+}
+
+// hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.
+func hasVersionColumn(spec *tampv1.TableSpec) bool {
+	var options struct{ Version string }
+	return spec.GetFormat() == "parquet" && json.Unmarshal([]byte(spec.GetFormatOptions()), &options) == nil && options.Version != ""
+}
+
+// hazardsOfRemoving names what a file's removal may cost beyond its own rows. With anyOrder, later runs too may hold older values.
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin, anyOrder bool) (hazards []string) {
+	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
+		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
+		for older := range t.RunsIn(run.Cell) {
+			if older.Place == run.Place {
+				if anyOrder {
+					continue
+				}
+				break
+			}
+			for file := range older.EachFile() {
+				if overlaps(file.MinKey, file.MaxKey) {
+					hidden++
+				}
+			}
+		}
+		if hidden > 0 && anyOrder {
+			hazards = append(hazards, fmt.Sprintf("other files overlap its keys (%d of them), so values of lower versions would show again", hidden))
+		} else if hidden > 0 {
+			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
+		}
+	}
+	if inputs := t.inputsOf(from); len(inputs) > 0 {
+		hazards = append(hazards, fmt.Sprintf("%d files that it was merged from would then be deleted, and may be the last copy of its rows (they start with %q)",
+			len(inputs), inputs[:min(len(inputs), namedPaths)]))
+	}
+	return hazards
+}
+
+// inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
+func (t *tableState) inputsOf(token Origin) (paths []string) {
+	add := func(by Successor, files iter.Seq2[Origin, string]) {
+		if by.Exists() && by.From == token {
+			for from, name := range files {
+				paths = append(paths, t.path(from, name))
+			}
+		}
+	}
+	for record := range t.garbage.All {
+		add(record.By, record.Files)
+	}
+	for _, k := range t.kept {
+		by, _ := k.parse()
+		add(by, k.files)
+	}
+	return paths
+}
+
+// commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
+// those which drops nothing, so a writer can mend a table this way but not take rows from it.
+func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	t, out := l.table, sumRuns(req.Runs)
+	if out.runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
+		return invalid("a replacement is one run, with no producer and no drops")
+	}
+	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.Rare.GetReplaces()) != 0 })
+	if i < 0 {
+		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.Rare.GetReplaces()))
+	}
+	j := t.jobList[i]
+	in := c.leaving(j.inputs)
+	// Where one file of a run is quarantined, the whole run may be given too.
+	whole := t.runs.Around(j.spans[0], 0, nil)[0]
+	replacesWhole := j.merge != nil && out.rows != in.rows && out.rows == whole.Facts().Rows
+	if replacesWhole {
+		in = c.leaving(whole.Record)
+	}
+	if fault := checkConservation(j, &in.contents, &out, wire.Drops{}); fault != nil {
+		return c.refuseForGood(l, req, fault)
+	}
+	if fault := l.checkRefused(req); fault != nil {
+		return fault
+	}
+	if reason := t.noWrites(); reason != "" && c.AtLevel2() {
+		return c.endLate(l, reason)
+	}
+	c.closeAttempt(j)
+	if replacesWhole {
+		j.inputs = whole.Record
+	}
+	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
+	if c.AtLevel2() {
+		markHidingDeleted(j.inputs, files, false)
+	}
+	c.replaceInputs(j, in, files, from)
+	return nil
+}

@@ -1,0 +1,124 @@
+package level2
+
+import (
+	"fmt"
+	"math"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A commit may replace cells that its writer has read. The guard is each cell's "written": the version of its last
+// change other than a merge. A position would not do, since a merge gives late rows an older one.
+//
+// A cell has no record of its own. Each run has the version that added it, a merge's runs take the greatest of their
+// inputs', and the cell's is the greatest among its runs. emptied.go has what is kept when the last one goes.
+
+// The guard is checked in one step, so its size is bounded.
+const (
+	maxReplacedRuns = 50_000
+	// Each partition in the range costs a search or two, whether or not it has a window there.
+	maxReplacementSeeks = 2*rules.MaxReplacedCells + 1
+)
+
+func conflict(format string, args ...any) *wire.Outcome {
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_CONFLICT, 0, fmt.Sprintf(format, args...))
+}
+
+// judgeReplacement returns nil if the cells are as they were read, and otherwise the answer.
+func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcome {
+	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
+		return conflict("the cells were read from another table, or before a restore or an override: read them again")
+	}
+	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
+	now, unsure := scan.versions, false
+	if !scan.whole {
+		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
+	}
+	if c.AtLevel2() {
+		now, unsure = t.withEmptied(r, &scan)
+	}
+	for i, read := range r.GetRead() {
+		cell := rules.CellRead(read)
+		switch {
+		case i == len(now) || now[i].Compare(cell) > 0:
+			return conflict("%s was emptied after it was read: read the cells again", cell.Describe())
+		case now[i].Cell != cell || now[i].written != Version(read.GetWritten()):
+			return now[i].conflict()
+		}
+	}
+	if len(now) > len(r.GetRead()) {
+		return now[len(r.GetRead())].conflict()
+	}
+	if unsure && r.Version == nil { // Reading again would not help.
+		return invalid(`these cells may have been written to and emptied since the read: add the listing's "version" to "replace", or upgrade the client`)
+	}
+	if r.Version != nil && Version(r.GetVersion()) < t.emptied.level1 {
+		return conflict("the table changed between the read and the end of an upgrade, so a write to these cells cannot be ruled out: read them again")
+	}
+	if unsure {
+		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
+	}
+	return nil
+}
+
+type cellVersion struct {
+	Cell
+	written Version
+	merged  bool // It has no runs, and a merge took the last.
+}
+
+// noteVersion takes the runs of cells in order.
+func noteVersion(versions []cellVersion, cell Cell, written Version) []cellVersion {
+	if len(versions) == 0 || versions[len(versions)-1].Cell != cell {
+		return append(versions, cellVersion{Cell: cell, written: written})
+	}
+	last := &versions[len(versions)-1]
+	last.written = max(last.written, written)
+	return versions
+}
+
+func (v cellVersion) conflict() *wire.Outcome {
+	return conflict("%s was written to at version %d, after it was read: read the cells again", v.Describe(), v.written)
+}
+
+// A cellScan is what some cells hold now, and what it took to find out.
+type cellScan struct {
+	versions    []cellVersion
+	untidied    []cellVersion // By the runs that are dropped, and still stored.
+	runs, seeks int
+	whole       bool // It ended within its limits.
+}
+
+func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellScan) {
+	visit := func(run *Run) bool {
+		if t.Live(run) {
+			s.versions = noteVersion(s.versions, run.Cell, run.Facts().Written)
+		} else {
+			s.untidied = noteVersion(s.untidied, run.Cell, run.Facts().Written)
+		}
+		s.runs++
+		return s.runs <= maxRuns
+	}
+	end := runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}
+	for ; end.More && s.runs <= maxRuns && s.seeks < maxSeeks; s.seeks++ {
+		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, visit)
+	}
+	s.whole = !end.More
+	return s
+}
+
+// dropReplaced precedes the adding of a result's runs.
+func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
+	if len(req.Rare.GetReplace().GetRead()) == 0 {
+		return
+	}
+	c.refilled = map[Cell]bool{}
+	for run := range runstore.Each(req.Runs) {
+		c.refilled[run.Cell] = true
+	}
+	c.dropMarked(t, runstore.Mark{Cells: req.Rare.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.Runs, from)})
+	c.refilled = nil
+}

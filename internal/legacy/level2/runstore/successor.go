@@ -1,0 +1,117 @@
+package runstore
+
+import (
+	"encoding/binary"
+	"math"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+)
+
+// A Successor says where to find the files that took the place of others, which may be deleted only once these are
+// in the store. The zero Successor names none.
+type Successor struct {
+	// The token that wrote the files.
+	From Origin
+	// A job's files are in one run, which was committed here.
+	At Place
+	// A commit that replaces cells may have thousands of runs, which is too many to name in each record of garbage.
+	// They are found by a search of these cells instead.
+	In *tampv1.Cells
+}
+
+// A packed Successor is a place and an origin. If the place has one of these positions, it is the first cell of
+// a range, and the range's last window follows.
+const (
+	inOnePartition  Position = math.MaxUint64
+	inAllPartitions Position = math.MaxUint64 - 1
+)
+
+// SuccessorIn returns the Successor for a commit of some packed runs, in any cells.
+func SuccessorIn(packed string, from Origin) Successor {
+	if packed == "" {
+		return Successor{}
+	}
+	first := FirstCell(packed).Detached()
+	cells := &tampv1.Cells{Partition: &first.Partition, MinWindow: new(first.Window), MaxWindow: new(first.Window)}
+	for run := range Each(packed) {
+		if run.Partition != first.Partition {
+			cells.Partition = nil
+		}
+		*cells.MinWindow, *cells.MaxWindow = min(*cells.MinWindow, run.Window), max(*cells.MaxWindow, run.Window)
+	}
+	return Successor{From: from, In: cells}
+}
+
+// Exists reports whether anything replaced the files.
+func (s Successor) Exists() bool { return s.In != nil || s.At.Position != 0 }
+
+// AppendSuccessor packs what Reader.Successor reads.
+func AppendSuccessor(b []byte, s Successor) []byte {
+	if s.In == nil {
+		return AppendOrigin(AppendPlace(b, s.At), s.From)
+	}
+	first := FirstPlaceIn(s.In)
+	first.Position = inOnePartition
+	if s.In.Partition == nil {
+		first.Position = inAllPartitions
+	}
+	return binary.AppendVarint(AppendOrigin(AppendPlace(b, first), s.From), s.In.GetMaxWindow())
+}
+
+// Successor reads a Successor.
+func (r *Reader) Successor() Successor {
+	at, from := r.Place(), r.Origin()
+	if at.Position < inAllPartitions {
+		return Successor{From: from, At: at}
+	}
+	cells := &tampv1.Cells{MinWindow: new(at.Window), MaxWindow: new(r.Varint())}
+	if at.Position == inOnePartition {
+		cells.Partition = new(at.Partition)
+	}
+	return Successor{From: from, In: cells}
+}
+
+// LiveFiles visits those of a Successor's files that are still live. The file is reused.
+func (l *List) LiveFiles(s Successor, visit func(*File)) {
+	search := func(packed string) bool {
+		for run := range Each(packed) {
+			for f := range run.EachFile() {
+				if f.Origin == s.From {
+					visit(f)
+				}
+			}
+		}
+		return true
+	}
+	if s.In != nil {
+		l.PackedIn(s.In, search)
+	} else if s.Exists() {
+		search(l.atOrBefore(s.At).Record)
+	}
+}
+
+// Untouched reports whether a job's files are surely all live: they are a whole run, which no merge in parts has changed.
+func (l *List) Untouched(s Successor) bool {
+	run := l.atOrBefore(s.At)
+	if run.Position != s.At.Position || run.Facts().MadeInParts {
+		return false
+	}
+	for f := range run.EachFile() {
+		if f.Origin != s.From {
+			return false
+		}
+	}
+	return true
+}
+
+// atOrBefore returns the newest run of a place's cell that is not after the place, or the zero Run. A file that was
+// committed there and is still live is in that run, since a run moves only whole, into the one before it.
+func (l *List) atOrBefore(at Place) (found Run) {
+	shared := List{pages: l.tree(), highestWindow: l.highestWindow} // With a hint of its own, it may read a frozen list.
+	for _, run := range shared.Around(at.Span(), 1, nil) {
+		if run.Position <= at.Position {
+			found = run
+		}
+	}
+	return found
+}

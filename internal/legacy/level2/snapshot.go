@@ -1,0 +1,255 @@
+package level2
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// SnapshotVersion starts every snapshot. The layout is in wire/snapshot.proto.
+const SnapshotVersion = 2
+
+// A frozen catalog is written out while the live one moves on.
+type frozen struct {
+	header *wire.CatalogHeader
+	images *btree.Map[TableID, *Image]
+	jobs   []Job
+	leases []*wire.SavedLease
+	pages  []verdictPage
+	ledger ledger
+}
+
+// tablesPerStep take about a millisecond to prepare.
+const tablesPerStep = 512
+
+// Prepare does a step of Freeze's work ahead of it, and reports whether none is left. Each call also
+// covers the tables that changed since the last, so it gets there however fast they change.
+func (c *Catalog) Prepare() (done bool) {
+	c.staleGoal = max(0, cmp.Or(c.staleGoal, len(c.stale))-tablesPerStep)
+	c.makeImages(len(c.stale) - c.staleGoal)
+	return c.staleGoal == 0
+}
+
+// makeImages takes the tables that changed first.
+func (c *Catalog) makeImages(n int) {
+	for _, t := range c.stale[:n] {
+		c.addToFreeze(t)
+		t.stale = false
+		if !c.forgotten(t.table) {
+			c.images.Set(t.table, t.Image())
+		}
+	}
+	c.stale = c.stale[n:]
+}
+
+// Freeze returns the state as it is now. It visits only the tables that changed since the last
+// call, and copies none of their files. Equal states write equal bytes.
+func (c *Catalog) Freeze() io.WriterTo {
+	c.makeImages(len(c.stale))
+	c.staleGoal = 0
+	return c.freezeAllButStale()
+}
+
+// A gradualFreeze is of the state at one entry, which a backup needs and which nobody could prepare for. It starts
+// without the stale tables. Each later entry adds some, and a table that is about to change is added first.
+type gradualFreeze struct {
+	number uint32  // Rises with each.
+	frozen *frozen // Nil once it is whole.
+	left   []*Table
+}
+
+// beginFreeze gives up any earlier gradual freeze.
+func (c *Catalog) beginFreeze() *frozen {
+	c.freezing = gradualFreeze{c.freezing.number + 1, c.freezeAllButStale(), slices.Clone(c.stale)}
+	return c.freezing.frozen
+}
+
+// addToFreeze precedes each change to a table, and to whether it is stale.
+func (c *Catalog) addToFreeze(t *Table) {
+	if t.lastFreeze == c.freezing.number {
+		return
+	}
+	t.lastFreeze = c.freezing.number
+	if c.freezing.frozen != nil && t.stale && !c.forgotten(t.table) {
+		c.freezing.frozen.images.Set(t.table, t.Image())
+	}
+}
+
+func (c *Catalog) continueFreeze() {
+	f := &c.freezing
+	n := min(len(f.left), tablesPerStep)
+	for _, t := range f.left[:n] {
+		c.addToFreeze(t)
+	}
+	f.left = f.left[n:]
+	if len(f.left) == 0 {
+		f.frozen, f.left = nil, nil
+	}
+}
+
+func (c *Catalog) freezeAllButStale() *frozen {
+	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy()}
+	for _, j := range c.waiting {
+		f.jobs = append(f.jobs, *j)
+	}
+	for l := range c.leases.all {
+		if l.job != nil {
+			f.jobs = append(f.jobs, *l.job)
+		}
+		f.leases = append(f.leases, l.save(&wire.SavedLease{}))
+	}
+	c.verdicts.epoch++
+	for _, p := range c.verdicts.pages.All {
+		f.pages = append(f.pages, *p)
+	}
+	f.header = c.header()
+	f.header.Jobs = uint64(len(f.jobs))
+	return f
+}
+
+// header leaves out the number of jobs.
+func (c *Catalog) header() *wire.CatalogHeader {
+	return &wire.CatalogHeader{
+		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
+		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
+		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, Promise: c.promise, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
+		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence, Placement: c.placement,
+		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
+		Tables: uint64(c.tables.Len()), Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
+		LedgerPages: c.ledger.pages(),
+		Backups:     c.backups.Backups,
+		Stamps:      c.stamps,
+	}
+}
+
+// save overwrites a message, and returns it.
+func (l *lease) save(to *wire.SavedLease) *wire.SavedLease {
+	*to = wire.SavedLease{
+		Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
+		DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
+		Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
+	}
+	if l.job != nil {
+		to.Job = uint64(l.job.ID)
+	}
+	return to
+}
+
+func (j *Job) save() *wire.SavedJob {
+	return &wire.SavedJob{
+		Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
+		Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
+		Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
+		Merge: uint64(j.merge.ID()), Part: j.part,
+	}
+}
+
+func (f *frozen) WriteTo(to io.Writer) (int64, error) {
+	w := &snapshotWriter{out: bufio.NewWriterSize(to, 64<<10)}
+	w.length(SnapshotVersion)
+	w.message(f.header)
+	f.images.Scan(func(_ TableID, im *Image) bool {
+		w.table(im)
+		return w.err == nil
+	})
+	for _, j := range sorted(f.jobs, func(j Job) uint64 { return uint64(j.ID) }) {
+		w.message(j.save())
+	}
+	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {
+		w.message(l)
+	}
+	words := make([]uint64, 0, 2*verdictsPerPage)
+	for _, p := range sorted(f.pages, func(p verdictPage) uint64 { return p.number }) {
+		words = words[:0]
+		for _, v := range p.verdicts {
+			words = append(words, v.state, v.fingerprint)
+		}
+		w.message(&wire.SavedVerdicts{Number: p.number, ClosedMs: p.closedMs, Words: words})
+	}
+	f.ledger.write(w)
+	return w.written, cmp.Or(w.err, w.out.Flush())
+}
+
+func sorted[T any](items []T, key func(T) uint64) []T {
+	return slices.SortedFunc(slices.Values(items), func(a, b T) int { return cmp.Compare(key(a), key(b)) })
+}
+
+// A snapshotWriter keeps its first error.
+type snapshotWriter struct {
+	out     *bufio.Writer
+	written int64
+	page    []byte // Scratch.
+	err     error
+}
+
+func (w *snapshotWriter) count(n int, err error) {
+	w.written += int64(n)
+	w.err = cmp.Or(w.err, err)
+}
+
+func (w *snapshotWriter) length(n int) {
+	w.count(w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(n))))
+}
+
+func (w *snapshotWriter) string(s string) {
+	w.length(len(s))
+	w.count(w.out.WriteString(s))
+}
+
+func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
+	b, err := m.MarshalVT()
+	w.count(0, err)
+	w.length(len(b))
+	w.count(w.out.Write(b))
+}
+
+// header leaves out the producers.
+func (t *tableState) header() *wire.TableHeader {
+	return &wire.TableHeader{
+		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
+		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
+		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(),
+		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Released: t.unneeded.Collected(),
+		Kept:      uint64(len(t.kept)),
+		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
+		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
+		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
+		Level1Version: uint64(t.emptied.level1),
+	}
+}
+
+func (w *snapshotWriter) table(im *Image) {
+	header := im.header()
+	im.eachProducer(func(name string, p producer) bool {
+		header.Producers = append(header.Producers, p.save(name))
+		return true
+	})
+	w.message(header)
+	w.runs(&im.runs)
+	w.string("")
+	for _, body := range im.garbage.Packed {
+		w.string(body)
+	}
+	w.string("")
+	im.writeUnneeded(w)
+	for _, k := range im.kept {
+		k.check()
+		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
+	}
+}
+
+func (w *snapshotWriter) runs(l *runstore.List) {
+	l.FullPages(w.page[:0], func(page []byte) bool {
+		w.page = page
+		w.length(len(page))
+		w.count(w.out.Write(page))
+		return w.err == nil
+	})
+}

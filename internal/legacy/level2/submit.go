@@ -1,0 +1,119 @@
+package level2
+
+import (
+	"slices"
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/rules"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// Submitted jobs exist before any slot is free, so they need bounds of their own.
+const (
+	maxTableJobs = 10_000
+	// Once a shard has this many waiting, only tables with fewer than reservedTableJobs may add more.
+	maxWaitingJobs     = 100_000
+	reservedTableJobs  = 16
+	submitRetryAfterMs = 500
+	// The runs that a job leaves out between its inputs are read, so they may have only this much metadata.
+	maxPassedBytes = 64 << 10
+)
+
+func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
+	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
+	t := c.byName[req.GetTable()]
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	if !t.spec.GetPolicy().GetOwnPlanner() {
+		return wire.Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
+	}
+	var (
+		positions []Position
+		size      int
+		holder    *Job
+	)
+	for _, input := range req.GetInputs() {
+		// A job's output takes the position of an input, so a position alone does not name a run.
+		at, path := Place{Cell: rules.CellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
+		c.runs = t.runs.Around(at, 0, c.runs)
+		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
+			return wire.Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
+		}
+		positions, size = append(positions, at.First), size+len(c.runs[0].Record)
+		if holder == nil && t.reserved.Has(at.First) {
+			i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.merge == nil && slices.Contains(j.positions, at.First) })
+			if i < 0 {
+				return wire.Refuse(conflict, "a merge that Tamp planned earlier still holds the run of %q: wait for it, or cancel one of its jobs", path)
+			}
+			holder = t.jobList[i]
+		}
+	}
+	switch {
+	case holder != nil && slices.Equal(holder.positions, positions):
+		return &wire.Outcome{Job: uint64(holder.ID)}
+	case holder != nil:
+		return wire.Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
+	case size > rules.MaxJobPackedBytes:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, rules.MaxJobPackedBytes)
+	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
+		return wire.Throttle(submitRetryAfterMs, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
+			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
+	}
+	cell := rules.CellOf(req.GetInputs()[0])
+	if c.AtLevel2() && !t.NewestWins() && t.mayReorder(cell, positions) {
+		return wire.Refuse(conflict, "a run between the inputs may share keys with a later input, whose rows would then come before its own: give adjacent runs")
+	}
+	j := c.reserve(t, c.lastJob+1, cell, positions)
+	if j == nil {
+		return wire.Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
+	}
+	c.wait(j)
+	return &wire.Outcome{Job: uint64(j.ID)}
+}
+
+// mayReorder reports whether a job of the runs at some positions could change the order of equal keys. Its output takes
+// the first position, so the rows of each later input pass the runs that were left out before it.
+func (t *Table) mayReorder(cell Cell, positions []Position) bool {
+	var passed []contents
+	passedBytes := 0
+	for run := range t.runs.InCell(Place{Cell: cell, Position: positions[0]}) {
+		switch {
+		case run.Position < positions[0]:
+			if passedBytes += run.PackedBytes(); passedBytes > maxPassedBytes {
+				return true
+			}
+			passed = append(passed, sumRuns(run.Record))
+			continue
+		case len(passed) > 0:
+			in := sumRuns(run.Record)
+			if slices.ContainsFunc(passed, func(p contents) bool { return p.minKey <= in.maxKey && in.minKey <= p.maxKey }) {
+				return true
+			}
+		}
+		if positions = positions[1:]; len(positions) == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// cancelReordering ends the jobs that level 1 took and level 2 would refuse.
+func (c *Catalog) cancelReordering() {
+	for _, j := range c.allJobs() {
+		if j.merge == nil && !j.Table.NewestWins() && j.Table.mayReorder(j.spans[0].Cell, j.positions) {
+			c.cancel(j)
+		}
+	}
+}
+
+// holds reports whether one of a run's files has a path.
+func (f folder) holds(run *Run, path string) bool {
+	for file := range run.EachFile() {
+		if strings.HasSuffix(path, file.Name) && f.path(file.Origin, file.Name) == path {
+			return true
+		}
+	}
+	return false
+}

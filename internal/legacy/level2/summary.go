@@ -1,0 +1,149 @@
+package level2
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// A summary is what a replay has in common with its original, whatever the names and the number of their files.
+// It is packed as its flags, its rows, and 4 bytes for each hash that the flags name. It is stored, so how
+// it is made must never change.
+type summary struct {
+	has                  summaryFlags
+	rows                 uint64
+	digest, columnDigest uint32
+	// Of how many rows go to each cell, and of what the result replaces.
+	cells uint32
+	// Of each run's cell, its turn in that cell, and its digests or else its files' checksums. Only this can show that two
+	// results are alike, and it cannot show that they differ: the same rows can be written in other bytes, or other runs.
+	runs uint32
+}
+
+type summaryFlags uint64
+
+const (
+	summaryDigest       = summaryFlags(runstore.HasDigest)
+	summaryColumnDigest = summaryFlags(runstore.HasColumnDigest)
+	// Level 1 has neither of these.
+	summaryCells summaryFlags = 16
+	summaryRuns  summaryFlags = 32
+)
+
+type summaryHash struct {
+	flag  summaryFlags
+	value *uint32
+}
+
+// hashes are in the order in which they are packed.
+func (s *summary) hashes() [4]summaryHash {
+	return [...]summaryHash{{summaryDigest, &s.digest}, {summaryColumnDigest, &s.columnDigest}, {summaryCells, &s.cells}, {summaryRuns, &s.runs}}
+}
+
+func (c *Catalog) summaryOf(req *wire.Result) summary {
+	sum := sumRuns(req.Runs)
+	s := summary{
+		has:  summaryFlags(^sum.lacking) & (summaryDigest | summaryColumnDigest),
+		rows: sum.rows, digest: uint32(sum.digest), columnDigest: uint32(sum.columnDigest),
+	}
+	if !c.AtLevel2() {
+		return s
+	}
+	var turns map[uint64]uint64
+	if sum.runs > 1 {
+		turns = make(map[uint64]uint64, sum.runs)
+	}
+	cells, runs := hashOfReplaced(req.Rare.GetReplace()), uint64(0)
+	for run := range runstore.Each(req.Runs) {
+		cell := mix(xxhash.Sum64String(run.Partition), uint64(run.Window))
+		rows, content := contentOf(run, s.has)
+		cells += rows * (cell | 1)
+		runs += mix(cell, turns[cell], content)
+		if turns != nil {
+			turns[cell]++
+		}
+	}
+	if s.has != 0 || sum.allHave(runstore.HasChecksum) {
+		s.has, s.runs = s.has|summaryRuns, uint32(runs)
+	}
+	s.has, s.cells = s.has|summaryCells, uint32(cells)
+	return s
+}
+
+// contentOf hashes a run by the digests that are named, or if there are none, by its files' bytes.
+func contentOf(run *Run, digests summaryFlags) (rows, hash uint64) {
+	var digest, columnDigest, bytes uint64
+	var f File
+	for _, r := run.Open(); r.More(); {
+		r.Next(&f)
+		rows += f.Rows
+		if digests&summaryDigest != 0 {
+			digest += f.Digest
+		}
+		if digests&summaryColumnDigest != 0 {
+			columnDigest += f.ColumnDigest
+		}
+		if digests == 0 {
+			bytes = mix(bytes, f.Bytes, uint64(f.Checksum))
+		}
+	}
+	return rows, mix(rows, digest, columnDigest, bytes)
+}
+
+// hashOfReplaced leaves out the versions that were read, since a replay reads the cells again.
+func hashOfReplaced(r *tampv1.Replacement) uint64 {
+	if r == nil {
+		return 0
+	}
+	cells := r.GetCells()
+	return mix(flagBits(cells.Partition != nil, cells.MinWindow != nil, cells.MaxWindow != nil),
+		xxhash.Sum64String(cells.GetPartition()), uint64(cells.GetMinWindow()), uint64(cells.GetMaxWindow()))
+}
+
+func (s summary) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, byte(s.has)), s.rows)
+	for _, hash := range s.hashes() {
+		if s.has&hash.flag != 0 {
+			b = binary.LittleEndian.AppendUint32(b, *hash.value)
+		}
+	}
+	return b
+}
+
+func readSummary(r *runstore.Reader) summary {
+	s := summary{has: summaryFlags(r.Uvarint()), rows: r.Uvarint()}
+	for _, hash := range s.hashes() {
+		if s.has&hash.flag != 0 {
+			*hash.value = r.Fixed32()
+		}
+	}
+	return s
+}
+
+// skipSummaries returns what follows the first n of some packed summaries.
+func skipSummaries(packed string, n uint64) string {
+	r := runstore.NewReader(packed)
+	for ; n > 0 && r.More(); n-- {
+		readSummary(&r)
+	}
+	return r.Rest()
+}
+
+// compare says how a replay certainly differs from its original, or else whether it is certainly alike.
+func (s summary) compare(replay summary) (difference string, alike bool) {
+	both := s.has & replay.has
+	switch {
+	case replay.rows != s.rows:
+		return fmt.Sprintf("%d rows, and this has %d", s.rows, replay.rows), false
+	case both&summaryDigest != 0 && replay.digest != s.digest, both&summaryColumnDigest != 0 && replay.columnDigest != s.columnDigest:
+		return "other rows than these", false
+	case both&summaryCells != 0 && replay.cells != s.cells:
+		return "other cells to add to or to replace than these", false
+	}
+	return "", both&summaryRuns != 0 && replay.has == s.has && replay.runs == s.runs
+}

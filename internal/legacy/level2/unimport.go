@@ -1,0 +1,67 @@
+package level2
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
+)
+
+// An import can be undone while the table holds just what was imported. Such a table has no garbage, and the undo
+// makes none, so it can never delete an object. Another table may then take the same paths.
+//
+// The undo is one entry in the ledger, whatever the number of paths: a mark that voids all of the table's other entries.
+// The table's own shard logs it with the drop, and LedgerShard only afterwards, so no path ever has two tables.
+
+// undoMark is the ledger's key for a table's mark. No path has a control character, so none is like it.
+func undoMark(table TableID) string { return "\x00undone " + strconv.FormatUint(uint64(table), 10) }
+
+func (l *ledger) undone(table TableID) bool {
+	e, ok := l.entries.Get(xxhash.Sum64String(undoMark(table)))
+	return ok && e.table == table
+}
+
+// judgeUndo returns a refusal, or the table as it is.
+func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
+	name := req.GetTable()
+	id := cmp.Or(TableID(req.GetId()), c.droppedIDs[name])
+	if c.ledger.undone(id) {
+		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
+	}
+	t := c.byName[name]
+	if t == nil || t.table != TableID(req.GetId()) {
+		return noTable(name)
+	}
+	var use string
+	switch {
+	case t.lastPosition != Position(t.importedRuns):
+		use = "it has been written to"
+	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || len(t.kept) > 0 || t.Tidying():
+		use = "some of its files have been merged or removed"
+	case t.pins.Len() > 0:
+		use = "a reader has it pinned"
+	case t.deletingPaused:
+		use = `its deleting is paused, as it is for an export; if nothing needs that, first run "tamp resume --deleting" on it`
+	default:
+		return &wire.Outcome{Table: t.Info()}
+	}
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the import into table %q cannot be undone: %s", name, use)
+}
+
+// undoImport takes a table that judgeUndo has passed.
+func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
+	if id := table.GetId(); !c.ledger.undone(TableID(id)) {
+		t := c.tables.Get(TableID(id))
+		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
+		c.touch(t)
+		t.runs.FlushAll()
+		t.runs = runstore.NewList() // So that the drop finds no file to make garbage of.
+		c.setSize(t, size{}, 0)
+		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
+	}
+	return &wire.Outcome{Table: table}
+}

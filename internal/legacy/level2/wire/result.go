@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
+)
+
+// A Result is a commit, checked as far as that needs no state.
+//
+// Nearly all commands are results, so a result has a packed form of its own. The node that a client talks to
+// packs it once. From there to the log it is one string, which every replica reads in place:
+//
+//	incarnation (4 bytes), shard, counter, the token's table, its revision, fingerprint (8 bytes),
+//	flags, the parts that the flags name, runs
+//
+// Numbers are varints unless a size is given, and strings follow their lengths. The runs take up the rest.
+type Result struct {
+	Token Token
+	// Tells a retry from a different result.
+	Fingerprint uint64
+	// With the token, these make the prefix that every path starts with. The table is 0 if there is no path.
+	Root  string
+	Table TableID
+	// Packed, with no position or origin yet.
+	Runs     string
+	Producer string
+	Sequence uint64
+	Drops    Drops
+	// Nil in most results.
+	Rare *RareResult
+}
+
+// Drops is a tampv1.Drops as a value.
+type Drops struct{ Overwritten, Tombstones, Digest, ColumnDigest uint64 }
+
+// The parts of a packed result, in their order. Each is left out where it has its usual value.
+const (
+	hasRoot     = 1 << iota // Other than usualRoot.
+	hasTable                // Other than the token's.
+	hasProducer             // With the sequence.
+	hasDrops                // The counts, and then the digests in 8 bytes each.
+	hasRare                 // Marshalled.
+)
+
+const usualRoot = "tamp"
+
+// Unpack overwrites a result with a packed one. Its strings are parts of the packed one.
+func (x *Result) Unpack(packed string) {
+	r := runstore.NewReader(packed)
+	*x = Result{Token: readToken(&r), Fingerprint: r.Fixed64(), Root: usualRoot}
+	x.Table = x.Token.Table
+	flags := r.Uvarint()
+	if flags&hasRoot != 0 {
+		x.Root = r.Text()
+	}
+	if flags&hasTable != 0 {
+		x.Table = TableID(r.Uvarint())
+	}
+	if flags&hasProducer != 0 {
+		x.Producer, x.Sequence = r.Text(), r.Uvarint()
+	}
+	if flags&hasDrops != 0 {
+		x.Drops = Drops{r.Uvarint(), r.Uvarint(), r.Fixed64(), r.Fixed64()}
+	}
+	if flags&hasRare != 0 {
+		x.Rare = &RareResult{}
+		if err := x.Rare.UnmarshalVT([]byte(r.Text())); err != nil {
+			x.Rare = &RareResult{Fault: "the result cannot be read"}
+		}
+	}
+	x.Runs = r.Rest()
+}
+
+func readToken(r *runstore.Reader) Token {
+	return Token{r.Fixed32(), uint32(r.Uvarint()), r.Uvarint(), TableID(r.Uvarint()), r.Uvarint()}
+}
