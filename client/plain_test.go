@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -221,7 +222,7 @@ func TestDropWhoseReplyWasLostSucceeds(t *testing.T) {
 }
 
 func TestInit(t *testing.T) {
-	wipe := func(n *scripted.Node) { n.State.Store(&tampv1.NodeStatus{}) }
+	wipe := func(n *scripted.Node) { n.State.Store(&tampv1.NodeStatus{KnownLevel: wire.Level}) }
 	for name, test := range map[string]struct {
 		then    func([]*scripted.Node)
 		options client.InitOptions

@@ -55,7 +55,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [One plain log](one-plain-log.md) | Why does a node keep one log, in plain files? |
 | [Log layout](log-layout.md) | How did the first release keep Pebble from rewriting its log? |
 | [Freezing the formats](freezing-the-formats.md) | What must a stored sample contain? |
-| [Levels](levels.md) | How does the first release's log replay under new rules? |
+| [Levels](levels.md) | How do earlier releases' logs replay under new rules? |
 | [Comparing replicas](comparing-replicas.md) | How is a replica that differs noticed before it deletes anything? |
 | [One cluster record](one-cluster-record.md) | How do all shards get the same settings? |
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Did that log survive a cut at any sync? |

@@ -1,6 +1,6 @@
 # Levels, and a frozen catalog for the first release's log
 
-**Decision (stands).** Entries and snapshots say their level. Level 0 replays only on `internal/core/level0`, a frozen copy of the first release's catalog.
+**Decision (stands).** Entries and snapshots say their level. Level 0 replays only on `internal/legacy/level0`, a frozen copy of the first release's catalog.
 The first entry of level 1 converts that state through a snapshot. The live catalog has no branch for level 0, only a loader.
 
 ## The problem
@@ -26,3 +26,20 @@ and how many records a drop makes depends on the bytes of the packed runs. A cat
 
 The test of three real folders (`internal/proof/compat/cluster`) has snapshots at different entries, a member that is behind and a write with no majority.
 Its log holds a write to an exported table and a change of sort order, both of which today's catalog would refuse.
+
+## Level 3 freezes levels 1 and 2 as well
+
+Level 2 had been added by 35 branches in the live catalog, so that its upgrade could roll. That kept level 1's bugs alive until an operator finished,
+which was three of the known issues, and every later change would have had to work at both levels.
+
+| Option | Why not |
+| --- | --- |
+| More branches | The chain replaces stamps and backups. A rolling upgrade would need both designs in one program, deleting from one store. |
+| A bridge release that ends with a snapshot | Old folders and backups would no longer open directly. |
+| Freeze again, and stop all members once | Chosen. The copy has its own messages, public ones too, so the live ones can change. |
+
+- The first frozen catalog imported the live API's messages. That would have tied every later change of the API to it, so both now use a frozen copy.
+- Conversion goes by way of level 2: its rise cancels jobs that would reorder rows, and assumes that every reader was told the delete delay. Skipping that for a cluster at level 1 would have kept those bugs.
+- Messages are carried to the live ones by field number. A test compares the two sets of descriptors, so a field cannot be deleted or renamed without a decision on its old data.
+- Level 1 kept no name for an import. No rule can tell its manifest from another, so it gets a name that none has, and an operator must end it and repeat it.
+- Cutting the copy down could change what it does. So the real release first recorded 64 logs with a hash of the state after their entries, and the copy must match them.

@@ -1,14 +1,12 @@
 package replica_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -63,23 +61,6 @@ func TestAnAcknowledgementFromALostDiskStopsCounting(t *testing.T) {
 	for seed := range uint64(32) {
 		running(t, seed, 3+2*int(seed%2)).commitWithALostDisk(t, seed/2%2 == 1)
 	}
-}
-
-func TestALostDisksAcknowledgementStopsCountingBesideAnEarlierRelease(t *testing.T) {
-	w := running(t, 0, 3)
-	w.followers()[1].namesNoGenerations = true
-	defer func() {
-		var wrong error
-		switch failure := recover().(type) {
-		case nil:
-		case violation:
-			wrong = errors.New(string(failure))
-		default:
-			panic(failure)
-		}
-		known.Bug(t, wrong)
-	}()
-	w.commitWithALostDisk(t, false)
 }
 
 func TestAVoteFromALostDiskStopsCounting(t *testing.T) {

@@ -18,9 +18,6 @@ import (
 
 // node is one member's driver and Env.
 type node struct {
-	// namesNoGenerations makes its messages like the second release's.
-	namesNoGenerations bool
-
 	applyStalled bool
 	world        *world
 	id           uint64

@@ -140,9 +140,6 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 }
 
 func (w *world) send(from, to uint64, m *wire.ReplicaMessage) {
-	if w.nodes[from-1].namesNoGenerations {
-		m.Generations = nil
-	}
 	w.trace = (w.trace^uint64(w.now)^uint64(m.SizeVT())<<48^to)*1099511628211 + m.GetFrom().GetNonce()
 	if w.cut[from][to] || w.chance(w.loss) {
 		return

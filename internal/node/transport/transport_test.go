@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -231,11 +232,19 @@ func TestStrangersAreRefused(t *testing.T) {
 			t.Errorf("greeting %v gave %v", greeting, err)
 		}
 	}
-	if _, err := f.greet(t, &wire.Greeting{ClusterId: cluster, From: 1, To: 2}); status.Code(err) != codes.FailedPrecondition {
-		t.Errorf("a peer of level 0 got %v", err)
-	}
 	if _, err := Join(t.Context(), f.address, &wire.JoinRequest{Name: "stranger"}, nil); status.Code(err) != codes.NotFound {
 		t.Errorf("a stranger's join gave %v", err)
+	}
+}
+
+// The second release names no generations, so a lost disk's acknowledgement could go on counting beside it.
+func TestAMemberOfAnEarlierReleaseTakesNoPart(t *testing.T) {
+	f := startFar(t)
+	for level := range uint32(wire.BaseLevel) {
+		_, err := f.greet(t, &wire.Greeting{ClusterId: cluster, From: 1, To: 2, Process: 5, Level: level, StoredLevel: level})
+		if status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "stop this node, and upgrade it") {
+			t.Errorf("a peer of level %d got %v", level, err)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -68,7 +69,7 @@ func New(t testing.TB, nodes int) *Cluster {
 	for i := range nodes {
 		n := &Node{Address: fmt.Sprintf("node%d", i), cluster: c, listener: newListener()}
 		genesis.Members = append(genesis.Members, &tampv1.Member{Address: n.Address})
-		n.State.Store(&tampv1.NodeStatus{Ready: true, Genesis: genesis, Settings: &tampv1.Settings{}})
+		n.State.Store(&tampv1.NodeStatus{Ready: true, KnownLevel: wire.Level, Genesis: genesis, Settings: &tampv1.Settings{}})
 		n.server = grpc.NewServer(grpc.ForceServerCodecV2(codec.Codec{}), grpc.WaitForHandlers(true))
 		tampv1.RegisterTampServer(n.server, n)
 		go func() { _ = n.server.Serve(n.listener) }()
@@ -246,7 +247,7 @@ func (n *Node) Status(ctx context.Context, _ *tampv1.StatusRequest) (*tampv1.Nod
 
 // Init implements [tampv1.TampServer].
 func (n *Node) Init(_ context.Context, request *tampv1.InitRequest) (*tampv1.NodeStatus, error) {
-	n.State.Store(&tampv1.NodeStatus{Genesis: request.GetGenesis(), Id: request.GetId()})
+	n.State.Store(&tampv1.NodeStatus{KnownLevel: wire.Level, Genesis: request.GetGenesis(), Id: request.GetId()})
 	return n.State.Load(), nil
 }
 
