@@ -17,9 +17,11 @@ import (
 
 const (
 	// Tests have time bounds, so new ones start only while less than this share of the cores is busy.
-	busiest = 0.6
-	// A test takes about this long to show what load it brings.
+	busiest      = 0.6
 	samplePeriod = 200 * time.Millisecond
+	// A cluster takes a while to show what load it brings. Until then its test counts as this many more cores.
+	warmUp      = 2 * time.Second
+	warmUpCores = 2
 )
 
 type test struct {
@@ -57,9 +59,9 @@ func (t *test) run(ctx context.Context, o options) {
 // runAll starts the tests in order, and passes each to done when it has ended.
 func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
 	var (
-		group   sync.WaitGroup
-		running atomic.Int64
-		spare   float64 // Cores that were idle at the last sample, less those given out since.
+		group            sync.WaitGroup
+		running, warming atomic.Int64
+		spare            float64 // Cores, at the last sample.
 	)
 	defer group.Wait()
 	cores := runtime.GOMAXPROCS(0)
@@ -69,7 +71,7 @@ func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
 	defer ticker.Stop()
 	last := readTicks()
 	for _, t := range tests {
-		for n := int(running.Load()); n >= fewest && (n >= o.most || spare <= 0); n = int(running.Load()) {
+		for n := int(running.Load()); n >= fewest && (n >= o.most || spare <= float64(warming.Load()*warmUpCores)); n = int(running.Load()) {
 			select {
 			case <-ctx.Done():
 				return
@@ -79,11 +81,15 @@ func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
 				spare, last = (busiest-now.busySince(last))*float64(cores), now
 			}
 		}
-		spare -= 2
 		running.Add(1)
+		warming.Add(1)
+		warm := time.AfterFunc(warmUp, func() { warming.Add(-1) })
 		group.Go(func() {
 			if t.run(ctx, o); ctx.Err() == nil {
 				done(t)
+			}
+			if warm.Stop() {
+				warming.Add(-1)
 			}
 			running.Add(-1)
 			ended <- struct{}{}
