@@ -5,7 +5,6 @@ import (
 	fmt "fmt"
 
 	"github.com/quarrystone/tamp/internal/core/prefetch"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -26,42 +25,13 @@ func TokenOf(t *tampv1.Token) Token {
 func (x *Command) Token() (Token, bool) {
 	switch op := x.GetOp().(type) {
 	case *Command_Result:
-		r := runstore.NewReader(op.Result)
-		return readToken(&r), true
+		return TokenOfResult(op.Result), true
 	case *Command_Renew:
 		return TokenOf(op.Renew.GetToken()), true
 	case *Command_Release:
 		return TokenOf(op.Release.GetToken()), true
 	}
 	return Token{}, false
-}
-
-// TableName returns the table that a command names, or "".
-func (x *Command) TableName() string {
-	switch op := x.GetOp().(type) {
-	case *Command_BeginIngest:
-		return op.BeginIngest.GetTable()
-	case *Command_Pin:
-		return op.Pin.GetTable()
-	case *Command_CreateTable:
-		return op.CreateTable.GetSpec().GetName()
-	case *Command_AlterTable:
-		return op.AlterTable.GetTable()
-	case *Command_DropTable:
-		return op.DropTable.GetTable()
-	case *Command_CancelJob:
-		return op.CancelJob.GetTable()
-	case *Command_Import:
-		return op.Import.GetTable()
-	case *Command_SubmitJob:
-		return op.SubmitJob.GetTable()
-	}
-	return ""
-}
-
-// TableID returns the table of a command that may be for a dropped one, or 0.
-func (x *Command) TableID() TableID {
-	return TableID(max(x.GetCollected().GetTable(), x.GetReleaseUnneeded().GetId()))
 }
 
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.

@@ -706,601 +706,6 @@ func (*Command_ReleaseUnneeded) isCommand_Op() {}
 
 func (*Command_SubmitJob) isCommand_Op() {}
 
-// The fields that few results have. See result.go for the rest.
-type RareResult struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Why the outputs are unsound, if they are.
-	Fault         string          `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
-	Replaces      string          `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Replace       *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RareResult) Reset() {
-	*x = RareResult{}
-	mi := &file_internal_wire_log_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RareResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RareResult) ProtoMessage() {}
-
-func (x *RareResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RareResult.ProtoReflect.Descriptor instead.
-func (*RareResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RareResult) GetFault() string {
-	if x != nil {
-		return x.Fault
-	}
-	return ""
-}
-
-func (x *RareResult) GetReplaces() string {
-	if x != nil {
-		return x.Replaces
-	}
-	return ""
-}
-
-func (x *RareResult) GetReplace() *v1.Replacement {
-	if x != nil {
-		return x.Replace
-	}
-	return nil
-}
-
-// Asks for one job for one poll. (session, call) is the claim's id.
-type Claim struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Call    uint64                 `protobuf:"varint,2,opt,name=call,proto3" json:"call,omitempty"`
-	Poll    *v1.PollRequest        `protobuf:"bytes,3,opt,name=poll,proto3" json:"poll,omitempty"`
-	// The latest clock among the offers that the door has for this format. A shard that is behind it was
-	// idle, and catches up.
-	Clock         int64  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
-	ClockFormat   string `protobuf:"bytes,5,opt,name=clock_format,json=clockFormat,proto3" json:"clock_format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Claim) Reset() {
-	*x = Claim{}
-	mi := &file_internal_wire_log_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Claim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Claim) ProtoMessage() {}
-
-func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
-func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Claim) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *Claim) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
-}
-
-func (x *Claim) GetPoll() *v1.PollRequest {
-	if x != nil {
-		return x.Poll
-	}
-	return nil
-}
-
-func (x *Claim) GetClock() int64 {
-	if x != nil {
-		return x.Clock
-	}
-	return 0
-}
-
-func (x *Claim) GetClockFormat() string {
-	if x != nil {
-		return x.ClockFormat
-	}
-	return ""
-}
-
-// Leases a job to a claim: a new job of the given runs, or a waiting one.
-type Grant struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Table     uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Job       uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Window    int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
-	// Rising.
-	Positions []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Session   uint64   `protobuf:"fixed64,6,opt,name=session,proto3" json:"session,omitempty"`
-	Call      uint64   `protobuf:"varint,7,opt,name=call,proto3" json:"call,omitempty"`
-	Worker    string   `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
-	Build     string   `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
-	// If set, the runs are held by a new merge in parts, and the job is its first part.
-	Round         *MergeRound `protobuf:"bytes,70,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Grant) Reset() {
-	*x = Grant{}
-	mi := &file_internal_wire_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Grant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Grant) ProtoMessage() {}
-
-func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Grant) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *Grant) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Grant) GetPartition() string {
-	if x != nil {
-		return x.Partition
-	}
-	return ""
-}
-
-func (x *Grant) GetWindow() int64 {
-	if x != nil {
-		return x.Window
-	}
-	return 0
-}
-
-func (x *Grant) GetPositions() []uint64 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *Grant) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *Grant) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
-}
-
-func (x *Grant) GetWorker() string {
-	if x != nil {
-		return x.Worker
-	}
-	return ""
-}
-
-func (x *Grant) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *Grant) GetRound() *MergeRound {
-	if x != nil {
-		return x.Round
-	}
-	return nil
-}
-
-// Goes on with a merge in parts that has no jobs left. With positions instead of a merge, it starts one.
-type MergeStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Merge         uint64                 `protobuf:"varint,2,opt,name=merge,proto3" json:"merge,omitempty"`
-	Partition     string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Window        int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
-	Positions     []uint64               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Round         *MergeRound            `protobuf:"bytes,6,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MergeStep) Reset() {
-	*x = MergeStep{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MergeStep) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MergeStep) ProtoMessage() {}
-
-func (x *MergeStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MergeStep.ProtoReflect.Descriptor instead.
-func (*MergeStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *MergeStep) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *MergeStep) GetMerge() uint64 {
-	if x != nil {
-		return x.Merge
-	}
-	return 0
-}
-
-func (x *MergeStep) GetPartition() string {
-	if x != nil {
-		return x.Partition
-	}
-	return ""
-}
-
-func (x *MergeStep) GetWindow() int64 {
-	if x != nil {
-		return x.Window
-	}
-	return 0
-}
-
-func (x *MergeStep) GetPositions() []uint64 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *MergeStep) GetRound() *MergeRound {
-	if x != nil {
-		return x.Round
-	}
-	return nil
-}
-
-// The jobs that a merge does next. With none, the merge ends.
-type MergeRound struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many rounds came before, so that a repeated step does nothing.
-	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// All packs, in key order, or all in place, by position and then by key.
-	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	// The first round says these, for the planning of later ones. A purge touches only files with tombstones.
-	Purge         bool `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
-	MayCut        bool `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MergeRound) Reset() {
-	*x = MergeRound{}
-	mi := &file_internal_wire_log_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MergeRound) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MergeRound) ProtoMessage() {}
-
-func (x *MergeRound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MergeRound.ProtoReflect.Descriptor instead.
-func (*MergeRound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *MergeRound) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *MergeRound) GetParts() []*Part {
-	if x != nil {
-		return x.Parts
-	}
-	return nil
-}
-
-func (x *MergeRound) GetPurge() bool {
-	if x != nil {
-		return x.Purge
-	}
-	return false
-}
-
-func (x *MergeRound) GetMayCut() bool {
-	if x != nil {
-		return x.MayCut
-	}
-	return false
-}
-
-// One job of a merge. A pack takes every file of the merge in a key range. With a position, it instead
-// rewrites that run's one file with this range, in place.
-type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinKey        []byte                 `protobuf:"bytes,1,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
-	MaxKey        []byte                 `protobuf:"bytes,2,opt,name=max_key,json=maxKey,proto3" json:"max_key,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	CutKeys       [][]byte               `protobuf:"bytes,4,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Part) Reset() {
-	*x = Part{}
-	mi := &file_internal_wire_log_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Part) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Part) ProtoMessage() {}
-
-func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Part.ProtoReflect.Descriptor instead.
-func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Part) GetMinKey() []byte {
-	if x != nil {
-		return x.MinKey
-	}
-	return nil
-}
-
-func (x *Part) GetMaxKey() []byte {
-	if x != nil {
-		return x.MaxKey
-	}
-	return nil
-}
-
-func (x *Part) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Part) GetCutKeys() [][]byte {
-	if x != nil {
-		return x.CutKeys
-	}
-	return nil
-}
-
-// Closes a lease or a block, unless its deadline has moved past the entry's time.
-type Expire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Expire) Reset() {
-	*x = Expire{}
-	mi := &file_internal_wire_log_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Expire) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Expire) ProtoMessage() {}
-
-func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Expire.ProtoReflect.Descriptor instead.
-func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Expire) GetCounter() uint64 {
-	if x != nil {
-		return x.Counter
-	}
-	return 0
-}
-
-// Shrinks a waiting job that keeps failing.
-type Narrow struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// If set, the job keeps only the run at this position, quarantined. Otherwise it splits in half.
-	Quarantine uint64 `protobuf:"varint,2,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
-	// The bad file, if it is known. A part of a merge keeps only this file.
-	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Narrow) Reset() {
-	*x = Narrow{}
-	mi := &file_internal_wire_log_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Narrow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Narrow) ProtoMessage() {}
-
-func (x *Narrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Narrow.ProtoReflect.Descriptor instead.
-func (*Narrow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Narrow) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *Narrow) GetQuarantine() uint64 {
-	if x != nil {
-		return x.Quarantine
-	}
-	return 0
-}
-
-func (x *Narrow) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
 // Reports on a table's garbage records, which are numbered from 1 in the order made.
 type Collected struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +724,7 @@ type Collected struct {
 
 func (x *Collected) Reset() {
 	*x = Collected{}
-	mi := &file_internal_wire_log_proto_msgTypes[10]
+	mi := &file_internal_wire_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +736,7 @@ func (x *Collected) String() string {
 func (*Collected) ProtoMessage() {}
 
 func (x *Collected) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[10]
+	mi := &file_internal_wire_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +749,7 @@ func (x *Collected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collected.ProtoReflect.Descriptor instead.
 func (*Collected) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Collected) GetTable() uint64 {
@@ -1394,7 +799,7 @@ type Reincarnate struct {
 
 func (x *Reincarnate) Reset() {
 	*x = Reincarnate{}
-	mi := &file_internal_wire_log_proto_msgTypes[11]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +811,7 @@ func (x *Reincarnate) String() string {
 func (*Reincarnate) ProtoMessage() {}
 
 func (x *Reincarnate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[11]
+	mi := &file_internal_wire_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +824,7 @@ func (x *Reincarnate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reincarnate.ProtoReflect.Descriptor instead.
 func (*Reincarnate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reincarnate) GetIncarnation() uint32 {
@@ -1434,59 +839,6 @@ func (x *Reincarnate) GetSuspendCredentials() bool {
 		return x.SuspendCredentials
 	}
 	return false
-}
-
-// Sent to the first shard before an import into a table of another, so that no other table can have the paths.
-type ReservePaths struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReservePaths) Reset() {
-	*x = ReservePaths{}
-	mi := &file_internal_wire_log_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReservePaths) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReservePaths) ProtoMessage() {}
-
-func (x *ReservePaths) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReservePaths.ProtoReflect.Descriptor instead.
-func (*ReservePaths) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ReservePaths) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *ReservePaths) GetPaths() []string {
-	if x != nil {
-		return x.Paths
-	}
-	return nil
 }
 
 // What holds for the whole cluster. Shard 0 decides it, and the other shards keep copies.
@@ -1506,7 +858,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_internal_wire_log_proto_msgTypes[13]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +870,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[13]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +883,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterRecord) GetVersion() uint64 {
@@ -1575,7 +927,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_internal_wire_log_proto_msgTypes[14]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +939,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[14]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +952,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Divergence) GetMembers() []uint64 {
@@ -1628,7 +980,7 @@ type RecordLives struct {
 
 func (x *RecordLives) Reset() {
 	*x = RecordLives{}
-	mi := &file_internal_wire_log_proto_msgTypes[15]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +992,7 @@ func (x *RecordLives) String() string {
 func (*RecordLives) ProtoMessage() {}
 
 func (x *RecordLives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[15]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1005,7 @@ func (x *RecordLives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLives.ProtoReflect.Descriptor instead.
 func (*RecordLives) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordLives) GetLives() []uint64 {
@@ -1673,7 +1025,7 @@ type TableRevision struct {
 
 func (x *TableRevision) Reset() {
 	*x = TableRevision{}
-	mi := &file_internal_wire_log_proto_msgTypes[16]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1037,7 @@ func (x *TableRevision) String() string {
 func (*TableRevision) ProtoMessage() {}
 
 func (x *TableRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[16]
+	mi := &file_internal_wire_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1050,7 @@ func (x *TableRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRevision.ProtoReflect.Descriptor instead.
 func (*TableRevision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableRevision) GetTable() uint64 {
@@ -1719,7 +1071,7 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
@@ -1770,55 +1122,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03\"n\n" +
-	"\n" +
-	"RareResult\x12\x14\n" +
-	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\x98\x01\n" +
-	"\x05Claim\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
-	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
-	"\x04poll\x18\x03 \x01(\v2\x14.tamp.v1.PollRequestR\x04poll\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12!\n" +
-	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\x8c\x02\n" +
-	"\x05Grant\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12\x18\n" +
-	"\asession\x18\x06 \x01(\x06R\asession\x12\x12\n" +
-	"\x04call\x18\a \x01(\x04R\x04call\x12\x16\n" +
-	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
-	"\x05build\x18\t \x01(\tR\x05build\x12+\n" +
-	"\x05round\x18F \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xb8\x01\n" +
-	"\tMergeStep\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05merge\x18\x02 \x01(\x04R\x05merge\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12+\n" +
-	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"z\n" +
-	"\n" +
-	"MergeRound\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
-	"\x05parts\x18\x02 \x03(\v2\x0f.tamp.wire.PartR\x05parts\x12\x14\n" +
-	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x17\n" +
-	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\"o\n" +
-	"\x04Part\x12\x17\n" +
-	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
-	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
-	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\"\"\n" +
-	"\x06Expire\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\"N\n" +
-	"\x06Narrow\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
-	"\n" +
-	"quarantine\x18\x02 \x01(\x04R\n" +
-	"quarantine\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"\x87\x01\n" +
+	"\x02opJ\x04\b\x02\x10\x03\"\x87\x01\n" +
 	"\tCollected\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
@@ -1827,10 +1131,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"`\n" +
 	"\vReincarnate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12/\n" +
-	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\":\n" +
-	"\fReservePaths\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"\x9b\x01\n" +
+	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\"\x9b\x01\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
@@ -1860,94 +1161,84 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
-	(*RareResult)(nil),                 // 2: tamp.wire.RareResult
-	(*Claim)(nil),                      // 3: tamp.wire.Claim
-	(*Grant)(nil),                      // 4: tamp.wire.Grant
-	(*MergeStep)(nil),                  // 5: tamp.wire.MergeStep
-	(*MergeRound)(nil),                 // 6: tamp.wire.MergeRound
-	(*Part)(nil),                       // 7: tamp.wire.Part
-	(*Expire)(nil),                     // 8: tamp.wire.Expire
-	(*Narrow)(nil),                     // 9: tamp.wire.Narrow
-	(*Collected)(nil),                  // 10: tamp.wire.Collected
-	(*Reincarnate)(nil),                // 11: tamp.wire.Reincarnate
-	(*ReservePaths)(nil),               // 12: tamp.wire.ReservePaths
-	(*ClusterRecord)(nil),              // 13: tamp.wire.ClusterRecord
-	(*Divergence)(nil),                 // 14: tamp.wire.Divergence
-	(*RecordLives)(nil),                // 15: tamp.wire.RecordLives
-	(*TableRevision)(nil),              // 16: tamp.wire.TableRevision
-	(*v1.RenewRequest)(nil),            // 17: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 18: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 19: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 20: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 21: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 22: tamp.v1.TakeBlockRequest
-	(*BackupStep)(nil),                 // 23: tamp.wire.BackupStep
-	(*StampStep)(nil),                  // 24: tamp.wire.StampStep
-	(*v1.CreateCredentialRequest)(nil), // 25: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 26: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 27: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 28: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 29: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 30: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 31: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 32: tamp.v1.ConfigureRequest
-	(*v1.Placement)(nil),               // 33: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 34: tamp.v1.ImportRequest
-	(*v1.ReleaseUnneededRequest)(nil),  // 35: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 36: tamp.v1.SubmitJobRequest
-	(*v1.Replacement)(nil),             // 37: tamp.v1.Replacement
-	(*v1.PollRequest)(nil),             // 38: tamp.v1.PollRequest
-	(*v1.Settings)(nil),                // 39: tamp.v1.Settings
+	(*Collected)(nil),                  // 2: tamp.wire.Collected
+	(*Reincarnate)(nil),                // 3: tamp.wire.Reincarnate
+	(*ClusterRecord)(nil),              // 4: tamp.wire.ClusterRecord
+	(*Divergence)(nil),                 // 5: tamp.wire.Divergence
+	(*RecordLives)(nil),                // 6: tamp.wire.RecordLives
+	(*TableRevision)(nil),              // 7: tamp.wire.TableRevision
+	(*v1.RenewRequest)(nil),            // 8: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 9: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 10: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 11: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 12: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 13: tamp.v1.TakeBlockRequest
+	(*Claim)(nil),                      // 14: tamp.wire.Claim
+	(*Grant)(nil),                      // 15: tamp.wire.Grant
+	(*Expire)(nil),                     // 16: tamp.wire.Expire
+	(*Narrow)(nil),                     // 17: tamp.wire.Narrow
+	(*MergeStep)(nil),                  // 18: tamp.wire.MergeStep
+	(*BackupStep)(nil),                 // 19: tamp.wire.BackupStep
+	(*StampStep)(nil),                  // 20: tamp.wire.StampStep
+	(*v1.CreateCredentialRequest)(nil), // 21: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 22: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 23: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 24: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 25: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 26: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 27: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 28: tamp.v1.ConfigureRequest
+	(*v1.Placement)(nil),               // 29: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 30: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 31: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 32: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 33: tamp.v1.SubmitJobRequest
+	(*v1.Settings)(nil),                // 34: tamp.v1.Settings
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	16, // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
-	17, // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	18, // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	19, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	20, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	21, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	22, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	3,  // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	4,  // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	8,  // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	9,  // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	15, // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	5,  // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	10, // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	11, // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	23, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	14, // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	24, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
-	25, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	26, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	27, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	28, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	29, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	30, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	31, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	32, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	13, // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	33, // 28: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	34, // 29: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	12, // 30: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	35, // 31: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	36, // 32: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	37, // 33: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
-	38, // 34: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
-	6,  // 35: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
-	6,  // 36: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
-	7,  // 37: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	39, // 38: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
+	8,  // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	9,  // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	10, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	11, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	12, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	13, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	14, // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	15, // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	16, // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	17, // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	6,  // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	18, // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	2,  // 14: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 15: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	19, // 16: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	5,  // 17: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	20, // 18: tamp.wire.Command.stamp:type_name -> tamp.wire.StampStep
+	21, // 19: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	22, // 20: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	23, // 21: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	24, // 22: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	25, // 23: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	26, // 24: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	27, // 25: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	28, // 26: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	4,  // 27: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	29, // 28: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	30, // 29: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	31, // 30: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	32, // 31: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	33, // 32: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	34, // 33: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1956,6 +1247,9 @@ func file_internal_wire_log_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_import_proto_init()
+	file_internal_wire_job_proto_init()
+	file_internal_wire_lease_proto_init()
 	file_internal_wire_stamp_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
@@ -1998,7 +1292,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,12 @@ func (x *Result) Unpack(packed string) {
 	x.Runs = r.Rest()
 }
 
+// TokenOfResult reads the token of a packed result.
+func TokenOfResult(packed string) Token {
+	r := runstore.NewReader(packed)
+	return readToken(&r)
+}
+
 func readToken(r *runstore.Reader) Token {
 	return Token{r.Fixed32(), uint32(r.Uvarint()), r.Uvarint(), TableID(r.Uvarint()), r.Uvarint()}
 }

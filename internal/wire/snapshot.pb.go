@@ -22,55 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type LeaseKind int32
-
-const (
-	LeaseKind_LEASE_KIND_ATTEMPT LeaseKind = 0
-	LeaseKind_LEASE_KIND_INGEST  LeaseKind = 1
-	LeaseKind_LEASE_KIND_PIN     LeaseKind = 2
-)
-
-// Enum value maps for LeaseKind.
-var (
-	LeaseKind_name = map[int32]string{
-		0: "LEASE_KIND_ATTEMPT",
-		1: "LEASE_KIND_INGEST",
-		2: "LEASE_KIND_PIN",
-	}
-	LeaseKind_value = map[string]int32{
-		"LEASE_KIND_ATTEMPT": 0,
-		"LEASE_KIND_INGEST":  1,
-		"LEASE_KIND_PIN":     2,
-	}
-)
-
-func (x LeaseKind) Enum() *LeaseKind {
-	p := new(LeaseKind)
-	*p = x
-	return p
-}
-
-func (x LeaseKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (LeaseKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_snapshot_proto_enumTypes[0].Descriptor()
-}
-
-func (LeaseKind) Type() protoreflect.EnumType {
-	return &file_internal_wire_snapshot_proto_enumTypes[0]
-}
-
-func (x LeaseKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use LeaseKind.Descriptor instead.
-func (LeaseKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{0}
-}
-
 // Comes first. Then come the tables, the jobs, the leases, the verdict pages and the ledger. Last are the parts that
 // are not empty, each as its name and its message, by name, and then an empty string.
 type CatalogHeader struct {
@@ -332,78 +283,6 @@ func (x *CatalogHeader) GetDivergence() *Divergence {
 	return nil
 }
 
-// What readers may have been told of the delete delay.
-type DelayPromise struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// They may have been told the one that is now set.
-	Made bool `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
-	// An earlier one, which counts until this shard time.
-	OldDelayMs uint64 `protobuf:"varint,2,opt,name=old_delay_ms,json=oldDelayMs,proto3" json:"old_delay_ms,omitempty"`
-	OldUntilMs int64  `protobuf:"varint,3,opt,name=old_until_ms,json=oldUntilMs,proto3" json:"old_until_ms,omitempty"`
-	// Holders of lost pins, and readers at level 1, may rely on the one that is now set until this shard time.
-	OwedUntilMs   int64 `protobuf:"varint,4,opt,name=owed_until_ms,json=owedUntilMs,proto3" json:"owed_until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DelayPromise) Reset() {
-	*x = DelayPromise{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DelayPromise) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DelayPromise) ProtoMessage() {}
-
-func (x *DelayPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DelayPromise.ProtoReflect.Descriptor instead.
-func (*DelayPromise) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *DelayPromise) GetMade() bool {
-	if x != nil {
-		return x.Made
-	}
-	return false
-}
-
-func (x *DelayPromise) GetOldDelayMs() uint64 {
-	if x != nil {
-		return x.OldDelayMs
-	}
-	return 0
-}
-
-func (x *DelayPromise) GetOldUntilMs() int64 {
-	if x != nil {
-		return x.OldUntilMs
-	}
-	return 0
-}
-
-func (x *DelayPromise) GetOwedUntilMs() int64 {
-	if x != nil {
-		return x.OwedUntilMs
-	}
-	return 0
-}
-
 // What a shard knows of its replicas' boots.
 type Starts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,7 +301,7 @@ type Starts struct {
 
 func (x *Starts) Reset() {
 	*x = Starts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +313,7 @@ func (x *Starts) String() string {
 func (*Starts) ProtoMessage() {}
 
 func (x *Starts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +326,7 @@ func (x *Starts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Starts.ProtoReflect.Descriptor instead.
 func (*Starts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Starts) GetLives() []uint64 {
@@ -495,7 +374,7 @@ type TokenRange struct {
 
 func (x *TokenRange) Reset() {
 	*x = TokenRange{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +386,7 @@ func (x *TokenRange) String() string {
 func (*TokenRange) ProtoMessage() {}
 
 func (x *TokenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +399,7 @@ func (x *TokenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
 func (*TokenRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TokenRange) GetFirst() uint64 {
@@ -550,7 +429,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +441,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +454,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Totals) GetCommittedJobs() uint64 {
@@ -660,7 +539,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +551,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +564,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableHeader) GetIngestedBytes() uint64 {
@@ -908,7 +787,7 @@ type EmptiedCell struct {
 
 func (x *EmptiedCell) Reset() {
 	*x = EmptiedCell{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +799,7 @@ func (x *EmptiedCell) String() string {
 func (*EmptiedCell) ProtoMessage() {}
 
 func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +812,7 @@ func (x *EmptiedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptiedCell.ProtoReflect.Descriptor instead.
 func (*EmptiedCell) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EmptiedCell) GetPartition() string {
@@ -989,7 +868,7 @@ type ForcedMerge struct {
 
 func (x *ForcedMerge) Reset() {
 	*x = ForcedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +880,7 @@ func (x *ForcedMerge) String() string {
 func (*ForcedMerge) ProtoMessage() {}
 
 func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +893,7 @@ func (x *ForcedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedMerge.ProtoReflect.Descriptor instead.
 func (*ForcedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForcedMerge) GetCells() *v1.Cells {
@@ -1045,7 +924,7 @@ type SavedMark struct {
 
 func (x *SavedMark) Reset() {
 	*x = SavedMark{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +936,7 @@ func (x *SavedMark) String() string {
 func (*SavedMark) ProtoMessage() {}
 
 func (x *SavedMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +949,7 @@ func (x *SavedMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMark.ProtoReflect.Descriptor instead.
 func (*SavedMark) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedMark) GetCells() *v1.Cells {
@@ -1114,7 +993,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1005,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1018,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Producer) GetName() string {
@@ -1180,7 +1059,7 @@ type HeldGarbage struct {
 
 func (x *HeldGarbage) Reset() {
 	*x = HeldGarbage{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1071,7 @@ func (x *HeldGarbage) String() string {
 func (*HeldGarbage) ProtoMessage() {}
 
 func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[10]
+	mi := &file_internal_wire_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1084,7 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1222,742 +1101,11 @@ func (x *HeldGarbage) GetRecord() []byte {
 	return nil
 }
 
-type SavedJob struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Table             uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
-	Partition         string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Window            int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
-	Positions         []uint64               `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	MayDropTombstones bool                   `protobuf:"varint,6,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
-	Attempts          uint32                 `protobuf:"varint,7,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	Worker            string                 `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
-	Build             string                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
-	Trouble           *Trouble               `protobuf:"bytes,10,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// Set for a part of a merge.
-	Merge         uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
-	Part          *Part  `protobuf:"bytes,71,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedJob) Reset() {
-	*x = SavedJob{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedJob) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedJob) ProtoMessage() {}
-
-func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
-func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *SavedJob) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *SavedJob) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *SavedJob) GetPartition() string {
-	if x != nil {
-		return x.Partition
-	}
-	return ""
-}
-
-func (x *SavedJob) GetWindow() int64 {
-	if x != nil {
-		return x.Window
-	}
-	return 0
-}
-
-func (x *SavedJob) GetPositions() []uint64 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *SavedJob) GetMayDropTombstones() bool {
-	if x != nil {
-		return x.MayDropTombstones
-	}
-	return false
-}
-
-func (x *SavedJob) GetAttempts() uint32 {
-	if x != nil {
-		return x.Attempts
-	}
-	return 0
-}
-
-func (x *SavedJob) GetWorker() string {
-	if x != nil {
-		return x.Worker
-	}
-	return ""
-}
-
-func (x *SavedJob) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *SavedJob) GetTrouble() *Trouble {
-	if x != nil {
-		return x.Trouble
-	}
-	return nil
-}
-
-func (x *SavedJob) GetMerge() uint64 {
-	if x != nil {
-		return x.Merge
-	}
-	return 0
-}
-
-func (x *SavedJob) GetPart() *Part {
-	if x != nil {
-		return x.Part
-	}
-	return nil
-}
-
-type SavedMerge struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Table     uint64                 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
-	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Window    int64                  `protobuf:"zigzag64,4,opt,name=window,proto3" json:"window,omitempty"`
-	// Of the runs that it began with.
-	Positions         []uint64 `protobuf:"varint,5,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Bytes             uint64   `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	FirstNumber       uint64   `protobuf:"varint,7,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	MayDropTombstones bool     `protobuf:"varint,8,opt,name=may_drop_tombstones,json=mayDropTombstones,proto3" json:"may_drop_tombstones,omitempty"`
-	Purge             bool     `protobuf:"varint,9,opt,name=purge,proto3" json:"purge,omitempty"`
-	MayCut            bool     `protobuf:"varint,10,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
-	Rounds            uint32   `protobuf:"varint,11,opt,name=rounds,proto3" json:"rounds,omitempty"`
-	// Its last round has begun.
-	Ending        bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedMerge) Reset() {
-	*x = SavedMerge{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedMerge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedMerge) ProtoMessage() {}
-
-func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
-func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *SavedMerge) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetPartition() string {
-	if x != nil {
-		return x.Partition
-	}
-	return ""
-}
-
-func (x *SavedMerge) GetWindow() int64 {
-	if x != nil {
-		return x.Window
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetPositions() []uint64 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
-}
-
-func (x *SavedMerge) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetFirstNumber() uint64 {
-	if x != nil {
-		return x.FirstNumber
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetMayDropTombstones() bool {
-	if x != nil {
-		return x.MayDropTombstones
-	}
-	return false
-}
-
-func (x *SavedMerge) GetPurge() bool {
-	if x != nil {
-		return x.Purge
-	}
-	return false
-}
-
-func (x *SavedMerge) GetMayCut() bool {
-	if x != nil {
-		return x.MayCut
-	}
-	return false
-}
-
-func (x *SavedMerge) GetRounds() uint32 {
-	if x != nil {
-		return x.Rounds
-	}
-	return 0
-}
-
-func (x *SavedMerge) GetEnding() bool {
-	if x != nil {
-		return x.Ending
-	}
-	return false
-}
-
-// A job's attempts that did not commit.
-type Trouble struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Their tokens, while their verdicts are remembered.
-	Counters []uint64 `protobuf:"varint,1,rep,packed,name=counters,proto3" json:"counters,omitempty"`
-	// Those that failed or expired, with those of the jobs that this one was narrowed from.
-	Failures uint32 `protobuf:"varint,2,opt,name=failures,proto3" json:"failures,omitempty"`
-	// The failures of this job itself.
-	Strikes uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	// Attempts in a row that ended for a fault of the store or of the worker.
-	Outages uint32 `protobuf:"varint,4,opt,name=outages,proto3" json:"outages,omitempty"`
-	// Of the last one.
-	Cause       v1.ReleaseCause `protobuf:"varint,5,opt,name=cause,proto3,enum=tamp.v1.ReleaseCause" json:"cause,omitempty"`
-	Reason      string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Blames      []*Blame        `protobuf:"bytes,7,rep,name=blames,proto3" json:"blames,omitempty"`
-	Narrowed    bool            `protobuf:"varint,8,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
-	Quarantined bool            `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// How many results were too large for one commit.
-	Oversized uint32 `protobuf:"varint,70,opt,name=oversized,proto3" json:"oversized,omitempty"`
-	// When a quarantined job last began to wait, on the age clock. 0 if that was at level 1.
-	WaitsSinceMs  int64 `protobuf:"varint,161,opt,name=waits_since_ms,json=waitsSinceMs,proto3" json:"waits_since_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Trouble) Reset() {
-	*x = Trouble{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trouble) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trouble) ProtoMessage() {}
-
-func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
-func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Trouble) GetCounters() []uint64 {
-	if x != nil {
-		return x.Counters
-	}
-	return nil
-}
-
-func (x *Trouble) GetFailures() uint32 {
-	if x != nil {
-		return x.Failures
-	}
-	return 0
-}
-
-func (x *Trouble) GetStrikes() uint32 {
-	if x != nil {
-		return x.Strikes
-	}
-	return 0
-}
-
-func (x *Trouble) GetOutages() uint32 {
-	if x != nil {
-		return x.Outages
-	}
-	return 0
-}
-
-func (x *Trouble) GetCause() v1.ReleaseCause {
-	if x != nil {
-		return x.Cause
-	}
-	return v1.ReleaseCause(0)
-}
-
-func (x *Trouble) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Trouble) GetBlames() []*Blame {
-	if x != nil {
-		return x.Blames
-	}
-	return nil
-}
-
-func (x *Trouble) GetNarrowed() bool {
-	if x != nil {
-		return x.Narrowed
-	}
-	return false
-}
-
-func (x *Trouble) GetQuarantined() bool {
-	if x != nil {
-		return x.Quarantined
-	}
-	return false
-}
-
-func (x *Trouble) GetOversized() uint32 {
-	if x != nil {
-		return x.Oversized
-	}
-	return 0
-}
-
-func (x *Trouble) GetWaitsSinceMs() int64 {
-	if x != nil {
-		return x.WaitsSinceMs
-	}
-	return 0
-}
-
-// A worker's report of a bad input.
-type Blame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Worker        string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Blame) Reset() {
-	*x = Blame{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Blame) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Blame) ProtoMessage() {}
-
-func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Blame.ProtoReflect.Descriptor instead.
-func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Blame) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Blame) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *Blame) GetWorker() string {
-	if x != nil {
-		return x.Worker
-	}
-	return ""
-}
-
-type SavedLease struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Counter    uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Kind       LeaseKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=tamp.wire.LeaseKind" json:"kind,omitempty"`
-	Table      uint64                 `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
-	Owner      uint64                 `protobuf:"varint,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	DurationMs int64                  `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	DeadlineMs int64                  `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	Progress   uint64                 `protobuf:"varint,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	ProgressMs int64                  `protobuf:"varint,8,opt,name=progress_ms,json=progressMs,proto3" json:"progress_ms,omitempty"`
-	Job        uint64                 `protobuf:"varint,9,opt,name=job,proto3" json:"job,omitempty"`
-	Session    uint64                 `protobuf:"fixed64,10,opt,name=session,proto3" json:"session,omitempty"`
-	Call       uint64                 `protobuf:"varint,11,opt,name=call,proto3" json:"call,omitempty"`
-	// Hashes of the results that must stay invalid.
-	Refused       []uint64 `protobuf:"fixed64,12,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedLease) Reset() {
-	*x = SavedLease{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedLease) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedLease) ProtoMessage() {}
-
-func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
-func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *SavedLease) GetCounter() uint64 {
-	if x != nil {
-		return x.Counter
-	}
-	return 0
-}
-
-func (x *SavedLease) GetKind() LeaseKind {
-	if x != nil {
-		return x.Kind
-	}
-	return LeaseKind_LEASE_KIND_ATTEMPT
-}
-
-func (x *SavedLease) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *SavedLease) GetOwner() uint64 {
-	if x != nil {
-		return x.Owner
-	}
-	return 0
-}
-
-func (x *SavedLease) GetDurationMs() int64 {
-	if x != nil {
-		return x.DurationMs
-	}
-	return 0
-}
-
-func (x *SavedLease) GetDeadlineMs() int64 {
-	if x != nil {
-		return x.DeadlineMs
-	}
-	return 0
-}
-
-func (x *SavedLease) GetProgress() uint64 {
-	if x != nil {
-		return x.Progress
-	}
-	return 0
-}
-
-func (x *SavedLease) GetProgressMs() int64 {
-	if x != nil {
-		return x.ProgressMs
-	}
-	return 0
-}
-
-func (x *SavedLease) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *SavedLease) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *SavedLease) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
-}
-
-func (x *SavedLease) GetRefused() []uint64 {
-	if x != nil {
-		return x.Refused
-	}
-	return nil
-}
-
-// Which of its tokens are unspent follows from the leases and the verdicts.
-type SavedBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	Tokens        uint32                 `protobuf:"varint,2,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	Owner         uint64                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	DurationMs    int64                  `protobuf:"varint,4,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	DeadlineMs    int64                  `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedBlock) Reset() {
-	*x = SavedBlock{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedBlock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedBlock) ProtoMessage() {}
-
-func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
-func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *SavedBlock) GetCounter() uint64 {
-	if x != nil {
-		return x.Counter
-	}
-	return 0
-}
-
-func (x *SavedBlock) GetTokens() uint32 {
-	if x != nil {
-		return x.Tokens
-	}
-	return 0
-}
-
-func (x *SavedBlock) GetOwner() uint64 {
-	if x != nil {
-		return x.Owner
-	}
-	return 0
-}
-
-func (x *SavedBlock) GetDurationMs() int64 {
-	if x != nil {
-		return x.DurationMs
-	}
-	return 0
-}
-
-func (x *SavedBlock) GetDeadlineMs() int64 {
-	if x != nil {
-		return x.DeadlineMs
-	}
-	return 0
-}
-
-type SavedVerdicts struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	ClosedMs int64                  `protobuf:"varint,2,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
-	// Two for each counter of the page: its state and its fingerprint.
-	Words         []uint64 `protobuf:"fixed64,3,rep,packed,name=words,proto3" json:"words,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SavedVerdicts) Reset() {
-	*x = SavedVerdicts{}
-	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SavedVerdicts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SavedVerdicts) ProtoMessage() {}
-
-func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_snapshot_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
-func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *SavedVerdicts) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *SavedVerdicts) GetClosedMs() int64 {
-	if x != nil {
-		return x.ClosedMs
-	}
-	return 0
-}
-
-func (x *SavedVerdicts) GetWords() []uint64 {
-	if x != nil {
-		return x.Words
-	}
-	return nil
-}
-
 var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\"\xdf\a\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x19internal/wire/stamp.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\xdf\a\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1989,14 +1137,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18@ \x01(\x04R\x05epoch\x125\n" +
 	"\n" +
 	"divergence\x18A \x01(\v2\x15.tamp.wire.DivergenceR\n" +
-	"divergenceJ\x06\b\x8c\x01\x10\x8d\x01J\x06\b\xaa\x01\x10\xab\x01\"\x8a\x01\n" +
-	"\fDelayPromise\x12\x12\n" +
-	"\x04made\x18\x01 \x01(\bR\x04made\x12 \n" +
-	"\fold_delay_ms\x18\x02 \x01(\x04R\n" +
-	"oldDelayMs\x12 \n" +
-	"\fold_until_ms\x18\x03 \x01(\x03R\n" +
-	"oldUntilMs\x12\"\n" +
-	"\rowed_until_ms\x18\x04 \x01(\x03R\vowedUntilMs\"\xc0\x01\n" +
+	"divergenceJ\x06\b\x8c\x01\x10\x8d\x01J\x06\b\xaa\x01\x10\xab\x01\"\xc0\x01\n" +
 	"\x06Starts\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12/\n" +
@@ -2067,87 +1208,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x06recent\x18\x04 \x01(\fR\x06recent\"=\n" +
 	"\vHeldGarbage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"\xe7\x02\n" +
-	"\bSavedJob\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12.\n" +
-	"\x13may_drop_tombstones\x18\x06 \x01(\bR\x11mayDropTombstones\x12\x1a\n" +
-	"\battempts\x18\a \x01(\rR\battempts\x12\x16\n" +
-	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
-	"\x05build\x18\t \x01(\tR\x05build\x12,\n" +
-	"\atrouble\x18\n" +
-	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
-	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
-	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\"\xce\x02\n" +
-	"\n" +
-	"SavedMerge\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\x12!\n" +
-	"\ffirst_number\x18\a \x01(\x04R\vfirstNumber\x12.\n" +
-	"\x13may_drop_tombstones\x18\b \x01(\bR\x11mayDropTombstones\x12\x14\n" +
-	"\x05purge\x18\t \x01(\bR\x05purge\x12\x17\n" +
-	"\amay_cut\x18\n" +
-	" \x01(\bR\x06mayCut\x12\x16\n" +
-	"\x06rounds\x18\v \x01(\rR\x06rounds\x12\x16\n" +
-	"\x06ending\x18\f \x01(\bR\x06ending\"\xe7\x02\n" +
-	"\aTrouble\x12\x1a\n" +
-	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
-	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
-	"\astrikes\x18\x03 \x01(\rR\astrikes\x12\x18\n" +
-	"\aoutages\x18\x04 \x01(\rR\aoutages\x12+\n" +
-	"\x05cause\x18\x05 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\x12(\n" +
-	"\x06blames\x18\a \x03(\v2\x10.tamp.wire.BlameR\x06blames\x12\x1a\n" +
-	"\bnarrowed\x18\b \x01(\bR\bnarrowed\x12 \n" +
-	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x1c\n" +
-	"\toversized\x18F \x01(\rR\toversized\x12%\n" +
-	"\x0ewaits_since_ms\x18\xa1\x01 \x01(\x03R\fwaitsSinceMs\"O\n" +
-	"\x05Blame\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xd5\x02\n" +
-	"\n" +
-	"SavedLease\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\x12(\n" +
-	"\x04kind\x18\x02 \x01(\x0e2\x14.tamp.wire.LeaseKindR\x04kind\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\x04R\x05owner\x12\x1f\n" +
-	"\vduration_ms\x18\x05 \x01(\x03R\n" +
-	"durationMs\x12\x1f\n" +
-	"\vdeadline_ms\x18\x06 \x01(\x03R\n" +
-	"deadlineMs\x12\x1a\n" +
-	"\bprogress\x18\a \x01(\x04R\bprogress\x12\x1f\n" +
-	"\vprogress_ms\x18\b \x01(\x03R\n" +
-	"progressMs\x12\x10\n" +
-	"\x03job\x18\t \x01(\x04R\x03job\x12\x18\n" +
-	"\asession\x18\n" +
-	" \x01(\x06R\asession\x12\x12\n" +
-	"\x04call\x18\v \x01(\x04R\x04call\x12\x18\n" +
-	"\arefused\x18\f \x03(\x06R\arefused\"\x96\x01\n" +
-	"\n" +
-	"SavedBlock\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
-	"\x06tokens\x18\x02 \x01(\rR\x06tokens\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x04R\x05owner\x12\x1f\n" +
-	"\vduration_ms\x18\x04 \x01(\x03R\n" +
-	"durationMs\x12\x1f\n" +
-	"\vdeadline_ms\x18\x05 \x01(\x03R\n" +
-	"deadlineMs\"Z\n" +
-	"\rSavedVerdicts\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12\x14\n" +
-	"\x05words\x18\x03 \x03(\x06R\x05words*N\n" +
-	"\tLeaseKind\x12\x16\n" +
-	"\x12LEASE_KIND_ATTEMPT\x10\x00\x12\x15\n" +
-	"\x11LEASE_KIND_INGEST\x10\x01\x12\x12\n" +
-	"\x0eLEASE_KIND_PIN\x10\x02B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x06record\x18\x02 \x01(\fR\x06recordB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_snapshot_proto_rawDescOnce sync.Once
@@ -2161,69 +1222,54 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 	return file_internal_wire_snapshot_proto_rawDescData
 }
 
-var file_internal_wire_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_snapshot_proto_goTypes = []any{
-	(LeaseKind)(0),            // 0: tamp.wire.LeaseKind
-	(*CatalogHeader)(nil),     // 1: tamp.wire.CatalogHeader
-	(*DelayPromise)(nil),      // 2: tamp.wire.DelayPromise
-	(*Starts)(nil),            // 3: tamp.wire.Starts
-	(*TokenRange)(nil),        // 4: tamp.wire.TokenRange
-	(*Totals)(nil),            // 5: tamp.wire.Totals
-	(*TableHeader)(nil),       // 6: tamp.wire.TableHeader
-	(*EmptiedCell)(nil),       // 7: tamp.wire.EmptiedCell
-	(*ForcedMerge)(nil),       // 8: tamp.wire.ForcedMerge
-	(*SavedMark)(nil),         // 9: tamp.wire.SavedMark
-	(*Producer)(nil),          // 10: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 11: tamp.wire.HeldGarbage
-	(*SavedJob)(nil),          // 12: tamp.wire.SavedJob
-	(*SavedMerge)(nil),        // 13: tamp.wire.SavedMerge
-	(*Trouble)(nil),           // 14: tamp.wire.Trouble
-	(*Blame)(nil),             // 15: tamp.wire.Blame
-	(*SavedLease)(nil),        // 16: tamp.wire.SavedLease
-	(*SavedBlock)(nil),        // 17: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),     // 18: tamp.wire.SavedVerdicts
-	(*v1.Settings)(nil),       // 19: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 20: tamp.v1.CredentialList
-	(*Backups)(nil),           // 21: tamp.wire.Backups
-	(*Stamps)(nil),            // 22: tamp.wire.Stamps
-	(*Divergence)(nil),        // 23: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 24: tamp.v1.TableSpec
-	(*v1.Retention)(nil),      // 25: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 26: tamp.v1.Cells
-	(*Part)(nil),              // 27: tamp.wire.Part
-	(v1.ReleaseCause)(0),      // 28: tamp.v1.ReleaseCause
+	(*CatalogHeader)(nil),     // 0: tamp.wire.CatalogHeader
+	(*Starts)(nil),            // 1: tamp.wire.Starts
+	(*TokenRange)(nil),        // 2: tamp.wire.TokenRange
+	(*Totals)(nil),            // 3: tamp.wire.Totals
+	(*TableHeader)(nil),       // 4: tamp.wire.TableHeader
+	(*EmptiedCell)(nil),       // 5: tamp.wire.EmptiedCell
+	(*ForcedMerge)(nil),       // 6: tamp.wire.ForcedMerge
+	(*SavedMark)(nil),         // 7: tamp.wire.SavedMark
+	(*Producer)(nil),          // 8: tamp.wire.Producer
+	(*HeldGarbage)(nil),       // 9: tamp.wire.HeldGarbage
+	(*v1.Settings)(nil),       // 10: tamp.v1.Settings
+	(*v1.CredentialList)(nil), // 11: tamp.v1.CredentialList
+	(*Backups)(nil),           // 12: tamp.wire.Backups
+	(*Stamps)(nil),            // 13: tamp.wire.Stamps
+	(*SavedMerge)(nil),        // 14: tamp.wire.SavedMerge
+	(*SavedBlock)(nil),        // 15: tamp.wire.SavedBlock
+	(*Divergence)(nil),        // 16: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),      // 17: tamp.v1.TableSpec
+	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
+	(*v1.Cells)(nil),          // 19: tamp.v1.Cells
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
-	19, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
-	20, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
-	3,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
-	5,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
-	21, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
-	22, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
-	13, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
-	17, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
-	23, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
-	4,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
-	24, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
-	10, // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
-	11, // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
-	25, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	8,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	9,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	7,  // 16: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	26, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	26, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	14, // 19: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	27, // 20: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	28, // 21: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	15, // 22: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	0,  // 23: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
+	11, // 1: tamp.wire.CatalogHeader.credentials:type_name -> tamp.v1.CredentialList
+	1,  // 2: tamp.wire.CatalogHeader.starts:type_name -> tamp.wire.Starts
+	3,  // 3: tamp.wire.CatalogHeader.totals:type_name -> tamp.wire.Totals
+	12, // 4: tamp.wire.CatalogHeader.backups:type_name -> tamp.wire.Backups
+	13, // 5: tamp.wire.CatalogHeader.stamps:type_name -> tamp.wire.Stamps
+	14, // 6: tamp.wire.CatalogHeader.merges:type_name -> tamp.wire.SavedMerge
+	15, // 7: tamp.wire.CatalogHeader.blocks:type_name -> tamp.wire.SavedBlock
+	16, // 8: tamp.wire.CatalogHeader.divergence:type_name -> tamp.wire.Divergence
+	2,  // 9: tamp.wire.Starts.skipped:type_name -> tamp.wire.TokenRange
+	17, // 10: tamp.wire.TableHeader.spec:type_name -> tamp.v1.TableSpec
+	8,  // 11: tamp.wire.TableHeader.producers:type_name -> tamp.wire.Producer
+	9,  // 12: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
+	18, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
+	6,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	7,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	5,  // 16: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	19, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	19, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -2232,6 +1278,8 @@ func file_internal_wire_snapshot_proto_init() {
 		return
 	}
 	file_internal_wire_backup_proto_init()
+	file_internal_wire_job_proto_init()
+	file_internal_wire_lease_proto_init()
 	file_internal_wire_log_proto_init()
 	file_internal_wire_stamp_proto_init()
 	type x struct{}
@@ -2239,14 +1287,13 @@ func file_internal_wire_snapshot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_snapshot_proto_rawDesc), len(file_internal_wire_snapshot_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   18,
+			NumEnums:      0,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_snapshot_proto_goTypes,
 		DependencyIndexes: file_internal_wire_snapshot_proto_depIdxs,
-		EnumInfos:         file_internal_wire_snapshot_proto_enumTypes,
 		MessageInfos:      file_internal_wire_snapshot_proto_msgTypes,
 	}.Build()
 	File_internal_wire_snapshot_proto = out.File

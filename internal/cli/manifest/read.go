@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -249,7 +250,7 @@ func (r *reader) table(name string) (*Table, error) {
 }
 
 func (r *reader) addSpec(spec *tampv1.TableSpec) error {
-	if err := rules.Check(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
+	if err := catalog.CheckCommand(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
 		return err
 	}
 	t, err := r.table(spec.GetName())

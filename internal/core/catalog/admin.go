@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -28,6 +29,27 @@ var (
 		BackupEveryMs: 3_600_000, BackupsKept: 24, Revision: 1,
 	}
 )
+
+func init() {
+	register[*wire.Command_Reincarnate]((*wire.Command).GetReincarnate, command[*wire.Reincarnate]{apply: (*Catalog).reincarnate})
+	register[*wire.Command_CreateCredential]((*wire.Command).GetCreateCredential, command[*tampv1.CreateCredentialRequest]{
+		check: rules.CheckCredential[*tampv1.CreateCredentialRequest], apply: (*Catalog).createCredential,
+	})
+	register[*wire.Command_CopyCredential]((*wire.Command).GetCopyCredential, command[*tampv1.Credential]{
+		check: rules.CheckCredential[*tampv1.Credential],
+		apply: func(c *Catalog, copied *tampv1.Credential) *wire.Outcome { return c.credentials.Copy(copied) },
+	})
+	register[*wire.Command_RevokeCredential]((*wire.Command).GetRevokeCredential, command[*tampv1.RevokeCredentialRequest]{
+		check: rules.CheckRevocation,
+		apply: func(c *Catalog, req *tampv1.RevokeCredentialRequest) *wire.Outcome {
+			return c.credentials.Revoke(req.GetName())
+		},
+	})
+	register[*wire.Command_CancelJob]((*wire.Command).GetCancelJob, command[*tampv1.CancelJobRequest]{
+		check: rules.CheckNamed[*tampv1.CancelJobRequest], table: (*tampv1.CancelJobRequest).GetTable,
+		work: workOnJobs[*tampv1.CancelJobRequest], apply: (*Catalog).cancelJob,
+	})
+}
 
 // clone returns a deep copy, which is empty if m is nil.
 func clone[M any, P interface {

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,6 +17,15 @@ const (
 	maxForcedMerges = 64
 	maxRecentAlters = 8
 )
+
+func init() {
+	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
+		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, work: (*Catalog).workOfAlter,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
+			return c.alterTable(req, cmd.GetExtends())
+		},
+	})
+}
 
 // alterTable carries out all of a request or none.
 func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision) *wire.Outcome {

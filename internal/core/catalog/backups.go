@@ -32,6 +32,12 @@ type backups struct {
 	frozen io.WriterTo
 }
 
+func init() {
+	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
+		check: rules.CheckBackupStep, apply: (*Catalog).backupStep,
+	})
+}
+
 // Backups returns the shard's part in backups. It never changes.
 func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
 

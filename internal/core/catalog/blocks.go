@@ -38,6 +38,15 @@ type block struct {
 	deadlineMs int64
 }
 
+func init() {
+	register[*wire.Command_TakeBlock]((*wire.Command).GetTakeBlock, command[*tampv1.TakeBlockRequest]{
+		check: rules.CheckTakeBlock, shard: (*tampv1.TakeBlockRequest).GetShard, frequent: true, grows: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.TakeBlockRequest) *wire.Outcome {
+			return c.takeBlock(cmd.GetOwner(), req)
+		},
+	})
+}
+
 func (b *block) covers(counter uint64) bool {
 	return b.counter <= counter && counter <= b.counter+uint64(b.tokens)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/cluster"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,6 +15,16 @@ const (
 	// CredentialShard decides the credentials.
 	CredentialShard = cluster.Shard
 )
+
+func init() {
+	register[*wire.Command_CopyCluster]((*wire.Command).GetCopyCluster, command[*wire.ClusterRecord]{
+		check: rules.CheckCluster, apply: (*Catalog).copyCluster,
+	})
+	register[*wire.Command_Configure]((*wire.Command).GetConfigure, command[*tampv1.ConfigureRequest]{
+		check: func(req *tampv1.ConfigureRequest) error { return rules.CheckSettings(req.GetSettings()) },
+		apply: func(c *Catalog, req *tampv1.ConfigureRequest) *wire.Outcome { return c.configure(req.GetSettings()) },
+	})
+}
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
 func (c *Catalog) Cluster() *wire.ClusterRecord {

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/cluster"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -30,18 +29,18 @@ func TestCopiesOfTheClusterRecordMayComeInAnyOrder(t *testing.T) {
 			t.Fatalf("seed %d left %v", seed, other.Cluster())
 		}
 	}
-	if rules.Check(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level + 1}}}) == nil {
+	if CheckCommand(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level + 1}}}) == nil {
 		t.Error("a record of a later level may be logged")
 	}
 }
 func TestARequestWithAFieldOfALaterReleaseIsRefused(t *testing.T) {
 	spec := &tampv1.TableSpec{Name: "t", Format: "f", Policy: &tampv1.Policy{}}
 	cmd := &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}
-	if err := rules.Check(cmd); err != nil {
+	if err := CheckCommand(cmd); err != nil {
 		t.Fatal(err)
 	}
 	wire.SetTrialField(spec.Policy, 1)
-	if err := rules.Check(cmd); err == nil || !strings.Contains(err.Error(), "a field that this release does not know") {
+	if err := CheckCommand(cmd); err == nil || !strings.Contains(err.Error(), "a field that this release does not know") {
 		t.Errorf("the check says %v", err)
 	}
 	if c := New(0, 1, nil); c.RefuseAboveLevel(cmd) != nil || c.RefuseAboveLevel(wire.TrialCommand(1)) == nil {

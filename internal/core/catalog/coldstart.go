@@ -22,6 +22,10 @@ const (
 	maxSkippedRanges = 256
 )
 
+func init() {
+	register[*wire.Command_RecordLives]((*wire.Command).GetRecordLives, command[*wire.RecordLives]{apply: (*Catalog).recordLives})
+}
+
 // KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
 func (c *Catalog) KnowsLives(lives []uint64) bool {
 	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)

@@ -8,6 +8,10 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+func init() {
+	register[*wire.Command_Result]((*wire.Command).GetResult, command[string]{work: (*Catalog).workOfResult})
+}
+
 // commit judges one result. Nothing changes unless all of it is sound.
 func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)

@@ -45,6 +45,12 @@ type savedMessage interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
+func init() {
+	register[*wire.Command_Divergence]((*wire.Command).GetDivergence, command[*wire.Divergence]{
+		check: unchecked[*wire.Divergence], apply: (*Catalog).noteDivergence,
+	})
+}
+
 func (d *digests) hash(m savedMessage) uint64 {
 	size := m.SizeVT()
 	d.buf = slices.Grow(d.buf[:0], size)[:size]

@@ -23,7 +23,7 @@
 //
 // # Where things are
 //
-//   - apply.go begins each entry, and hands out its commands, which package rules has checked. prefetch.go looks ahead at them.
+//   - apply.go begins each entry, and hands out its commands. commands.go has their table, and prefetch.go looks ahead at them.
 //   - lease.go, blocks.go and verdicts.go are the life of a token.
 //   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
 //   - job.go, merge.go and trouble.go hold runs for workers.

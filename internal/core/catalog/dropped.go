@@ -14,6 +14,17 @@ import (
 // An entry forgets at most this many tables.
 const forgetStepTables = 512
 
+func init() {
+	register[*wire.Command_CreateTable]((*wire.Command).GetCreateTable, command[*tampv1.CreateTableRequest]{
+		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
+		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
+	})
+	register[*wire.Command_DropTable]((*wire.Command).GetDropTable, command[*tampv1.DropTableRequest]{
+		check: rules.CheckNamed[*tampv1.DropTableRequest], table: (*tampv1.DropTableRequest).GetTable,
+		work: (*Catalog).workOfDrop, apply: (*Catalog).dropTable,
+	})
+}
+
 // createUnlessDropped keeps a request that was made before a drop from taking effect after it.
 func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()

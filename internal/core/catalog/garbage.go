@@ -7,6 +7,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+func init() {
+	register[*wire.Command_Collected]((*wire.Command).GetCollected, command[*wire.Collected]{
+		check: unchecked[*wire.Collected], tableID: (*wire.Collected).GetTable, apply: (*Catalog).collected,
+	})
+}
+
 func (t *tableState) garbageHead() (timed, bool) {
 	oldest, ok := t.garbage.Oldest()
 	return timed{oldest.RemovedMs, uint64(t.table)}, ok

@@ -31,6 +31,12 @@ type imports struct {
 	unneeded garbage.Log
 }
 
+func init() {
+	register[*wire.Command_Import]((*wire.Command).GetImport, command[*tampv1.ImportRequest]{
+		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true, apply: (*Catalog).importRuns,
+	})
+}
+
 // JudgeImport returns the refusal that an import would get, or else which of its runs are present.
 func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {

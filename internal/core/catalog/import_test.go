@@ -16,7 +16,7 @@ func oldRun(n int) *tampv1.Run {
 }
 
 func applyOne(c *Catalog, cmd *wire.Command) *wire.Outcome {
-	if err := rules.Check(cmd); err != nil {
+	if err := CheckCommand(cmd); err != nil {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
 	}
 	return c.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]

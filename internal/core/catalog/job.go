@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -37,6 +38,11 @@ type Job struct {
 	ownLease     lease
 	ownSpan      [1]Span
 	ownPositions [defaultFanIn]Position
+}
+
+func init() {
+	register[*wire.Command_Claim]((*wire.Command).GetClaim, command[*wire.Claim]{check: rules.CheckClaim, frequent: true})
+	register[*wire.Command_Grant]((*wire.Command).GetGrant, command[*wire.Grant]{work: (*Catalog).workOfGrant})
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.

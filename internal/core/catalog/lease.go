@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -26,6 +27,40 @@ type lease struct {
 	// The next lease whose claim has the same hash.
 	sameHash *lease
 	refused  []uint64 // See refuseForGood. Snapshots share it, so it is only appended to.
+}
+
+func init() {
+	register[*wire.Command_Renew]((*wire.Command).GetRenew, command[*tampv1.RenewRequest]{
+		check: rules.CheckRenew, frequent: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.RenewRequest) *wire.Outcome {
+			return c.renew(cmd.GetOwner(), req)
+		},
+	})
+	register[*wire.Command_Release]((*wire.Command).GetRelease, command[*tampv1.ReleaseRequest]{
+		check: rules.CheckRelease, frequent: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.ReleaseRequest) *wire.Outcome {
+			return c.release(cmd.GetOwner(), req)
+		},
+	})
+	register[*wire.Command_BeginIngest]((*wire.Command).GetBeginIngest, command[*tampv1.BeginIngestRequest]{
+		check: rules.CheckNamed[*tampv1.BeginIngestRequest], table: (*tampv1.BeginIngestRequest).GetTable, frequent: true, grows: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.BeginIngestRequest) *wire.Outcome {
+			return c.leaseTable(cmd.GetOwner(), req.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+		},
+	})
+	register[*wire.Command_Pin]((*wire.Command).GetPin, command[*tampv1.PinRequest]{
+		check: rules.CheckNamed[*tampv1.PinRequest], table: (*tampv1.PinRequest).GetTable, frequent: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.PinRequest) *wire.Outcome {
+			return c.leaseTable(cmd.GetOwner(), req.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
+		},
+	})
+	register[*wire.Command_Decline]((*wire.Command).GetDecline, command[*tampv1.DeclineRequest]{
+		check: rules.CheckDecline, frequent: true,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.DeclineRequest) *wire.Outcome {
+			return c.decline(cmd.GetOwner(), req)
+		},
+	})
+	register[*wire.Command_Expire]((*wire.Command).GetExpire, command[*wire.Expire]{apply: (*Catalog).expire})
 }
 
 // OpenLeases returns the number of open leases.

@@ -34,6 +34,12 @@ type ledgerEntry struct {
 	fingerprint uint64
 }
 
+func init() {
+	register[*wire.Command_ReservePaths]((*wire.Command).GetReservePaths, command[*wire.ReservePaths]{
+		check: unchecked[*wire.ReservePaths], apply: (*Catalog).reservePaths,
+	})
+}
+
 // get finds no path of a table whose import was undone.
 func (l *ledger) get(path string) (ledgerEntry, bool) {
 	e, ok := l.entries.Get(xxhash.Sum64String(path))

@@ -28,6 +28,12 @@ type Merge struct {
 	jobs  []*Job // The parts of this round that have not committed, by rising id.
 }
 
+func init() {
+	register[*wire.Command_MergeStep]((*wire.Command).GetMergeStep, command[*wire.MergeStep]{
+		work: (*Catalog).workOfMergeStep, apply: (*Catalog).mergeStep,
+	})
+}
+
 // ID returns the merge's id, which is from the same series as those of jobs. It is 0 for nil.
 func (m *Merge) ID() JobID {
 	if m == nil {

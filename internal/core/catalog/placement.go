@@ -8,6 +8,12 @@ import (
 // Only shard 0 has one, once members have changed.
 var placement = registerRecord[tampv1.Placement]("placement", nil)
 
+func init() {
+	register[*wire.Command_Place]((*wire.Command).GetPlace, command[*tampv1.Placement]{
+		check: unchecked[*tampv1.Placement], apply: (*Catalog).place,
+	})
+}
+
 // Placement returns the latest placement that shard 0 has decided, or nil if it has decided none. It must not be changed.
 func (c *Catalog) Placement() *tampv1.Placement { return placement.get(c) }
 

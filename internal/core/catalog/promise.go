@@ -9,10 +9,16 @@ import "github.com/quarrystone/tamp/internal/wire"
 
 var promise = registerRecord[wire.DelayPromise]("promise", nil)
 
+func init() {
+	register[*wire.Command_PromiseDelay]((*wire.Command).GetPromiseDelay, command[bool]{
+		check: unchecked[bool], apply: (*Catalog).promiseDelay,
+	})
+}
+
 // MayPromiseDelay reports whether a follower may be told the delete delay. If not, log a PromiseDelay first.
 func (c *Catalog) MayPromiseDelay() bool { return promise.get(c).GetMade() }
 
-func (c *Catalog) promiseDelay() *wire.Outcome {
+func (c *Catalog) promiseDelay(bool) *wire.Outcome {
 	next := clone(promise.get(c))
 	next.Made = true
 	promise.set(c, next)

@@ -111,7 +111,7 @@ func FuzzCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		cmd := &wire.Command{}
-		if cmd.UnmarshalVT(b) != nil || rules.Check(cmd) != nil || cmd.GetClaim() != nil {
+		if cmd.UnmarshalVT(b) != nil || CheckCommand(cmd) != nil || cmd.GetClaim() != nil {
 			return
 		}
 		applyTwice(t, cmd)

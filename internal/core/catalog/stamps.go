@@ -3,12 +3,19 @@ package catalog
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A shard logs the name of each stamp before it writes it to the store, and then logs that it is written.
 // Package stamp explains what that proves. Every step here is safe against any delay or repetition.
+
+func init() {
+	register[*wire.Command_Stamp]((*wire.Command).GetStamp, command[*wire.StampStep]{
+		check: rules.CheckStampStep, apply: (*Catalog).stampStep,
+	})
+}
 
 // Stamps returns what the shard knows of its stamps, which may be nil. It never changes.
 func (c *Catalog) Stamps() *wire.Stamps { return c.stamps }

@@ -20,6 +20,13 @@ const (
 	maxPassedBytes = 64 << 10
 )
 
+func init() {
+	register[*wire.Command_SubmitJob]((*wire.Command).GetSubmitJob, command[*tampv1.SubmitJobRequest]{
+		check: rules.CheckSubmission, table: (*tampv1.SubmitJobRequest).GetTable,
+		work: workOnJobs[*tampv1.SubmitJobRequest], apply: (*Catalog).submitJob,
+	})
+}
+
 func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
 	t := c.byName[req.GetTable()]

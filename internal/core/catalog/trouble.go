@@ -17,6 +17,12 @@ const expiryReason = "its lease expired"
 // the last widening does it count as a failure, since the merger then seems to ignore the target.
 const widenBits, maxWidenings = 3, 7
 
+func init() {
+	register[*wire.Command_Narrow]((*wire.Command).GetNarrow, command[*wire.Narrow]{
+		work: (*Catalog).workOfNarrow, apply: (*Catalog).narrow,
+	})
+}
+
 // endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
 func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest) {
 	trouble := clone(j.Trouble)

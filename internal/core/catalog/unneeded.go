@@ -13,6 +13,12 @@ import (
 // One command releases about this many bytes of paths.
 const releaseUnneededBytes = 256 << 10
 
+func init() {
+	register[*wire.Command_ReleaseUnneeded]((*wire.Command).GetReleaseUnneeded, command[*tampv1.ReleaseUnneededRequest]{
+		check: unchecked[*tampv1.ReleaseUnneededRequest], tableID: (*tampv1.ReleaseUnneededRequest).GetId, apply: (*Catalog).releaseUnneeded,
+	})
+}
+
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
 func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
 	if t.importedRuns == 0 {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Some small commands cost as much as thousands of others, because of the state that they meet. A leader asks what
@@ -23,39 +24,62 @@ const (
 // Work estimates what it would take to apply a command now.
 func (c *Catalog) Work(cmd *wire.Command) int {
 	work := rules.Work(cmd)
-	switch op := cmd.GetOp().(type) {
-	case *wire.Command_Result:
-		work += c.workOfResult(cmd)
-	case *wire.Command_Grant:
-		g := op.Grant
-		work += c.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())
-	case *wire.Command_MergeStep:
-		step := op.MergeStep
-		cell, positions := Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions()
-		if m := c.Merge(JobID(step.GetMerge())); m != nil {
-			cell, positions = m.Span().Cell, m.saved.GetPositions()
-		}
-		work += c.workOfRound(step.GetTable(), cell, positions, step.GetRound())
-	case *wire.Command_Narrow:
-		if j := c.waiting[JobID(op.Narrow.GetJob())]; j != nil && j.merge != nil {
-			work += workToUnpack(j.merge.Runs())
-		}
-	case *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CancelJob, *wire.Command_SubmitJob:
-		if t := c.byName[cmd.TableName()]; t != nil {
-			work += len(t.jobList) / jobsPerWork
-			if cmd.GetDropTable() != nil || cmd.GetAlterTable().GetFormatOptions() != "" {
-				work += c.OpenLeases() / leasesPerWork // It may close the table's ingests.
-			}
-		}
+	if k := kindOf(cmd); k.work != nil {
+		work += k.work(c, cmd)
 	}
 	return work
+}
+
+func (c *Catalog) workOfGrant(g *wire.Grant) int {
+	return c.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())
+}
+
+func (c *Catalog) workOfMergeStep(step *wire.MergeStep) int {
+	cell, positions := Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions()
+	if m := c.Merge(JobID(step.GetMerge())); m != nil {
+		cell, positions = m.Span().Cell, m.saved.GetPositions()
+	}
+	return c.workOfRound(step.GetTable(), cell, positions, step.GetRound())
+}
+
+func (c *Catalog) workOfNarrow(req *wire.Narrow) int {
+	if j := c.waiting[JobID(req.GetJob())]; j != nil && j.merge != nil {
+		return workToUnpack(j.merge.Runs())
+	}
+	return 0
+}
+
+// workOnJobs is the work of a request that may visit each job of its table.
+func workOnJobs[R rules.Named](c *Catalog, req R) int {
+	if t := c.byName[req.GetTable()]; t != nil {
+		return len(t.jobList) / jobsPerWork
+	}
+	return 0
+}
+
+func (c *Catalog) workOfAlter(req *tampv1.AlterTableRequest) int {
+	if req.GetFormatOptions() != "" {
+		return workOnJobs(c, req) + c.workToCloseIngests(req.GetTable())
+	}
+	return workOnJobs(c, req)
+}
+
+func (c *Catalog) workOfDrop(req *tampv1.DropTableRequest) int {
+	return workOnJobs(c, req) + c.workToCloseIngests(req.GetTable())
+}
+
+func (c *Catalog) workToCloseIngests(table string) int {
+	if c.byName[table] == nil {
+		return 0
+	}
+	return c.OpenLeases() / leasesPerWork
 }
 
 // HiddenWork returns what the last entry cost beyond its size.
 func (c *Catalog) HiddenWork() int { return c.hiddenWork }
 
-func (c *Catalog) workOfResult(cmd *wire.Command) int {
-	token, _ := cmd.Token()
+func (c *Catalog) workOfResult(packed string) int {
+	token := wire.TokenOfResult(packed)
 	id := token.Table
 	if l := c.leases.find(token.Counter); l != nil && l.job != nil {
 		if l.job.merge == nil {
@@ -66,7 +90,7 @@ func (c *Catalog) workOfResult(cmd *wire.Command) int {
 		id = l.table.table
 	}
 	var result wire.Result
-	result.Unpack(cmd.GetResult())
+	result.Unpack(packed)
 	if result.Rare == nil {
 		return 0
 	}

@@ -67,34 +67,19 @@ func commitOf(id uint64, commit *tampv1.CommitRequest, shards uint32) (Call, *ta
 		op      wire.Command_Result
 	})
 	m.command.Op, m.op.Result = &m.op, rules.ResultOf(commit)
-	return Call{ID: id, Shard: shardOf(&m.command, shards), Command: &m.command, resultBytes: len(m.op.Result)}, nil
+	return Call{ID: id, Shard: catalog.ShardOf(&m.command, shards), Command: &m.command, resultBytes: len(m.op.Result)}, nil
 }
 
 // Route checks a command and finds its shard.
 func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) {
-	if err := rules.Check(cmd); err != nil {
+	if err := catalog.CheckCommand(cmd); err != nil {
 		return Call{}, badRequest(err)
 	}
-	return Call{ID: id, Shard: shardOf(cmd, shards), Command: cmd, resultBytes: len(cmd.GetResult())}, nil
+	return Call{ID: id, Shard: catalog.ShardOf(cmd, shards), Command: cmd, resultBytes: len(cmd.GetResult())}, nil
 }
 
 func badRequest(err error) *tampv1.Refusal {
 	return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: err.Error()}
-}
-
-// shardOf gives shard 0 to a command that names no token or table.
-func shardOf(cmd *wire.Command, shards uint32) uint32 {
-	if token, ok := cmd.Token(); ok {
-		// Any shard can say of a token that is not its own that it was never issued.
-		return token.Shard % shards
-	}
-	if req := cmd.GetTakeBlock(); req != nil {
-		return req.GetShard() % shards
-	}
-	if name := cmd.TableName(); name != "" {
-		return rules.ShardOf(name, shards)
-	}
-	return rules.ShardOfTableID(cmd.TableID()) % shards
 }
 
 // AnswerOf turns an outcome into the client's answer, and takes the outcome over.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -73,7 +74,7 @@ func TestARationGoesToSessionsInTurnAndToEachOnesCallsInOrder(t *testing.T) {
 	const firstCalls = leastRation - leastBlock + 1
 	var order []string
 	for _, s := range r.expect(firstCalls)[:5] {
-		order = append(order, s.command.TableName())
+		order = append(order, catalog.TableNameOf(s.command))
 	}
 	if want := []string{"crowd-0", "", "lone", "crowd-1", "crowd-2"}; !slices.Equal(order, want) {
 		t.Errorf("the first ration went to %q, want %q", order, want)

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -28,7 +29,7 @@ func newLeaseRequests() leaseRequests {
 func (r leaseRequests) refusal(cmd *wire.Command) *wire.Outcome {
 	const throttled = tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
 	var outcome *wire.Outcome
-	switch table := cmd.TableName(); {
+	switch table := catalog.TableNameOf(cmd); {
 	case table != "" && r.byTable[table] >= maxTableRequests:
 		outcome = wire.Refuse(throttled, "table %q has %d requests for leases waiting at this node, which is its limit", table, maxTableRequests)
 	case cmd.GetOwner() != 0 && r.byOwner[cmd.GetOwner()] >= maxOwnerRequests:
@@ -41,7 +42,7 @@ func (r leaseRequests) refusal(cmd *wire.Command) *wire.Outcome {
 }
 
 func (r leaseRequests) count(cmd *wire.Command, n int) {
-	addCount(r.byTable, cmd.TableName(), n)
+	addCount(r.byTable, catalog.TableNameOf(cmd), n)
 	addCount(r.byOwner, cmd.GetOwner(), n)
 }
 

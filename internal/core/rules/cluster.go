@@ -64,7 +64,8 @@ func checkBackupSettings(s *tampv1.Settings) error {
 		atMost("the number of backups kept", s.GetBackupsKept(), MaxBackupsKept))
 }
 
-func checkBackupStep(step *wire.BackupStep) error {
+// CheckBackupStep checks a step of the keeper of backups.
+func CheckBackupStep(step *wire.BackupStep) error {
 	if _, known := wire.BackupStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.BackupStep_KIND_UNSPECIFIED {
 		return fmt.Errorf("backup step %d is unknown", step.GetKind())
 	}
@@ -74,7 +75,8 @@ func checkBackupStep(step *wire.BackupStep) error {
 	return checkText("the reason", step.GetReason(), maxReasonBytes)
 }
 
-func checkStampStep(step *wire.StampStep) error {
+// CheckStampStep checks a step of the writer of stamps.
+func CheckStampStep(step *wire.StampStep) error {
 	if _, known := wire.StampStep_Kind_name[int32(step.GetKind())]; !known || step.GetKind() == wire.StampStep_KIND_UNSPECIFIED {
 		return fmt.Errorf("stamp step %d is unknown", step.GetKind())
 	}
@@ -84,7 +86,8 @@ func checkStampStep(step *wire.StampStep) error {
 	return checkText("the trouble", step.GetTrouble(), maxReasonBytes)
 }
 
-func checkCluster(record *wire.ClusterRecord) error {
+// CheckCluster checks a copy of the cluster record.
+func CheckCluster(record *wire.ClusterRecord) error {
 	if record.GetLevel() > wire.Level {
 		return fmt.Errorf("the cluster is at level %d, and this node knows only level %d: upgrade it", record.GetLevel(), wire.Level)
 	}
@@ -99,7 +102,13 @@ type credentialSpec interface {
 	GetTables() string
 }
 
-func checkCredential(req credentialSpec) error {
+// CheckRevocation checks a request to revoke a credential.
+func CheckRevocation(req *tampv1.RevokeCredentialRequest) error {
+	return checkCredentialName(req.GetName())
+}
+
+// CheckCredential checks a request for a credential, or a copy of one.
+func CheckCredential[R credentialSpec](req R) error {
 	switch _, known := tampv1.Role_name[int32(req.GetRole())]; {
 	case !known || req.GetRole() == tampv1.Role_ROLE_UNSPECIFIED:
 		return errors.New("a credential needs a role: reader, writer, worker or admin")

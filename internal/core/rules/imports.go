@@ -10,7 +10,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func checkImport(req *tampv1.ImportRequest) error {
+// CheckImport checks an import.
+func CheckImport(req *tampv1.ImportRequest) error {
 	if req.GetUndo() && (len(req.GetRuns())+len(req.GetSequences()) > 0 || req.GetMore()) {
 		return errors.New("an undo takes back the whole table, so it has no runs or sequences")
 	}

@@ -52,7 +52,8 @@ const (
 	minLeaseMs          = 100
 )
 
-func checkSize(bytes int) error {
+// CheckSize checks the encoded size of a request.
+func CheckSize(bytes int) error {
 	if bytes > MaxCommandBytes {
 		return fmt.Errorf("the request is %d bytes, and the limit is %d", bytes, MaxCommandBytes)
 	}

@@ -18,7 +18,7 @@ import (
 
 // CheckCommit is Check for a commit.
 func CheckCommit(req *tampv1.CommitRequest) error {
-	if err := checkSize(req.SizeVT()); err != nil {
+	if err := CheckSize(req.SizeVT()); err != nil {
 		return err
 	}
 	if (req.GetProducer() == "") != (req.GetSequence() == 0) {

@@ -4,7 +4,7 @@
 // The node that a client talks to applies these rules once, before a command goes to the log. So a replica's apply may
 // take them for granted, and judges only what depends on the state. Nothing here keeps state, and any goroutine may call it.
 //
-//   - rules.go has Check, which every command passes. tables.go, imports.go and cluster.go have its cases.
+//   - rules.go, tables.go, imports.go and cluster.go have the checks that the catalog's table of commands names.
 //   - result.go checks a commit and packs it.
 //   - names.go turns tokens into paths and back.
 package rules
@@ -20,62 +20,18 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Check reports why a command may not enter the log. It needs no state, so any door can call it.
-// It passes no result: one comes only from ResultOf, after CheckCommit.
-func Check(cmd *wire.Command) error {
-	if IsTrial(cmd) {
-		return nil
-	}
-	if err := cmp.Or(checkSize(cmd.SizeVT()), checkKnownFields(cmd)); err != nil {
-		return err
-	}
-	switch op := cmd.GetOp().(type) {
-	case *wire.Command_Claim:
-		return checkPoll(op.Claim.GetPoll())
-	case *wire.Command_Renew:
-		return checkToken(op.Renew.GetToken())
-	case *wire.Command_Release:
-		return checkRelease(op.Release)
-	case *wire.Command_BeginIngest:
-		return CheckTableName(op.BeginIngest.GetTable())
-	case *wire.Command_TakeBlock:
-		return checkTakeBlock(op.TakeBlock)
-	case *wire.Command_Pin:
-		return CheckTableName(op.Pin.GetTable())
-	case *wire.Command_Decline:
-		return atMost("the number of declined polls", len(op.Decline.GetPolls()), maxDeclinedPolls)
-	case *wire.Command_Stamp:
-		return checkStampStep(op.Stamp)
-	case *wire.Command_Backup:
-		return checkBackupStep(op.Backup)
-	case *wire.Command_Collected, *wire.Command_Divergence, *wire.Command_Place, *wire.Command_PromiseDelay:
-		return nil
-	case *wire.Command_CreateCredential:
-		return checkCredential(op.CreateCredential)
-	case *wire.Command_CopyCredential:
-		return checkCredential(op.CopyCredential)
-	case *wire.Command_RevokeCredential:
-		return checkCredentialName(op.RevokeCredential.GetName())
-	case *wire.Command_CreateTable:
-		return cmp.Or(CheckSpec(op.CreateTable.GetSpec()), checkText("the import's name", op.CreateTable.GetImportName(), maxLabelBytes))
-	case *wire.Command_AlterTable:
-		return checkAlter(op.AlterTable)
-	case *wire.Command_DropTable:
-		return CheckTableName(op.DropTable.GetTable())
-	case *wire.Command_CancelJob:
-		return CheckTableName(op.CancelJob.GetTable())
-	case *wire.Command_Import:
-		return checkImport(op.Import)
-	case *wire.Command_ReservePaths, *wire.Command_ReleaseUnneeded:
-		return nil
-	case *wire.Command_SubmitJob:
-		return checkSubmission(op.SubmitJob)
-	case *wire.Command_CopyCluster:
-		return checkCluster(op.CopyCluster)
-	case *wire.Command_Configure:
-		return CheckSettings(op.Configure.GetSettings())
-	}
-	return errors.New("the request is empty, or of a kind that this release does not know")
+// A Named is a request that names a table.
+type Named interface{ GetTable() string }
+
+// CheckNamed checks a request of which only the table's name can be ill formed.
+func CheckNamed[R Named](req R) error { return CheckTableName(req.GetTable()) }
+
+// CheckRenew checks a renewal.
+func CheckRenew(req *tampv1.RenewRequest) error { return checkToken(req.GetToken()) }
+
+// CheckDecline checks a list of declined polls.
+func CheckDecline(req *tampv1.DeclineRequest) error {
+	return atMost("the number of declined polls", len(req.GetPolls()), maxDeclinedPolls)
 }
 
 func checkToken(token *tampv1.Token) error {
@@ -85,7 +41,9 @@ func checkToken(token *tampv1.Token) error {
 	return nil
 }
 
-func checkPoll(req *tampv1.PollRequest) error {
+// CheckClaim checks a poll.
+func CheckClaim(claim *wire.Claim) error {
+	req := claim.GetPoll()
 	if len(req.GetFormats()) == 0 {
 		return errors.New("the poll names no format")
 	}
@@ -99,7 +57,8 @@ func checkPoll(req *tampv1.PollRequest) error {
 	return err
 }
 
-func checkRelease(req *tampv1.ReleaseRequest) error {
+// CheckRelease checks a release.
+func CheckRelease(req *tampv1.ReleaseRequest) error {
 	if _, known := tampv1.ReleaseCause_name[int32(req.GetCause())]; !known {
 		return fmt.Errorf("release cause %d is unknown", req.GetCause())
 	}
@@ -107,7 +66,8 @@ func checkRelease(req *tampv1.ReleaseRequest) error {
 		checkText("the reason", req.GetReason(), maxReasonBytes), checkText("the bad path", req.GetBadPath(), maxPathBytes))
 }
 
-func checkTakeBlock(req *tampv1.TakeBlockRequest) error {
+// CheckTakeBlock checks a request for a block of tokens.
+func CheckTakeBlock(req *tampv1.TakeBlockRequest) error {
 	if req.GetCount() == 0 {
 		return errors.New("a block needs at least one token")
 	}
@@ -121,14 +81,8 @@ func IsTrial(cmd *wire.Command) bool {
 
 var errUnknownField = errors.New("the request has a field that this release does not know: upgrade the cluster before its clients")
 
-// checkKnownFields keeps a newer client's fields out of the state, where a later release would find them unchecked.
-// It passes the calls on leases, which are frequent, and of which the state keeps no message.
-func checkKnownFields(cmd *wire.Command) error {
-	switch cmd.GetOp().(type) {
-	case *wire.Command_Claim, *wire.Command_Renew, *wire.Command_Release, *wire.Command_Decline,
-		*wire.Command_BeginIngest, *wire.Command_TakeBlock, *wire.Command_Pin:
-		return nil
-	}
+// CheckKnownFields keeps a newer client's fields out of the state, where a later release would find them unchecked.
+func CheckKnownFields(cmd *wire.Command) error {
 	if hasUnknownField(cmd.ProtoReflect()) {
 		return errUnknownField
 	}

@@ -34,7 +34,13 @@ func removesRows(req *tampv1.AlterTableRequest) bool {
 	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil
 }
 
-func checkAlter(req *tampv1.AlterTableRequest) error {
+// CheckCreateTable checks a request for a new table.
+func CheckCreateTable(req *tampv1.CreateTableRequest) error {
+	return cmp.Or(CheckSpec(req.GetSpec()), checkText("the import's name", req.GetImportName(), maxLabelBytes))
+}
+
+// CheckAlter checks an alteration of a table.
+func CheckAlter(req *tampv1.AlterTableRequest) error {
 	if removesRows(req) && req.GetId() == 0 {
 		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
 	}
@@ -59,7 +65,8 @@ func checkCells(cells *tampv1.Cells) error {
 	return checkText("a partition", cells.GetPartition(), maxLabelBytes)
 }
 
-func checkSubmission(req *tampv1.SubmitJobRequest) error {
+// CheckSubmission checks an own planner's job.
+func CheckSubmission(req *tampv1.SubmitJobRequest) error {
 	inputs := req.GetInputs()
 	if len(inputs) == 0 {
 		return errors.New("the job has no inputs")

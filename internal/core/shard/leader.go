@@ -161,10 +161,7 @@ func (l *leader) queueOf(cmd *wire.Command) batcher.Queue {
 		table, attempt := l.catalog.TableOfToken(token)
 		return batcher.Queue{Table: uint64(table), Attempts: attempt}
 	}
-	if t := l.catalog.Table(cmd.TableName()); t != nil {
-		return batcher.Queue{Table: uint64(t.ID())}
-	}
-	return batcher.Queue{Table: uint64(cmd.TableID())}
+	return batcher.Queue{Table: uint64(l.catalog.TableOf(cmd))}
 }
 
 // backlog returns how many entries the waiting commands would fill.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -42,8 +43,8 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 	if refusal := l.catalog.RefuseWhileForgetful(cmd); refusal != nil {
 		return refusal
 	}
-	if cmd.GetBeginIngest() != nil || cmd.GetTakeBlock() != nil || cmd.GetImport() != nil || cmd.GetCreateTable() != nil {
-		if refusal := l.refuseGrowth(cmd.TableName()); refusal != nil {
+	if catalog.Grows(cmd) {
+		if refusal := l.refuseGrowth(catalog.TableNameOf(cmd)); refusal != nil {
 			return refusal
 		}
 	}

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A command says all that the core knows of one kind of wire.Command, whose request is an R. A feature registers its
+// own, in the file that applies them. Who may send one is said by the call that makes it: see package access.
+type command[R any] struct {
+	// check reports why a request may not enter the log. It needs no state, so the door calls it, once.
+	// A kind that has none is only ever a leader's own decision, and every door refuses it.
+	check func(R) error
+	// frequent spares a call on a lease the search for unknown fields. The state must keep no message of it.
+	frequent bool
+
+	// The first of these that is set routes the command. With none, it goes to the shard of its token, or else to shard 0.
+	table   func(R) string
+	tableID func(R) uint64
+	shard   func(R) uint32
+
+	// grows marks a request for more files or tables, which waits while coordinators are short of memory or disk.
+	grows bool
+	// work estimates what applying it now would cost beyond its size: see work.go.
+	work func(*Catalog, R) int
+
+	// apply judges the request again, and changes the state. It must be deterministic. A kind that is never logged has neither.
+	apply func(*Catalog, R) *wire.Outcome
+	// applyAs is apply for a kind that also needs the command's owner or another of its common fields.
+	applyAs func(*Catalog, *wire.Command, R) *wire.Outcome
+}
+
+// commands is the one table of commands, by the type of their Op. It is filled while the program starts.
+var commands = map[reflect.Type]*command[*wire.Command]{}
+
+// register adds the kind of command whose Op is an O, and whose request get returns.
+func register[O, R any](get func(*wire.Command) R, k command[R]) {
+	if commands[reflect.TypeFor[O]()] != nil {
+		panic(fmt.Sprintf("%v is registered twice", reflect.TypeFor[O]()))
+	}
+	entry := &command[*wire.Command]{
+		check: after(get, k.check), table: after(get, k.table), tableID: after(get, k.tableID), shard: after(get, k.shard),
+		frequent: k.frequent, grows: k.grows,
+	}
+	if k.work != nil {
+		entry.work = func(c *Catalog, cmd *wire.Command) int { return k.work(c, get(cmd)) }
+	}
+	switch {
+	case k.apply != nil:
+		entry.apply = func(c *Catalog, cmd *wire.Command) *wire.Outcome { return k.apply(c, get(cmd)) }
+	case k.applyAs != nil:
+		entry.apply = func(c *Catalog, cmd *wire.Command) *wire.Outcome { return k.applyAs(c, cmd, get(cmd)) }
+	}
+	commands[reflect.TypeFor[O]()] = entry
+}
+
+func after[R, T any](get func(*wire.Command) R, f func(R) T) func(*wire.Command) T {
+	if f == nil {
+		return nil
+	}
+	return func(cmd *wire.Command) T { return f(get(cmd)) }
+}
+
+// unchecked is the check of a request that only members make, and that cannot be ill formed.
+func unchecked[R any](R) error { return nil }
+
+var unknownCommand = &command[*wire.Command]{}
+
+func kindOf(cmd *wire.Command) *command[*wire.Command] {
+	if k := commands[reflect.TypeOf(cmd.GetOp())]; k != nil {
+		return k
+	}
+	return unknownCommand
+}
+
+// CheckCommand reports why a command may not enter the log. Any goroutine may call it.
+// It passes no result: one comes only from rules.ResultOf, after rules.CheckCommit.
+func CheckCommand(cmd *wire.Command) error {
+	if rules.IsTrial(cmd) {
+		return nil
+	}
+	k := kindOf(cmd)
+	if err := rules.CheckSize(cmd.SizeVT()); err != nil {
+		return err
+	}
+	if !k.frequent {
+		if err := rules.CheckKnownFields(cmd); err != nil {
+			return err
+		}
+	}
+	if k.check == nil {
+		return errors.New("the request is empty, or of a kind that this release does not know")
+	}
+	return k.check(cmd)
+}
+
+// ShardOf returns the shard to which a command goes.
+func ShardOf(cmd *wire.Command, shards uint32) uint32 {
+	if token, ok := cmd.Token(); ok {
+		// Any shard can say of a token that is not its own that it was never issued.
+		return token.Shard % shards
+	}
+	switch k := kindOf(cmd); {
+	case k.table != nil:
+		return rules.ShardOf(k.table(cmd), shards)
+	case k.tableID != nil:
+		return rules.ShardOfTableID(TableID(k.tableID(cmd))) % shards
+	case k.shard != nil:
+		return k.shard(cmd) % shards
+	}
+	return ClusterShard
+}
+
+// TableNameOf returns the table that a command names, or "".
+func TableNameOf(cmd *wire.Command) string {
+	if k := kindOf(cmd); k.table != nil {
+		return k.table(cmd)
+	}
+	return ""
+}
+
+// TableOf returns the id of the table that a command names or gives the id of, or 0.
+func (c *Catalog) TableOf(cmd *wire.Command) TableID {
+	switch k := kindOf(cmd); {
+	case k.table != nil:
+		if t := c.byName[k.table(cmd)]; t != nil {
+			return t.table
+		}
+	case k.tableID != nil:
+		return TableID(k.tableID(cmd))
+	}
+	return 0
+}
+
+// Grows reports whether a command asks for more files or tables.
+func Grows(cmd *wire.Command) bool { return kindOf(cmd).grows }
+
+func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
+	if k := kindOf(cmd); k.apply != nil {
+		return k.apply(c, cmd)
+	}
+	if rules.IsTrial(cmd) {
+		return c.applyTrial(cmd)
+	}
+	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
+	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))
+}
