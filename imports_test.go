@@ -28,7 +28,6 @@ var core = map[string][]string{
 	"internal/core/chainstate": {},
 	"internal/core/outbox":     {"internal/core/intact", "internal/core/catalog"},
 	"internal/core/catalog":    {"internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster", "internal/core/chainstate"},
-	"internal/core/level0":     {"internal/core/level0/wire"},
 	"internal/core/dispatch":   {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":    {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":    {},
@@ -39,7 +38,7 @@ var core = map[string][]string{
 	"internal/core/placement":  {},
 	"internal/core/recovery":   {},
 	"internal/core/replica":    {"internal/core/intact", "internal/core/recovery"},
-	"internal/core/shard":      {"internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/core/level0", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
+	"internal/core/shard":      {"internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/legacy", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
 	"internal/core/door":       {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
 }
 

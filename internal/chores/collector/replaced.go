@@ -152,6 +152,6 @@ func (r *replaced) carryOut(ctx context.Context, store *site, round *Round) erro
 	for i, report := range reports {
 		commands[i] = &wire.Command{Op: &wire.Command_Collected{Collected: report}}
 	}
-	_, err := r.shard.Log(ctx, rules.ShardOfTableID(commands[0].TableID()), commands...)
+	_, err := r.shard.Log(ctx, rules.ShardOfTableID(wire.TableID(max(commands[0].GetCondemn().GetTable(), commands[0].GetCollected().GetTable()))), commands...)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,6 +30,29 @@ var (
 		BackupEveryMs: 3_600_000, BackupsKept: 24, ShipEveryMs: 5000, Revision: 1,
 	}
 )
+
+func init() {
+	register[*wire.Command_Reincarnate]((*wire.Command).GetReincarnate, command[*wire.Reincarnate]{apply: (*Catalog).reincarnate})
+	register[*wire.Command_CreateCredential]((*wire.Command).GetCreateCredential, command[*tampv1.CreateCredentialRequest]{
+		gate:  (*Catalog).RefuseWrite,
+		check: rules.CheckCredential[*tampv1.CreateCredentialRequest], apply: (*Catalog).createCredential,
+	})
+	register[*wire.Command_CopyCredential]((*wire.Command).GetCopyCredential, command[*tampv1.Credential]{
+		check: rules.CheckCredential[*tampv1.Credential],
+		apply: func(c *Catalog, copied *tampv1.Credential) *wire.Outcome { return c.credentials.Copy(copied) },
+	})
+	register[*wire.Command_RevokeCredential]((*wire.Command).GetRevokeCredential, command[*tampv1.RevokeCredentialRequest]{
+		check: rules.CheckRevocation,
+		apply: func(c *Catalog, req *tampv1.RevokeCredentialRequest) *wire.Outcome {
+			return c.credentials.Revoke(req.GetName())
+		},
+	})
+	register[*wire.Command_CancelJob]((*wire.Command).GetCancelJob, command[*tampv1.CancelJobRequest]{
+		gate:  (*Catalog).RefuseWrite,
+		check: rules.CheckNamed[*tampv1.CancelJobRequest], table: (*tampv1.CancelJobRequest).GetTable,
+		work: workOnJobs[*tampv1.CancelJobRequest], apply: (*Catalog).cancelJob,
+	})
+}
 
 // clone returns a deep copy, which is empty if m is nil.
 func clone[M any, P interface {
@@ -64,7 +88,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	case t == nil:
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), spec)
-		if importName != "" && c.AtLevel2() {
+		if importName != "" {
 			t.importing, t.importName = true, importName
 		}
 		c.name(t)
@@ -104,7 +128,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 // createCredential answers with what the other shards are to copy.
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
 	outcome := c.credentials.Create(req, false)
-	if outcome.Credential != nil && c.AtLevel2() {
+	if outcome.Credential != nil {
 		outcome.Credential = clone(outcome.Credential)
 		outcome.Credential.Incarnation = c.Incarnation()
 	}
@@ -115,7 +139,7 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 // It has none until history is lost.
 func (c *Catalog) EndedIncarnations() []uint32 {
 	ended := slices.Clone(c.incarnations[:len(c.incarnations)-1])
-	if len(ended) > 0 && c.AtLevel2() {
+	if len(ended) > 0 {
 		ended = append(ended, 0)
 	}
 	return ended

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,6 +17,16 @@ const (
 	maxForcedMerges = 64
 	maxRecentAlters = 8
 )
+
+func init() {
+	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
+		gate:  (*Catalog).RefuseWrite,
+		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, work: (*Catalog).workOfAlter,
+		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
+			return c.alterTable(req, cmd.GetExtends())
+		},
+	})
+}
 
 // alterTable carries out all of a request or none.
 func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision) *wire.Outcome {
@@ -46,7 +57,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
-	if exported && t.exported && c.AtLevel2() && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
+	if exported && t.exported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
 	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {

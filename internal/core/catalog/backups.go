@@ -32,6 +32,12 @@ type backups struct {
 	frozen io.WriterTo
 }
 
+func init() {
+	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
+		check: rules.CheckBackupStep, apply: (*Catalog).backupStep,
+	})
+}
+
 // Backups returns the shard's part in backups. It never changes.
 func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
 
@@ -224,7 +230,7 @@ func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
 	}
 	c.cluster.Settings = settings
 	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
-	c.placement = nil // Its members are those of its genesis.
+	placement.set(c, nil) // Its members are those of its genesis.
 	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
 	for _, old := range c.credentials.List.GetCredentials() {
 		if !old.Revoked && !genesis.GetKeepCredentials() {

@@ -50,7 +50,6 @@ type Catalog struct {
 	ageMs int64
 	// When files last became garbage.
 	lastRemovalMs int64
-	promise       *wire.DelayPromise // It is replaced, never changed.
 	// The last number issued of each kind.
 	lastTable, lastCounter uint64
 	lastJob                JobID
@@ -58,9 +57,8 @@ type Catalog struct {
 	totals                 *wire.Totals
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
-	divergence     *wire.Divergence  // Replaced, never changed.
-	placement      *tampv1.Placement // Only in shard 0.
-	epoch          uint64            // See Epoch.
+	divergence     *wire.Divergence // Replaced, never changed.
+	epoch          uint64           // See Epoch.
 
 	tables   flatmap.Map[TableID, *Table] // Dropped ones too.
 	byName   map[string]*Table
@@ -73,6 +71,8 @@ type Catalog struct {
 	ledger   ledger
 	backups  backups
 	chain    chainstate.State
+
+	parts []part // See parts.go.
 
 	waste waste
 
@@ -132,13 +132,14 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return NewAtLevel(wire.ReleaseLevel, shard, incarnation, settings)
 }
 
-// NewAtLevel returns an empty catalog. Level 0 means wire.BaseLevel.
+// NewAtLevel returns an empty catalog. A lower level means wire.BaseLevel.
 func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
 		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
+		parts:          newParts(),
 		byName:         map[string]*Table{},
 		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},

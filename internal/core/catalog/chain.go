@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A command that meets a passing phase is sent again after this long.
 const phaseRetryMs = 200
+
+func init() {
+	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{check: rules.CheckChainStep, apply: (*Catalog).chainStep})
+}
 
 // Chain returns what the shard knows of its chain. It never changes.
 func (c *Catalog) Chain() chainstate.State { return c.chain }
@@ -107,13 +112,8 @@ func (c *Catalog) RefuseRead() *wire.Outcome {
 
 // RefuseInPhase returns the refusal of a command that the shard's phase does not allow, or nil.
 func (c *Catalog) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
-	switch cmd.GetOp().(type) {
-	case *wire.Command_Pin:
-		return c.RefuseRead()
-	case *wire.Command_BeginIngest, *wire.Command_TakeBlock, *wire.Command_SubmitJob, *wire.Command_CancelJob,
-		*wire.Command_CreateTable, *wire.Command_AlterTable, *wire.Command_DropTable, *wire.Command_CreateCredential,
-		*wire.Command_Import, *wire.Command_ReservePaths, *wire.Command_ReleaseUnneeded:
-		return c.RefuseWrite()
+	if k := kindOf(cmd); k.gate != nil {
+		return k.gate(c)
 	}
 	return nil
 }

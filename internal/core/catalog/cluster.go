@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/cluster"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,6 +15,16 @@ const (
 	// CredentialShard decides the credentials.
 	CredentialShard = cluster.Shard
 )
+
+func init() {
+	register[*wire.Command_CopyCluster]((*wire.Command).GetCopyCluster, command[*wire.ClusterRecord]{
+		check: rules.CheckCluster, apply: (*Catalog).copyCluster,
+	})
+	register[*wire.Command_Configure]((*wire.Command).GetConfigure, command[*tampv1.ConfigureRequest]{
+		check: func(req *tampv1.ConfigureRequest) error { return rules.CheckSettings(req.GetSettings()) },
+		apply: func(c *Catalog, req *tampv1.ConfigureRequest) *wire.Outcome { return c.configure(req.GetSettings()) },
+	})
+}
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
 func (c *Catalog) Cluster() *wire.ClusterRecord { return c.cluster.Message() }
@@ -44,39 +55,16 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		// Going on would apply later entries by the wrong rules. Peers refuse such a node, so this is a last defence.
 		panic(fmt.Sprintf("the log rises to level %d, and this release knows only level %d: upgrade this node", next.Level, wire.Level))
 	}
-	rises := !c.AtLevel2() && next.Level >= wire.Level2
-	if rises {
-		c.oweDelay(c.timeMs) // Level 1 keeps no record of its readers.
-	}
 	if next.Settings != c.Settings() {
 		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
 			c.endUploads()
 			c.chain = c.chain.In(c.chain.GetId(), c.chain.GetStore())
 		}
-		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() && next.Level >= wire.Level2 {
+		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
 			c.keepPromise()
 		}
 		c.epoch++
 	}
-	if rises {
-		c.cancelReordering()
-		for t := range c.TablesAfter(0) {
-			c.touch(t) // Its digest now covers more.
-			t.emptied.level1 = t.version
-		}
-	}
 	c.cluster = next
 	return &wire.Outcome{Cluster: c.Cluster()}
-}
-
-// Placement returns the latest placement that shard 0 has decided, or nil if it has decided none. It must not be changed.
-func (c *Catalog) Placement() *tampv1.Placement { return c.placement }
-
-// place takes the first placement that is proposed for each version. Its proposer made it from the version before, which
-// members keep on their own disks, so versions do not go back even if an override makes this shard forget some.
-func (c *Catalog) place(proposed *tampv1.Placement) *wire.Outcome {
-	if proposed.GetVersion() > c.placement.GetVersion() {
-		c.placement = proposed
-	}
-	return &wire.Outcome{Placement: c.placement}
 }

@@ -8,6 +8,10 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+func init() {
+	register[*wire.Command_Result]((*wire.Command).GetResult, command[string]{work: (*Catalog).workOfResult})
+}
+
 // commit judges one result. Nothing changes unless all of it is sound.
 func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)
@@ -35,11 +39,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if fault != nil {
 		return fault
 	}
-	fingerprint := result.Fingerprint
-	if c.AtLevel2() {
-		fingerprint = wholeFingerprint(result)
-	}
-	c.closeLease(l, committedVerdict(l.table.version, fingerprint))
+	c.closeLease(l, committedVerdict(l.table.version, wholeFingerprint(result)))
 	if c.replaying {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.Runs
-	if c.AtLevel2() && Blocked(c.Settings(), j.build) {
+	if Blocked(c.Settings(), j.build) {
 		return c.endLate(l, "an operator has blocked the worker's build")
 	}
 	in, out := c.leaving(j.inputs), sumRuns(packed)
@@ -70,7 +70,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if out.files > 0 {
 		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
 		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
-		if flags == 0 && c.AtLevel2() {
+		if flags == 0 {
 			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
 		}
 	}

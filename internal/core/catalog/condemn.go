@@ -11,6 +11,12 @@ import (
 // One command condemns at most this many removals of a table.
 const condemnStepRemovals = 1 << 16
 
+func init() {
+	register[*wire.Command_Condemn]((*wire.Command).GetCondemn, command[*wire.Condemn]{
+		check: unchecked[*wire.Condemn], tableID: (*wire.Condemn).GetTable, apply: (*Catalog).condemn,
+	})
+}
+
 // Condemnations returns the commands that condemn the garbage which has fallen due, in up to limit tables.
 func (c *Catalog) Condemnations(limit int) (commands []*wire.Command) {
 	if c.deletingStopped() || !c.HasStore() {

@@ -17,6 +17,10 @@ import (
 // The least skip is two months of the busiest shard's tokens.
 const leastSkip, skipChoices = 1 << 40, 1 << 42
 
+func init() {
+	register[*wire.Command_RecordLives]((*wire.Command).GetRecordLives, command[*wire.RecordLives]{apply: (*Catalog).recordLives})
+}
+
 // KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
 func (c *Catalog) KnowsLives(lives []uint64) bool {
 	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)

@@ -47,9 +47,9 @@ func (c *Catalog) endUploads() {
 }
 
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
-// may have been restored from a copy of it. Below level 2 not every member can look for a holder's upload.
+// may have been restored from a copy of it.
 func (c *Catalog) storeMayHaveMoved() bool {
-	return (c.chain.GetStore() != nil || len(c.incarnations) > 1) && c.AtLevel2()
+	return c.chain.GetStore() != nil || len(c.incarnations) > 1
 }
 
 // Files returns the number of the table's live files.

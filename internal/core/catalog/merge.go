@@ -28,6 +28,12 @@ type Merge struct {
 	jobs  []*Job // The parts of this round that have not committed, by rising id.
 }
 
+func init() {
+	register[*wire.Command_MergeStep]((*wire.Command).GetMergeStep, command[*wire.MergeStep]{
+		work: (*Catalog).workOfMergeStep, apply: (*Catalog).mergeStep,
+	})
+}
+
 // ID returns the merge's id, which is from the same series as those of jobs. It is 0 for nil.
 func (m *Merge) ID() JobID {
 	if m == nil {
@@ -212,9 +218,9 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 	return string(packed)
 }
 
-// spanChangedBy returns the runs that a part's commit packs again. Level 1 works out the facts of all the merge's anew.
+// spanChangedBy returns the runs that a part's commit packs again.
 func (c *Catalog) spanChangedBy(j *Job) Span {
-	if c.AtLevel2() && j.part.GetPosition() != 0 {
+	if j.part.GetPosition() != 0 {
 		return j.spans[0]
 	}
 	return j.merge.Span()

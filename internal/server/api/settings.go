@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -29,15 +28,12 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if err := checkStore(store); err != nil {
 		return nil, err
 	}
-	if cluster.ChangesSettings(req.Settings) && (req.Settings.Revision == 0 || req.Settings.DeleteDelayMs != 0) {
+	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})
 		if err != nil {
 			return nil, err
 		}
-		req.Settings.Revision = cmp.Or(req.Settings.Revision, seen.Revision)
-		if delay := req.Settings.DeleteDelayMs; delay != 0 && delay < seen.DeleteDelayMs {
-			change.Level = wire.Level2 // Level 1 would free files that readers were promised.
-		}
+		req.Settings.Revision = seen.Revision
 	}
 	decided, err := s.command(ctx, change)
 	if err != nil {
