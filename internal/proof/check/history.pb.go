@@ -75,7 +75,7 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{0}
 }
 
-// What a fault does to the promises' time bounds. Only the last three excuse anything else.
+// What a fault does to the promises' time bounds. Only the last four excuse anything else.
 type Effect int32
 
 const (
@@ -96,6 +96,8 @@ const (
 	Effect_EFFECT_STORE_LOSS Effect = 6
 	// The store got a new address. An attempt or an ingest that was asked for before the move ended may be closed.
 	Effect_EFFECT_STORE_MOVE Effect = 7
+	// Every member of a shard had lost its power or its disk. What was uploaded under an earlier lease and never committed may stay.
+	Effect_EFFECT_COLD_START Effect = 8
 )
 
 // Enum value maps for Effect.
@@ -109,6 +111,7 @@ var (
 		5: "EFFECT_OVERRIDE",
 		6: "EFFECT_STORE_LOSS",
 		7: "EFFECT_STORE_MOVE",
+		8: "EFFECT_COLD_START",
 	}
 	Effect_value = map[string]int32{
 		"EFFECT_NONE":       0,
@@ -119,6 +122,7 @@ var (
 		"EFFECT_OVERRIDE":   5,
 		"EFFECT_STORE_LOSS": 6,
 		"EFFECT_STORE_MOVE": 7,
+		"EFFECT_COLD_START": 8,
 	}
 )
 
@@ -1046,7 +1050,7 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\n" +
 	"ACCESS_GET\x10\x01\x12\x12\n" +
 	"\x0eACCESS_MISSING\x10\x02\x12\x11\n" +
-	"\rACCESS_DELETE\x10\x03*\xac\x01\n" +
+	"\rACCESS_DELETE\x10\x03*\xc3\x01\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vEFFECT_NONE\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_FAILOVER\x10\x01\x12\x11\n" +
@@ -1055,7 +1059,8 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\rEFFECT_CLIENT\x10\x04\x12\x13\n" +
 	"\x0fEFFECT_OVERRIDE\x10\x05\x12\x15\n" +
 	"\x11EFFECT_STORE_LOSS\x10\x06\x12\x15\n" +
-	"\x11EFFECT_STORE_MOVE\x10\aB2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
+	"\x11EFFECT_STORE_MOVE\x10\a\x12\x15\n" +
+	"\x11EFFECT_COLD_START\x10\bB2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
 
 var (
 	file_internal_proof_check_history_proto_rawDescOnce sync.Once

@@ -213,10 +213,10 @@ func (c *Checker) checkInventory(inv inventory) {
 			continue
 		}
 		o := c.objects[path]
-		// An override leaves the orphans from before it to the operator. A deleted object becomes one, too, if it is
-		// put again, or if the store forgets the delete.
+		// An override or a cold start leaves the orphans from before it to the operator. A deleted object becomes one,
+		// too, if it is put again, or if the store forgets the delete.
 		orphan := o == nil || !o.file.committed() || o.deleted != nil && (o.deleted.sent < o.putAt || c.duringStoreLoss(*o.deleted))
-		if orphan && c.overriddenFrom(l) != never {
+		if orphan && (c.overriddenFrom(l) != never || c.during(l, l.granted.sent, never, Effect_EFFECT_COLD_START)) {
 			continue
 		}
 		if o == nil || o.file == nil || o.file.replacedBy != nil || o.file.dropped || l.table.dropped.answered() {

@@ -232,10 +232,15 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 			refusal = s3store.ErrFull
 			return
 		}
-		b.w.logf("%v gets %s", b.store, path)
+		b.w.logf("%v gets %s, by history %d", b.store, path, b.w.id)
 		b.own[path] = data
 		b.noteChange(path, nil)
 		b.w.reviewBackups(path)
+		if shard, object, found := b.shardOfChainObject(path); found {
+			b.w.noteChainObject(shard, object, data)
+			b.written[b.links[path]] = true
+			b.reviewChain(shard)
+		}
 	})
 	return cmp.Or(err, refusal)
 }
@@ -256,12 +261,16 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 				b.w.remove(b.store, path)
 				continue
 			}
-			b.w.logf("%s is deleted", path)
+			b.w.logf("%v loses %s, by history %d", b.store, path, b.w.id)
 			if data, found := b.record(path); found {
 				b.noteChange(path, append([]byte{}, data...))
 			}
 			delete(b.own, path)
 			b.w.reviewBackups(path)
+			if shard, _, found := b.shardOfChainObject(path); found {
+				b.reach("chain trimmed")
+				b.reviewChain(shard)
+			}
 		}
 	})
 	if err == nil {

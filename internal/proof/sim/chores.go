@@ -4,19 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/roster"
-	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/wire"
 )
-
-// The chores' clock runs this many times as fast as the world's, since they rest for longer than a run lasts.
-const choreSpeed = 20
 
 var (
 	choreEpoch  = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -28,21 +25,38 @@ var (
 type choreHost struct{ h *host }
 
 func startChores(h *host) {
-	c, log := choreHost{h}, slog.New(slog.DiscardHandler)
-	for _, chore := range roster.Chores(c, shipper.DefaultConfig(), h.plan.genesis, h.group.id, c, h.openBucket, log) {
+	c, log := choreHost{h}, h.logger()
+	config := h.plan.shipping
+	config.Writer = h.String()
+	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.openBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
+}
+
+// logger writes to the trace, if there is one.
+func (h *host) logger() *slog.Logger {
+	if h.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(h.trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.String("at", fmt.Sprint(h.now, ", ", h))
+		}
+		return a
+	}}))
 }
 
 // Now implements chores.Env.
 func (c choreHost) Now() time.Time { return c.h.wallClock(c.h.node) }
 
-func (w *world) wallClock(n *node) time.Time { return choreEpoch.Add(w.now*choreSpeed + n.wallSkew) }
+func (w *world) wallClock(n *node) time.Time {
+	return choreEpoch.Add(w.now*w.plan.choreSpeed + n.wallSkew)
+}
 
 // Sleep implements chores.Env. It leaves short rests as they are, or a run would do little else.
 func (c choreHost) Sleep(_ context.Context, d time.Duration) bool {
 	h := c.h
-	d = max(d/choreSpeed, min(d, h.plan.collectGap), 100*us)
+	d = max(d/h.plan.choreSpeed, min(d, h.plan.collectGap), 100*us)
 	if h.sleep(h.between(d, 3*d/2)) != nil {
 		return false
 	}
@@ -136,6 +150,6 @@ func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) 
 
 // Now gives the store's clock, which no node's skew moves.
 func (b bucket) Now(context.Context, string) (now time.Time, err error) {
-	err = b.request(func() { now = choreEpoch.Add(b.w.now * choreSpeed) })
+	err = b.request(func() { now = choreEpoch.Add(b.w.now * b.w.plan.choreSpeed) })
 	return now, err
 }

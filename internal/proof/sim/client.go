@@ -163,17 +163,21 @@ func (c *client) leave(s *stream) {
 	})
 }
 
-func (c *client) recordCall(call *call, answer *tampv1.Answer) {
+func (c *client) eventOf(call *call, answer *tampv1.Answer) *check.Event {
 	e := &check.Event{Client: c.name, SentNs: int64(call.sent), What: &check.Event_Exchange{Exchange: &check.Exchange{Call: call.request, Answer: answer}}}
 	if answer != nil {
 		e.ReceivedNs = int64(c.now)
 	}
+	return e
+}
+
+func (c *client) recordCall(call *call, answer *tampv1.Answer) {
 	if v := answer.GetVerdict(); v != nil && call.request.GetCommit() != nil {
 		c.reach("commit: " + v.GetKind().String())
 	} else if r := answer.GetRefusal(); r != nil {
 		c.reach("refusal: " + r.GetCode().String())
 	}
-	c.record(e)
+	c.record(c.eventOf(call, answer))
 }
 
 // A stream is a session's connection. It keeps order, and fails by going silent or by a reset.
@@ -336,6 +340,10 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 		c.reach("read through a paused leader")
 	}
 	readCatalog(c.process, h, func(cat *catalog.Catalog) func() *check.Read {
+		if cat.RefuseRead() != nil {
+			c.reach("listing refused")
+			return func() *check.Read { return nil }
+		}
 		t := cat.Table(name)
 		if t == nil {
 			return func() *check.Read { return request }

@@ -1,58 +1,33 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/check"
 )
 
-// coldStartPause is how long a shard deletes nothing after a cold start.
-const coldStartPause = time.Minute
+const epochSlack = 5 * time.Second
 
-// awaitColdStarts lets that pause run out. Merging gets no more time for it.
-func (w *world) awaitColdStarts() {
-	paused := func(g *group) bool {
-		leader := w.leaderOf(g)
-		return leader != nil && !leader.shard.Catalog().Chain().IsSettled(leader.shard.Catalog().Chain().GetEpoch().GetLink())
-	}
-	// The pause begins with a shard's first entry, so it is timed from when every shard has a leader.
-	w.await(resumeWithin, func() string {
-		// A leader that is new, or whose disk has stalled, may not yet have logged that its start was cold.
-		unsettled := func(g *group) bool {
-			leader := w.leaderOf(g)
-			return leader == nil || w.now < leader.electedAt+500*ms
-		}
-		stalled := slices.ContainsFunc(w.nodes, func(n *node) bool { return w.now < n.stalledUntil+500*ms })
-		if stalled || slices.ContainsFunc(w.groups, unsettled) {
-			return "a shard lacks a leader"
-		}
-		return ""
-	})
-	if !slices.ContainsFunc(w.groups, paused) {
+// inspectEpoch follows a replica's first entry in an epoch. A cold start excuses the orphans from before it, so it must
+// have had its cause: the machine of each seat has lost its power or its disk since the last.
+func (h *host) inspectEpoch(number uint64) {
+	g := h.group
+	if number <= g.epoch {
 		return
 	}
-	w.reach("cold start")
-	began := w.now
-	// The pause is in shard time, which stands still while a disk does.
-	for _, n := range w.nodes {
-		began = max(began, n.stalledUntil)
+	g.epoch = number
+	since := g.epochAt
+	g.epochAt = h.now
+	if h.takenOver {
+		return
 	}
-	w.awaitMerging(func() string {
-		for _, g := range w.groups {
-			leader := w.leaderOf(g)
-			if leader == nil {
-				return fmt.Sprintf("shard %d lacks a leader", g.id)
-			}
-			if s := leader.shard.Status(); s.GetOpenLeases()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetBacklogRuns() > 0 {
-				return fmt.Sprintf("shard %d still has leases, jobs or runs to merge", g.id)
-			}
+	h.reach("cold start")
+	for _, seat := range h.placement.Shards[g.id].Seats {
+		// A loss just before the last epoch's entry was applied may have come too late for it.
+		if !slices.ContainsFunc(seat.Claimants(), func(id uint64) bool { return h.world.node(id).forgotAt > max(0, since-epochSlack) }) {
+			h.fail("%v begins epoch %d, although node %d has kept its marker since %v", h, number, seat.Holder, since)
 		}
-		return ""
-	})
-	w.await(began+coldStartPause+time.Second-w.now, func() string {
-		if slices.ContainsFunc(w.groups, paused) {
-			return "deleting is still paused after a cold start"
-		}
-		return ""
-	})
+	}
+	h.recordFault(&check.Fault{Kind: "cold start", Effect: check.Effect_EFFECT_COLD_START, Shard: &g.id}, h.now, 0)
 }

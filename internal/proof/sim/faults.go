@@ -70,7 +70,8 @@ func faultKinds() []faultKind {
 		{"half-dead stream", check.Effect_EFFECT_NONE, (*world).breakStream},
 		{"store outage", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.outages) }},
 		{"lost and late requests", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.flaky) }},
-		{"full store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.store.fill() }},
+		{"stray object in a chain", check.Effect_EFFECT_NONE, (*world).plantStray},
+		{"full store", check.Effect_EFFECT_OVERLOAD, func(w *world, _ *node) func() { return w.store.fill() }},
 		{"empty store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.now) }},
 		{"rolled-back store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return w.loseStore(w.between(0, 3*time.Second)) }},
 		{"damaged file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().damaged = true; return func() {} }},
@@ -214,7 +215,7 @@ func (w *world) replaceDisks(n *node, earlier *tampv1.Placement, replacement fun
 		return nil
 	}
 	end := w.takeDown(n, w.oneIn(2))
-	n.placement = earlier
+	n.placement, n.forgotAt = earlier, w.now
 	for i, old := range n.disks {
 		if old == nil {
 			continue

@@ -30,6 +30,9 @@ type group struct {
 	slowSince time.Duration
 	// forgetfulAt is when a leader last had lost history that it had yet to read from the store, or 0.
 	forgetfulAt time.Duration
+	// epoch is the latest that a replica has begun, and epochAt when.
+	epoch   uint64
+	epochAt time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
 	entries, catalogs, snapshots map[uint64]uint64
 }
@@ -41,7 +44,9 @@ func newGroup(id uint32, members []uint64) *group {
 	}
 }
 
-func (h *host) String() string { return fmt.Sprintf("node %d, shard %d,", h.node.id, h.group.id) }
+func (h *host) String() string {
+	return fmt.Sprintf("history %d, node %d, shard %d,", h.world.id, h.node.id, h.group.id)
+}
 
 func (h *host) leads() bool { return h.status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER }
 
@@ -87,6 +92,8 @@ func (h *host) inspect() {
 	if now.Applied != before.Applied {
 		h.inspectDurable(now.Applied)
 		h.inspectLevel()
+		h.appliedBefore = before.Applied
+		h.inspectChain()
 		if now.Applied%compareEvery == 0 {
 			h.inspectCatalog()
 		}

@@ -181,6 +181,9 @@ func (s *server) followPlacement() {
 		if seat == nil {
 			continue
 		}
+		if n.disks[g.id] == nil || n.disks[g.id].state == nil {
+			n.forgotAt = s.now
+		}
 		if n.disks[g.id] == nil {
 			n.disks[g.id] = newDisk()
 		}

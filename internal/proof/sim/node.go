@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
 	"github.com/quarrystone/tamp/internal/core/placement"
@@ -22,6 +23,8 @@ type node struct {
 	placement *tampv1.Placement
 	// server is nil while the node is down.
 	server *server
+	// forgotAt is when it last lost its power or a disk, or got a seat.
+	forgotAt time.Duration
 	// skew is what its monotonic clock reads ahead of the world's.
 	skew time.Duration
 	// wallSkew is how wrong its wall clock is.
@@ -70,6 +73,9 @@ type host struct {
 	// recovered is true while the latest write says that Raft runs.
 	recovered bool
 	status    replica.Status
+	// chain and appliedBefore are as of the advance before the last.
+	chain         chainstate.State
+	appliedBefore uint64
 	// forgetful says that it led, and had lost history, after its last advance.
 	forgetful bool
 	// electedAt is when it last began to lead.
@@ -94,7 +100,8 @@ func (s *server) wake(l *loop) {
 
 func (s *server) clock() time.Duration { return s.now + s.node.skew }
 
-func (w *world) startNodes() {
+// layOutNodes gives each member a newborn disk, and boots it shortly.
+func (w *world) layOutNodes() {
 	genesis := w.plan.genesis
 	w.placement = placement.Initial(genesis)
 	for _, member := range genesis.GetMembers() {
@@ -228,6 +235,7 @@ func (s *server) tick(l *loop, tick func(now time.Duration)) {
 // crash ends a node's process. A write in flight reaches the disk whole or not at all.
 func (w *world) crash(n *node, losePower bool) {
 	if losePower {
+		n.forgotAt = w.now
 		for _, d := range n.disks {
 			if d != nil {
 				d.marker = nil

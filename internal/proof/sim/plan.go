@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,6 +15,9 @@ type plan struct {
 	tables                  []*tampv1.TableSpec
 	writers, workers, slots int
 	snapshotFloor           uint64
+	shipping                shipper.Config
+	// choreSpeed says how many times as fast as the world's the chores' clock runs. They rest for longer than most runs last.
+	choreSpeed time.Duration
 	// pageSize is that of the listings whose code leaves it to the store.
 	pageSize int
 	// ballast crowds every door, and lag slows what the first node sends.
@@ -69,6 +73,7 @@ func (w *world) drawPlan() *plan {
 		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), collectGap: 250 * ms, mischief: pick(w, 5, 15, 50),
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
+	p.shipping, p.choreSpeed, p.genesis.Settings.ShipEveryMs = w.drawShipping(), 20, 5000
 	p.overrides, p.archiving = w.oneIn(6), w.oneIn(2)
 	p.genesis.Settings.BackupsKept = pick[uint32](w, 1, 2)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.

@@ -130,7 +130,7 @@ func startFollower(c *client) {
 		var update catalog.Update
 		readCatalog(c.process, pick(c.world, hosts...), func(cat *catalog.Catalog) func() *check.Read {
 			t := cat.Table(list.GetTable())
-			if t == nil {
+			if t == nil || cat.RefuseRead() != nil {
 				return func() *check.Read { return nil }
 			}
 			update = cat.FollowFor(t, since, list)

@@ -61,7 +61,6 @@ func (w *world) settle() {
 	w.awaitUpgrade()
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
-	w.awaitColdStarts()
 	w.awaitMerging(w.unfinished)
 
 	var final *client
@@ -143,7 +142,7 @@ func (c *client) readToTheEnd(table string, done func()) {
 }
 
 // leftovers returns the objects that Tamp named and that are not live. It leaves out those of an earlier
-// incarnation. The checker knows which of those are orphans, which the collector leaves to the operator.
+// epoch. The checker knows which of those are orphans, which the collector leaves to the operator.
 func (w *world) leftovers() []string {
 	wanted := map[string]bool{}
 	for _, spec := range w.plan.tables {
@@ -164,7 +163,8 @@ func (w *world) leftovers() []string {
 			return !w.store.released[path]
 		}
 		name, _ := rules.ParsePath(root, path)
-		return name.Incarnation != w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog().Incarnation()
+		c := w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog()
+		return name.Incarnation != c.Incarnation() || name.Counter < c.Chain().GetEpoch().GetFirstCounter()
 	})
 }
 
@@ -233,6 +233,9 @@ func (w *world) unfinished() string {
 		}
 		if b := leader.shard.Catalog().Backups(); len(b.GetHolds()) > 0 || b.GetReleaseFrom() != 0 {
 			return fmt.Sprintf("shard %d still holds files for backups: %v", g.id, b)
+		}
+		if what := w.unshipped(leader); what != "" {
+			return what
 		}
 		for _, h := range hosts {
 			if !h.recovered || h.status.Applied != leader.status.Last {

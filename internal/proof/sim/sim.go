@@ -57,18 +57,10 @@ func (w *world) play() {
 	w.heal()
 	w.runUntil(w.weather.deathsEndAt)
 	w.settle()
-	// A run that stopped early has calls in flight, which the history must hold to be judged.
-	for _, c := range w.clients {
-		c.kill()
+	for _, each := range w.worlds {
+		each.judge()
 	}
-	for _, g := range w.groups {
-		w.endOverload(g)
-	}
-	report := w.checker.Finish()
-	w.err = errors.Join(w.err, report.Err())
-	for kind, n := range report.Verified {
-		w.reached["checked: "+kind] = n
-	}
+	w.err = errors.Join(w.err, errors.Join(w.verdicts...))
 }
 
 // A Summary is the outcome of a range of seeds.

@@ -23,6 +23,10 @@ const (
 type store struct {
 	*universe
 	address *tampv1.Store
+	promises
+	// heads is by shard. written holds the links that a history has put here, and not those that were copied in.
+	heads   map[uint32]*link
+	written map[*link]bool
 	objects map[string]*object
 	newest  string
 	// These count the faults that fail every request, and those that fail or delay some.
@@ -62,7 +66,8 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
-		universe: u, address: address, objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
+		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{},
+		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, backups: map[backup.ID]*savedBackup{},
 	}
 	u.stores = append(u.stores, s)
@@ -166,6 +171,7 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 
 func (w *world) remove(s *store, path string) {
 	w.checkNotBackedUp(path)
+	s.checkNotNeeded(path, w)
 	name, _ := rules.ParsePath(root, path)
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
@@ -239,6 +245,7 @@ func (u *upload) put(then func()) {
 		into[path], s.newest = u.objects[i], path
 		u.objects[i].damaged = u.damaged
 		s.noteChange(path, nil)
+		s.noteUpload(path, u.objects[i])
 		u.recordAccess(u.name, check.Access_ACCESS_PUT, path, u.objects[i].rows)
 	}
 	longest := pick(u.world, 10*ms, 10*ms, 300*ms)

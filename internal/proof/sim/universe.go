@@ -27,6 +27,9 @@ type universe struct {
 
 	worlds []*world
 	stores []*store
+	ledger
+	// verdicts are the checker's, of the histories that broke a promise.
+	verdicts []error
 	// routines holds all that were started, and running the one that has the turn, if any.
 	routines []*routine
 	running  *routine
@@ -37,7 +40,9 @@ type universe struct {
 }
 
 func newUniverse(seed uint64, trace io.Writer) *universe {
-	return &universe{Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, digest: xxhash.New(), reached: map[string]int{}, trace: trace}
+	u := &universe{Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, digest: xxhash.New(), reached: map[string]int{}, trace: trace}
+	u.ledger = newLedger(u)
+	return u
 }
 
 type step struct {

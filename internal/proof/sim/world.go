@@ -32,8 +32,12 @@ type world struct {
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
 	pausedSince map[uint64]time.Duration
 
+	// takenOver is set once an operator has asked for a takeover.
+	takenOver bool
+
+	// checker is nil once the history is no longer judged by itself.
 	checker *check.Checker
-	events  int
+	events  []*check.Event
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -53,7 +57,7 @@ func (w *world) start() {
 	w.logf("%v; %v; tables %v", w.plan, w.plan.genesis.GetSettings(), w.plan.tables)
 	w.record(&check.Event{What: &check.Event_Settings{Settings: w.plan.genesis.GetSettings()}})
 	w.startStore()
-	w.startNodes()
+	w.layOutNodes()
 	for i := range w.plan.writers {
 		w.startClient(fmt.Sprint("writer", i), startWriter)
 	}
@@ -114,12 +118,14 @@ func (p *process) resume() {
 }
 
 func (w *world) record(e *check.Event) {
-	w.events++
 	_, _ = w.digest.Write(w.encode(e))
 	if w.trace != nil {
-		w.logf("event %d: %v", w.events, e)
+		w.logf("history %d, event %d: %v", w.id, len(w.events)+1, e)
 	}
-	w.checker.Add(e)
+	if w.checker != nil {
+		w.events = append(w.events, e)
+		w.checker.Add(e)
+	}
 }
 
 type message interface {

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// This file holds each store to the chain's promises, whichever history acts on it:
+//
+//	Catalog     it has a whole chain, and the head includes every settled link
+//	File        every live file of the head is there
+//	Export      so is every file of an acknowledged tag, and its link is whole
+//	Row         an acknowledged row is in a file of the head, or in its upload
+//	Revocation  no settled link lacks an acknowledged revocation
+//
+// What was promised comes from the answers that clients got.
+
+// A ledger is what has happened in any history and any store.
+type ledger struct {
+	// The archive has every object that was ever put in a chain. Links and the hashes of states at cuts are by path.
+	archive *store
+	links   map[string]*link
+	cuts    map[string]uint64
+	// uploaded has every data object that was ever put.
+	uploaded map[string]*object
+
+	// Rows are followed only in runs whose tables are append only, and whose values are all different.
+	followsRows bool
+	// By a row's value: whether it was acknowledged, and the objects that have had it.
+	owed    map[uint64]*owedRow
+	holders map[uint64][]string
+	// givenUp holds the tables whose rows an operator has asked to remove.
+	givenUp map[uint64]bool
+}
+
+func newLedger(u *universe) ledger {
+	return ledger{
+		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
+		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{},
+	}
+}
+
+// promises are those that one store must keep. A rollback takes them back with the objects.
+type promises struct {
+	// settled holds, by shard, the highest link that a history has taken for settled.
+	settled map[uint32]*link
+	// tags holds the acknowledged ones, until their deletion is asked for.
+	tags map[tagID]*promisedTag
+	// revoked holds the names of credentials whose revocation was acknowledged.
+	revoked map[string]bool
+	// excused holds the files that the store lacks through no fault of Tamp's.
+	excused map[string]bool
+}
+
+func newPromises() promises {
+	return promises{map[uint32]*link{}, map[tagID]*promisedTag{}, map[string]bool{}, map[string]bool{}}
+}
+
+func (p promises) clone() promises {
+	return promises{maps.Clone(p.settled), maps.Clone(p.tags), maps.Clone(p.revoked), maps.Clone(p.excused)}
+}
+
+// An owedRow is one whose ingest was acknowledged.
+type owedRow struct {
+	table  uint64
+	upload string
+	by     *world
+	at     time.Duration
+}
+
+// noteUpload follows a client's put. Two histories must never give out one name.
+func (s *store) noteUpload(path string, o *object) {
+	if s.uploaded[path] != nil {
+		s.fail("Row: %s is uploaded twice", path)
+	}
+	s.uploaded[path] = o
+	if s.followsRows {
+		for _, row := range o.rows {
+			s.holders[row.GetValue()] = append(s.holders[row.GetValue()], path)
+		}
+	}
+}
+
+// noteSaved follows the acknowledgement of an ingest.
+func (u *upload) noteSaved() {
+	if !u.followsRows {
+		return
+	}
+	for i, path := range u.paths {
+		name, _ := rules.ParsePath(root, path)
+		for _, row := range u.objects[i].rows {
+			u.owed[row.GetValue()] = &owedRow{uint64(name.Table), path, u.world, u.now}
+		}
+	}
+}
+
+// reviewChain follows any change in a shard's folder.
+func (s *store) reviewChain(shard uint32) {
+	before, head := s.heads[shard], s.findHead(shard)
+	s.heads[shard] = head
+	s.checkTagsAreWhole(shard)
+	if head == before {
+		return
+	}
+	s.logf("the head in %v is %v", s, head)
+	if before != nil && head != nil && head.by != before.by {
+		s.reach("another history continues a chain")
+	}
+	s.checkHead(shard)
+}
+
+func (s *store) checkHead(shard uint32) {
+	head, settled := s.heads[shard], s.settled[shard]
+	if settled != nil && !s.includes(head, settled) {
+		s.fail("Catalog: the head in %v is %v, whose past lacks the settled %v", s, head, settled)
+	}
+	// A copy of a bucket promises nothing until a history has arrived in it.
+	if head == nil || settled == nil {
+		return
+	}
+	s.reach("checked: heads")
+	for _, path := range slices.Sorted(maps.Keys(s.stateAt(head).live)) {
+		if s.objects[path] == nil && s.lost[path] == nil && !s.excused[path] {
+			s.fail("File: the head in %v is %v, which needs the absent %s", s, head, path)
+		}
+	}
+}
+
+// includes reports whether one link has another in its past. Across a link with no parent it takes the state's word,
+// and checkRowsKept then tests that.
+func (u *universe) includes(l, earlier *link) bool {
+	for ; l != nil && l.name > earlier.name; l = l.parent {
+		if l.parent == nil {
+			return u.stateAt(l).Chain().Owns(earlier.name)
+		}
+	}
+	return l == earlier
+}
+
+// noteSettled follows a shard's logging that a link is settled. It may hear so long after the look that found it.
+func (u *universe) noteSettled(l *link) {
+	for _, s := range u.stores {
+		before := s.settled[l.shard]
+		if !s.written[l] || before != nil && before.name >= l.name {
+			continue
+		}
+		u.reach("checked: settled links")
+		s.settled[l.shard] = l
+		s.checkHead(l.shard)
+		if u.err != nil {
+			return
+		}
+		state := u.stateAt(l)
+		if before != nil {
+			s.checkRowsKept(before, l)
+		}
+		for _, c := range state.Credentials().GetCredentials() {
+			if s.revoked[c.GetName()] && !c.GetRevoked() && l.shard == 0 && !l.sealed {
+				u.fail("Revocation: %v is settled in %v, and lacks that of %q", l, s, c.GetName())
+			}
+		}
+	}
+}
+
+// rowsOf counts how often each row is in some files, by table.
+func (u *universe) rowsOf(live map[string]uint64) map[uint64]int {
+	rows := map[uint64]int{}
+	for path := range live {
+		for _, row := range u.uploaded[path].rows {
+			rows[row.GetValue()]++
+		}
+	}
+	return rows
+}
+
+// checkRowsKept demands that a settled link has each acknowledged row of an earlier one.
+func (s *store) checkRowsKept(before, after *link) {
+	if !s.followsRows {
+		return
+	}
+	kept := s.rowsOf(s.stateAt(after).live)
+	for _, value := range slices.Sorted(maps.Keys(s.rowsOf(s.stateAt(before).live))) {
+		if row := s.owed[value]; row != nil && kept[value] == 0 && !s.givenUp[row.table] {
+			s.fail("Catalog: %v lacks a row of %s, which the settled %v had", after, row.upload, before)
+		}
+	}
+}
+
+// checkNotNeeded precedes the deletion of a data object.
+func (s *store) checkNotNeeded(path string, by *world) {
+	o := s.objects[path]
+	if o == nil {
+		return
+	}
+	s.reach("checked: deletes against the head")
+	for shard := range by.plan.genesis.GetShards() {
+		if head := s.heads[shard]; head != nil && s.stateAt(head).live[path] != 0 {
+			s.fail("File: history %d deletes %s, which is live in the head, %v", by.id, path, head)
+		}
+	}
+	s.checkNotTagged(path)
+	for _, row := range o.rows {
+		s.checkRowStays(row, path, by)
+	}
+}
+
+// checkRowStays demands another object with an acknowledged row: its upload, or a live file of the head. In a store
+// that has lost files by other means any object will do, but Tamp must not delete the last.
+func (s *store) checkRowStays(row *check.Row, going string, by *world) {
+	owed := s.owed[row.GetValue()]
+	if owed == nil || s.givenUp[owed.table] {
+		return
+	}
+	s.reach("checked: rows beside a delete")
+	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.table))]
+	usable := func(path string) bool {
+		return path != going && s.objects[path] != nil && (path == owed.upload || len(s.excused) > 0 || head != nil && s.stateAt(head).live[path] != 0)
+	}
+	if !slices.ContainsFunc(s.holders[row.GetValue()], usable) {
+		s.fail("Row: history %d deletes %s, the last usable copy in %v of a row that history %d acknowledged at %v in %s",
+			by.id, going, s, owed.by.id, owed.at, owed.upload)
+	}
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This file follows the chains in the stores by the design's words, and not by the shipped code: which links are
+// whole, and which is the head. It uses that code only to decode an object and to replay a log.
+
+// A link is one that some history has put in some store.
+type link struct {
+	folder, name string
+	shard        uint32
+	// parent is nil if the link rests on its checkpoint alone.
+	parent *link
+	by     *world
+	sealed bool
+	// pieces are the paths of its checkpoint's pieces.
+	pieces []string
+	state  *linkState
+}
+
+// A linkState is what a shard held at the end of a link.
+type linkState struct {
+	*catalog.Catalog
+	// live gives the table of each live file.
+	live map[string]uint64
+}
+
+func (l *link) path() string { return l.folder + l.name }
+
+func (l *link) String() string {
+	if l == nil {
+		return "no link"
+	}
+	return fmt.Sprintf("link %s of shard %d, by history %d", shortName(l.name), l.shard, l.by.id)
+}
+
+// shortName leaves out the zeros, and most of the random part.
+func shortName(name string) string {
+	parts := strings.Split(name, "-")
+	if len(parts) != 3 {
+		return name
+	}
+	return fmt.Sprintf("%s-%.4s-%s", strings.TrimLeft(parts[0], "0"), parts[1], strings.TrimLeft(parts[2], "0"))
+}
+
+func (u *universe) chainFolder(shard uint32) string {
+	return fmt.Sprintf("%s/chain/%016x/%d/", root, u.chainID(), shard)
+}
+
+func (u *universe) chainID() uint64 { return u.worlds[0].plan.genesis.GetClusterId() }
+
+// shardOfChainObject reports whether a path is in the folder of one of the cluster's shards, and gives the name in it.
+func (u *universe) shardOfChainObject(path string) (shard uint32, name string, found bool) {
+	for shard := range u.worlds[0].plan.genesis.GetShards() {
+		if name, found := strings.CutPrefix(path, u.chainFolder(shard)); found {
+			return shard, name, true
+		}
+	}
+	return 0, "", false
+}
+
+// archived reads from the archive, which has every object that was ever put in a chain.
+func (u *universe) archived(shard uint32) chain.Folder {
+	return chain.Folder{Env: oneAtATime{}, Store: bucket{store: u.archive, w: u.worlds[0]}, Root: root, ID: u.chainID(), Shard: shard}
+}
+
+type oneAtATime struct{ chores.Machine }
+
+func (oneAtATime) Parallel(int) int { return 1 }
+
+// noteChainObject follows a history's put in a shard's folder.
+func (w *world) noteChainObject(shard uint32, object string, data []byte) {
+	folder := w.chainFolder(shard)
+	if old, found := w.archive.own[folder+object]; found {
+		if !slices.Equal(old, data) {
+			w.fail("%s%s is put again with other bytes", folder, object)
+		}
+		return
+	}
+	w.archive.own[folder+object] = data
+	name, suffix, _ := strings.Cut(object, ".")
+	l := w.links[folder+name]
+	if l == nil {
+		l = &link{folder: folder, name: name, shard: shard, by: w}
+		w.links[l.path()] = l
+	}
+	switch {
+	case strings.HasPrefix(suffix, "piece-"):
+		l.pieces = append(l.pieces, folder+object)
+	case suffix != "":
+		w.reach("checkpoint written")
+	case len(data) == 0:
+		w.reach("turn claimed")
+	default:
+		w.reach("link written")
+		header, err := w.archived(shard).Header(context.Background(), chain.Name(name))
+		if err != nil {
+			w.fail("%v does not decode: %w", l, err)
+		}
+		l.parent, l.sealed = w.links[folder+header.GetParent()], header.GetSealedFor() != nil
+	}
+}
+
+// isWhole reports whether a store has a link, and all its parents back to a checkpoint.
+func (s *store) isWhole(l *link) bool {
+	lacks := func(path string) bool { return len(s.own[path]) == 0 }
+	for ; l != nil && !lacks(l.path()); l = l.parent {
+		if !lacks(l.path()+".checkpoint") && !slices.ContainsFunc(l.pieces, lacks) {
+			return true
+		}
+	}
+	return false
+}
+
+// findHead returns a shard's highest whole link, or nil.
+func (s *store) findHead(shard uint32) (head *link) {
+	for path := range s.own {
+		if l := s.links[path]; l != nil && l.shard == shard && (head == nil || l.name > head.name) && s.isWhole(l) {
+			head = l
+		}
+	}
+	return head
+}
+
+// stateAt replays a link that has been whole.
+func (u *universe) stateAt(l *link) *linkState {
+	if l.state != nil {
+		return l.state
+	}
+	running := u.running
+	u.running = nil
+	c, _, err := u.archived(l.shard).Load(context.Background(), chain.Name(l.name), catalog.Load)
+	u.running = running
+	if err != nil {
+		panic(fmt.Sprintf("%v is whole, and does not load: %v", l, err))
+	}
+	l.state = &linkState{Catalog: c, live: liveFiles(c)}
+	u.checkReplay(l)
+	return l.state
+}
+
+func liveFiles(c *catalog.Catalog) map[string]uint64 {
+	live := map[string]uint64{}
+	for t := range c.TablesAfter(0) {
+		id := t.Info().GetId()
+		t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+			for _, f := range run.GetFiles() {
+				live[f.GetPath()] = id
+			}
+			return true
+		})
+	}
+	return live
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// drawShipping has half the runs go without the hints that favour an original over its copy, since no rule may rely on them.
+func (w *world) drawShipping() shipper.Config {
+	config := shipper.DefaultConfig()
+	config.CheckpointLinks = pick(w, 3, 8, 20)
+	if w.oneIn(2) {
+		config.Watch, config.WaitForFirst = 0, 0
+	}
+	return config
+}
+
+// inspectChain follows each apply.
+func (h *host) inspectChain() {
+	state, before := h.shard.Catalog().Chain(), h.chain
+	if h.chain = state; state == before {
+		return
+	}
+	h.inspectEpoch(state.GetEpoch().GetNumber())
+	folder := h.chainFolder(h.group.id)
+	if state.LastNamed() != before.LastNamed() && h.lastEntryNames(state.LastNamed()) {
+		h.noteCut(folder+state.LastNamed(), xxhash.Sum64(h.bytesOf(h.shard.Catalog().Freeze())))
+	}
+	if name := state.GetSettledName(); name != before.GetSettledName() && name != "" {
+		if l := h.links[folder+name]; l == nil {
+			h.fail("Catalog: %v takes %s for settled, and nobody has written it", h, name)
+		} else {
+			h.noteSettled(l)
+		}
+	}
+	if phase := state.Phase(); phase != before.Phase() && h.leads() {
+		h.logf("%v is in %v", h, phase)
+		h.reach("phase: " + phase.String())
+		if (phase == chainstate.Lost || phase == chainstate.Halted) && len(h.worlds) == 1 {
+			h.fail("%v has lost its store, and there is no other history: %v", h, state)
+		}
+	}
+}
+
+// lastEntryNames reports whether the last entry that a replica has applied is the one that names a link.
+func (h *host) lastEntryNames(name string) bool {
+	d, applied := h.disk, h.status.Applied
+	if applied <= d.base || applied > d.last() {
+		return false
+	}
+	var stored wire.LogEntry
+	if err := stored.UnmarshalVT(d.entries[applied-d.base-1].data); err != nil {
+		return false
+	}
+	entry, err := wire.DecodeEntry(stored.GetData())
+	names := func(cmd *wire.Command) bool { return cmd.GetChain().GetCut().GetName() == name }
+	return err == nil && slices.ContainsFunc(entry.GetCommands(), names) && h.status.Applied == h.appliedBefore+1
+}
+
+// noteCut demands that a name stands for one state, in every history that logs it.
+func (u *universe) noteCut(path string, state uint64) {
+	if first, named := u.cuts[path]; named && first != state {
+		u.fail("Catalog: %s is named at two different states", path)
+	}
+	u.cuts[path] = state
+}
+
+// checkReplay demands that a chain replays to the very state that the replicas had.
+func (u *universe) checkReplay(l *link) {
+	if want, seen := u.cuts[l.path()]; seen {
+		u.reach("checked: replays equal to a replica")
+		if xxhash.Sum64(u.worlds[0].bytesOf(l.state.Freeze())) != want {
+			u.fail("Catalog: %v replays to another state than the replicas had", l)
+		}
+	}
+}
+
+// unshipped names something that a shard's chain still waits for, or returns "". In the end it has all that was
+// committed, and no more than two checkpoints' worth of links.
+func (w *world) unshipped(leader *host) string {
+	status, head := leader.shard.Status().GetChain(), w.store.heads[leader.group.id]
+	switch {
+	case status.GetPhase() != chainstate.Open || status.GetStoreFull() || status.GetUnsettledMs() > 0 || head == nil:
+		return fmt.Sprintf("%v has not settled its chain: %v", leader, status)
+	case !maps.Equal(w.stateAt(head).live, liveFiles(leader.shard.Catalog())):
+		return fmt.Sprintf("%v has other files than the head, %v", leader, head)
+	}
+	links := 0
+	for path := range w.store.own {
+		if w.links[path] != nil && strings.HasPrefix(path, head.folder) && len(w.store.own[path]) > 0 {
+			links++
+		}
+	}
+	// Shard 0 goes on writing links, and those of the delete delay stay.
+	recent := int(w.plan.genesis.GetSettings().GetDeleteDelayMs()/1000) + 1
+	if limit := 2*w.plan.shipping.CheckpointLinks + recent + 4; links > limit {
+		return fmt.Sprintf("the chain of shard %d keeps %d links, where %d would do", leader.group.id, links, limit)
+	}
+	return ""
+}
+
+// plantStray puts an object that Tamp did not write in a shard's folder. It must stop nothing, and may stay.
+func (w *world) plantStray(*node) func() {
+	s, g := w.store, pick(w, w.groups...)
+	name, data := pick(w, "notes.txt", "~", "0", "sub/folder"), []byte("not a link")
+	if head := s.heads[g.id]; head != nil && !w.oneIn(3) {
+		var turn uint64
+		_, _ = fmt.Sscanf(head.name, "%16x", &turn) // A link's name starts so.
+		name = fmt.Sprintf("%016x-%016x-%08x%s", turn+w.Uint64N(3), w.Uint64(), w.IntN(3), pick(w, "", "", ".checkpoint", ".piece-000000"))
+		data = pick(w, data, s.own[head.path()], nil)
+	}
+	w.logf("%v gets the stray %s", s, name)
+	s.own[w.chainFolder(g.id)+name] = data
+	s.noteChange(w.chainFolder(g.id)+name, nil)
+	return func() {}
+}
