@@ -129,6 +129,11 @@ func (c *Client) ListJobs(ctx context.Context, request *tampv1.ListJobsRequest) 
 // Configure changes the settings that are not zero, and returns them all.
 // If they have no revision, it applies to the settings as they are now.
 func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tampv1.Settings, error) {
+	return c.ConfigureWith(ctx, settings, MoveOptions{})
+}
+
+// ConfigureWith is [Client.Configure] for a move of the store that would otherwise be refused.
+func (c *Client) ConfigureWith(ctx context.Context, settings *tampv1.Settings, move MoveOptions) (*tampv1.Settings, error) {
 	if settings.SizeVT() > 0 && settings.GetRevision() == 0 {
 		seen, err := c.Configure(ctx, nil)
 		if err != nil {
@@ -140,7 +145,7 @@ func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tam
 	if settings.SizeVT() > 0 {
 		defer c.blocks.forgetAll()
 	}
-	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings})
+	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings, AllowMissing: move.AllowMissing, OldStoreGone: move.OldStoreGone})
 }
 
 // CreateBackup returns the id of a complete backup that includes everything acknowledged before the call.

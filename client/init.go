@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,12 +23,19 @@ type InitOptions struct {
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
 	Replicas uint32
 	Settings *tampv1.Settings
-	// Restore is the id of a backup to start from. Shards must be as in the backup, and Settings must give
-	// its store and root. Settings that are zero come from the backup.
+	// Restore names a state in the store to start from: "latest", or the id of a backup. Settings must give the store and
+	// the root. Shards, and settings that are zero, come from the store.
 	Restore string
-	// KeepCredentials leaves the backup's credentials valid, except those that the store records as revoked since.
-	// By default a restore revokes them all.
+	// RestoreAt, with "latest", means the last state up to that time.
+	RestoreAt time.Time
+	// KeepCredentials leaves the credentials valid, except those that were revoked. By default a restore revokes them all.
 	KeepCredentials bool
+	// Takeover is the one that ends a restore. It must have AcceptDataLoss: the cluster that has used the store can then no longer serve.
+	Takeover *tampv1.TakeoverRequest
+	// Confirm, if it is set, is shown what a restore would start from, before anything is changed. Its error ends the init.
+	Confirm func(*tampv1.RestorePlan) error
+	// Waiting is as for [Client.Takeover].
+	Waiting func(reason string)
 }
 
 // Init makes a cluster whose members are the client's addresses, named n1, n2 and so on in the order given,
@@ -80,24 +89,62 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 	if finished && len(empty) > 0 {
 		return nil, conflict("%s is empty, but its cluster was already made; %s", addresses[empty[0]], genesis.AdviceForEmptyMember(founded))
 	}
+	if options.Restore != "" && founded == "" {
+		if err := c.planRestore(ctx, options, genesis); err != nil {
+			return nil, fmt.Errorf("nothing was changed: %w", err)
+		}
+	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
 		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1)}); err != nil {
 			return nil, fmt.Errorf("init is not finished; repeat it once this is put right: %w", err)
 		}
 	}
+	if options.Restore != "" {
+		return genesis, c.finishRestore(ctx, options)
+	}
 	return genesis, nil
+}
+
+// planRestore completes a genesis with what the store has.
+func (c *Client) planRestore(ctx context.Context, options InitOptions, genesis *tampv1.Genesis) error {
+	req := &tampv1.CheckRestoreRequest{Settings: options.Settings, From: options.Restore, Takeover: options.Takeover}
+	if !options.RestoreAt.IsZero() {
+		req.AtUnixMs = options.RestoreAt.UnixMilli()
+	}
+	plan, err := direct(ctx, c, c.config.Addresses[0], tampv1.TampClient.CheckRestore, req)
+	if err != nil {
+		return err
+	}
+	genesis.RestoredFrom, genesis.Shards = plan.GetRestoredFrom(), uint32(len(plan.GetShards()))
+	if options.Shards != 0 && options.Shards != genesis.Shards {
+		return conflict("the old cluster has %d shards, so the new one cannot have %d", genesis.Shards, options.Shards)
+	}
+	if options.Confirm != nil {
+		return options.Confirm(plan)
+	}
+	return nil
+}
+
+// finishRestore repeats the takeover until every shard has had a leader for it.
+func (c *Client) finishRestore(ctx context.Context, options InitOptions) error {
+	for {
+		report, err := c.Takeover(ctx, options.Takeover, options.Waiting)
+		if err != nil {
+			return fmt.Errorf("the restore is not finished; repeat it once this is put right: %w", err)
+		}
+		if len(report.GetUnreached()) == 0 {
+			return nil
+		}
+		sleep(ctx, tick)
+	}
 }
 
 // hasRun reports whether a member's view shows that a shard has begun, which it does only once init has reached every member.
 // An empty node asks the others too, so it refuses even if none of them shows that yet.
 func hasRun(state *tampv1.NodeStatus) bool {
-	var born uint64
-	if state.GetGenesis().GetRestoredFrom() != "" {
-		born = 1 // The backup is the first entry.
-	}
 	return state.GetReady() || state.GetPlacement().GetVersion() > 0 ||
-		slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetAppliedIndex() > born })
+		slices.ContainsFunc(state.GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetAppliedIndex() > 0 })
 }
 
 func conflict(format string, args ...any) error {
@@ -121,7 +168,10 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 	genesis := &tampv1.Genesis{
 		ClusterId: randomID(), Incarnation: uint32(randomID()), IncarnationPerShard: true, Level: wire.ReleaseLevel,
 		Shards: cmp.Or(o.Shards, defaultShards(uint32(n))), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
-		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials,
+		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials, AcceptDataLoss: o.Takeover.GetAcceptDataLoss(),
+	}
+	if !o.RestoreAt.IsZero() {
+		genesis.RestoredFrom = strings.TrimSuffix(o.Restore, "latest") + fmt.Sprint("at-", o.RestoreAt.UnixMilli())
 	}
 	for i, address := range addresses {
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprintf("n%d", i+1), Address: address})
@@ -140,7 +190,8 @@ func differs(wanted, has *tampv1.Genesis) string {
 		return fmt.Sprintf("the members %v", has.GetMembers())
 	case wanted.GetShards() != has.GetShards() || wanted.GetReplicas() != has.GetReplicas():
 		return fmt.Sprintf("%d shards of %d replicas", has.GetShards(), has.GetReplicas())
-	case wanted.GetRestoredFrom() != has.GetRestoredFrom():
+	// "latest" leaves out the cluster's id.
+	case wanted.GetRestoredFrom() != has.GetRestoredFrom() && tampv1.FormatClusterID(has.Source())+"-"+wanted.GetRestoredFrom() != has.GetRestoredFrom():
 		return "its start from " + cmp.Or(has.GetRestoredFrom(), "no backup")
 	case wanted.GetKeepCredentials() != has.GetKeepCredentials():
 		return "the other choice about its backup's credentials"

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -78,10 +77,11 @@ func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 
 type configSetCmd struct {
 	settingFlags    `group:"Changes"`
-	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the newest backup. Workers follow the move by themselves."`
+	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the backups. Workers follow the move by themselves."`
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
-	AllowMissing    bool `commandLineOnly:"" help:"Change the store without looking in it. A backup that it lacks stops holding its files, for good."`
+	AllowMissing    bool `commandLineOnly:"" help:"Move though the new store lacks files or backups, and give those up."`
+	OldStoreGone    bool `commandLineOnly:"" help:"Move though the present store cannot record that. Keep it out of reach of any older copy of the cluster."`
 	connectFlags
 	jsonFlag
 }
@@ -106,20 +106,13 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 				return err
 			}
 		}
-		if c.StoreEndpoint != "" {
+		if changesStore {
 			// The cluster looks for every live file first.
 			conn.timeout = max(conn.timeout, moveTimeout)
 		}
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		settings, err := conn.Configure(ctx, change)
-		if c.StoreEndpoint != "" && client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-			// Such a refusal names its own way out, and --allow-missing would put the other cluster's files at risk.
-			if strings.Contains(err.Error(), "a copy of this cluster") {
-				return fmt.Errorf("nothing was changed: %w", err)
-			}
-			return fmt.Errorf("nothing was changed: %w\nCheck the address, or finish copying the bucket. To go ahead anyway, add --allow-missing", err)
-		}
+		settings, err := conn.ConfigureWith(ctx, change, client.MoveOptions{AllowMissing: c.AllowMissing, OldStoreGone: c.OldStoreGone})
 		if err != nil {
 			return err
 		}

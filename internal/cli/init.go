@@ -10,7 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
-	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/takeover"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -60,12 +60,11 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	defer cl.Close()
 	options, timeout := client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings}, 30*time.Second
 	if c.Restore != "" {
-		from, err := c.prepare(ctx, out, settings)
-		if err != nil {
-			return err
-		}
-		options.Restore, options.Shards, timeout = from.ID.String(), cmp.Or(c.Shards, from.Shards), time.Hour
+		options.Restore, options.Takeover, timeout = c.Restore, c.request(), time.Hour
 		options.KeepCredentials = c.OldCredentials != nil && *c.OldCredentials == "keep"
+		options.Confirm, options.Waiting = func(plan *tampv1.RestorePlan) error { return c.confirm(out, plan) }, out.sayWaiting
+	} else if c.takeoverFlags != (takeoverFlags{}) {
+		return usagef("--accept-data-loss, --moved-to, --old-store-gone and --allow-missing are for --restore")
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
@@ -83,7 +82,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	fmt.Fprintf(out.stdout, "Cluster %016x is ready: %s, %s.\nTo use it: export TAMP_CLUSTER=%s\n",
 		genesis.ClusterId, plural(len(nodes), "node"), plural(int(genesis.Shards), "shard"), printable(cluster))
 	if c.Restore != "" {
-		fmt.Fprintln(out.stdout, "Deleting and retention are paused in every table. Have writers replay from their sequences, then: tamp resume --all --deleting; tamp resume --all --retention")
+		fmt.Fprintln(out.stdout, afterTakeover)
 	}
 	return nil
 }
@@ -103,33 +102,21 @@ func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) err
 }
 
 type restoreFlags struct {
-	Restore        string  `placeholder:"BACKUP" commandLineOnly:"" help:"Start from this backup: an id, or \"latest\". It gives the shards, and the settings that you leave out."`
-	AllowMissing   bool    `commandLineOnly:"" help:"Restore even if the store lacks files that the backup names, or its cluster has moved to another."`
-	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the backup has credentials. With keep, those that the store records as revoked since are revoked again."`
+	Restore        string  `placeholder:"FROM" commandLineOnly:"" help:"Go on from a lost cluster: \"latest\" for the last state that the store has, or a backup's id. It gives the shards, and the settings that you leave out."`
+	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the lost cluster had credentials. With keep, those that were revoked stay so."`
+	takeoverFlags
 }
 
-// prepare checks the backup and says what it holds.
-func (f restoreFlags) prepare(ctx context.Context, out *console, settings *tampv1.Settings) (backup.Info, error) {
-	if settings.GetStore() == nil {
-		return backup.Info{}, usagef("--restore needs --store-endpoint, to find the backup")
+// confirm says what the restore would start from.
+func (f restoreFlags) confirm(out *console, plan *tampv1.RestorePlan) error {
+	fmt.Fprintf(out.stdout, "Found %s, with %s.\n", printable(plan.RestoredFrom), plural(int(plan.Tables), "table"))
+	printTakeover(out, plan.Shards)
+	switch {
+	case !f.AcceptDataLoss:
+		return takeover.ErrNoConsent
+	case len(plan.Credentials) > 0 && f.OldCredentials == nil:
+		return fmt.Errorf("these credentials were valid: %s\nTo keep them, add --old-credentials keep. To end them all, add --old-credentials revoke, and create new ones",
+			strings.Join(plan.Credentials, ", "))
 	}
-	vault, err := backup.Open(settings)
-	if err != nil {
-		return backup.Info{}, err
-	}
-	defer vault.Close()
-	in, survey, err := surveyBackup(ctx, backups{Vault: vault}, f.Restore)
-	if err != nil {
-		return in, fmt.Errorf("nothing was changed: %w", err)
-	}
-	printSurvey(out, in, survey)
-	if err := missingFiles(survey); err != nil && !f.AllowMissing {
-		return in, fmt.Errorf("nothing was changed: %w\nPut them back, choose another backup, or add --allow-missing", err)
-	}
-	if len(survey.Credentials) > 0 && f.OldCredentials == nil {
-		return in, fmt.Errorf("nothing was changed: these credentials were valid when the backup was made: %s\n"+
-			"To keep those that have not been revoked since, add --old-credentials keep. To end them all, add --old-credentials revoke, and create new ones",
-			strings.Join(survey.Credentials, ", "))
-	}
-	return in, nil
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/server/overview"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type nodeCmd struct {
@@ -17,10 +18,9 @@ type nodeCmd struct {
 }
 
 type overrideCmd struct {
-	Address        string        `arg:"" name:"addr" help:"A member that is recovering."`
-	AcceptDataLoss bool          `commandLineOnly:"" help:"Go ahead. Without this, only say what would happen."`
-	SkipStoreCheck bool          `commandLineOnly:"" help:"Go ahead even if the surviving disks name files that the store lacks, or are older than a backup."`
-	Timeout        time.Duration `default:"1h" help:"How long to wait for the node, which first lists the store."`
+	Address string `arg:"" name:"addr" help:"A member that is recovering."`
+	takeoverFlags
+	Timeout time.Duration `default:"1h" help:"How long to wait for the node, which reads the store's history and looks for every file."`
 	accessFlags
 }
 
@@ -46,17 +46,14 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 			"If there is no other way, add --accept-data-loss",
 			c.Address, recovery)
 	}
-	override := cl.Override
-	if c.SkipStoreCheck {
-		override = cl.OverrideUnchecked
-	}
-	if _, err := override(ctx, c.Address); err != nil {
+	req := &tampv1.OverrideRequest{MovedTo: c.MovedTo, OldStoreGone: c.OldStoreGone, AllowMissing: c.AllowMissing}
+	if _, err := cl.OverrideWith(ctx, c.Address, req); err != nil {
 		return err
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
-	fmt.Fprintln(out.stdout, `Deleting and retention will be paused in every table of its shards. Check them with "tamp verify", then: tamp resume --all --deleting; tamp resume --all --retention`)
+	fmt.Fprintln(out.stdout, afterTakeover)
 	if c.Credential != "" {
-		fmt.Fprintln(out.stdout, `Credentials will be suspended. Revocations come back from the store, if there is one. Check "tamp credential list", then: tamp credential resume --all`)
+		fmt.Fprintln(out.stdout, `Credentials are suspended. Revocations hold if there is a store; otherwise repeat them. Check "tamp credential list", then: tamp credential resume --all`)
 	}
 	return nil
 }

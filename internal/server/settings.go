@@ -7,19 +7,31 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Shard 0's leader offers the cluster record to every shard this often. A shard that has it logs nothing.
-const copySettingsEvery = 3 * time.Second
+const (
+	// Shard 0's leader offers the cluster record to every shard this often. A shard that has it logs nothing.
+	copySettingsEvery = 3 * time.Second
+	// It lowers a fence that it has seen for so many rounds, since the node that was moving the store may have died.
+	fenceRounds = 6
+)
 
 // copySettings brings up to date the shards that missed a change of the settings, because they were down, or the
 // node that made it died, or an override took it from them. It runs where shard 0 leads, until ctx ends.
 func copySettings(ctx context.Context, shard hosted, log *slog.Logger) {
+	var fence, rounds uint64
 	step := func(ctx context.Context) (time.Duration, error) {
 		var record *wire.ClusterRecord
 		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { record = c.Cluster() }); err != nil {
 			return 0, err
+		}
+		if now := record.GetSettings().GetStoreFence(); now != fence {
+			fence, rounds = now, 0
+		}
+		if rounds++; rounds > fenceRounds && cluster.Fenced(record.GetSettings()) {
+			return copySettingsEvery, shard.service.Operator().LowerFence(ctx, fence)
 		}
 		_, err := shard.service.CopyClusterRecord(ctx, record)
 		return copySettingsEvery, err

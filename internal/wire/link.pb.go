@@ -42,6 +42,8 @@ type LinkHeader struct {
 	Writer string `protobuf:"bytes,9,opt,name=writer,proto3" json:"writer,omitempty"`
 	// The clock by which runs age, at the last entry. It dates the others.
 	AgeMs int64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// How often the writer's shard 0 writes a link, even when idle.
+	BeatMs uint64 `protobuf:"varint,240,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`
 	// With no parent: the head that it took the place of, if any. The log between the two is not in the store.
 	Previous      string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -144,6 +146,13 @@ func (x *LinkHeader) GetWriter() string {
 func (x *LinkHeader) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *LinkHeader) GetBeatMs() uint64 {
+	if x != nil {
+		return x.BeatMs
 	}
 	return 0
 }
@@ -283,7 +292,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xb0\x02\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xca\x02\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -298,7 +307,8 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"sealed_for\x18\b \x01(\v2\x0e.tamp.v1.StoreR\tsealedFor\x12\x16\n" +
 	"\x06writer\x18\t \x01(\tR\x06writer\x12\x15\n" +
 	"\x06age_ms\x18\n" +
-	" \x01(\x03R\x05ageMs\x12\x1a\n" +
+	" \x01(\x03R\x05ageMs\x12\x18\n" +
+	"\abeat_ms\x18\xf0\x01 \x01(\x04R\x06beatMs\x12\x1a\n" +
 	"\bprevious\x18\v \x01(\tR\bprevious\"e\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +

@@ -51,6 +51,13 @@ func (m *LinkHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeatMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeatMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Previous) > 0 {
 		i -= len(m.Previous)
 		copy(dAtA[i:], m.Previous)
@@ -298,6 +305,9 @@ func (m *LinkHeader) SizeVT() (n int) {
 	l = len(m.Previous)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BeatMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -669,6 +679,25 @@ func (m *LinkHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Previous = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeatMs", wireType)
+			}
+			m.BeatMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeatMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -112,6 +112,7 @@ type Command struct {
 	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
+	//	*Command_Recovery
 	//	*Command_Backup
 	//	*Command_Divergence
 	//	*Command_Chain
@@ -332,6 +333,15 @@ func (x *Command) GetReincarnate() *Reincarnate {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Reincarnate); ok {
 			return x.Reincarnate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecovery() *RecoveryStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Recovery); ok {
+			return x.Recovery
 		}
 	}
 	return nil
@@ -569,8 +579,13 @@ type Command_Collected struct {
 }
 
 type Command_Reincarnate struct {
-	// From a restore or an override.
+	// From an override.
 	Reincarnate *Reincarnate `protobuf:"bytes,13,opt,name=reincarnate,proto3,oneof"`
+}
+
+type Command_Recovery struct {
+	// From a takeover or a move.
+	Recovery *RecoveryStep `protobuf:"bytes,240,opt,name=recovery,proto3,oneof"`
 }
 
 type Command_Backup struct {
@@ -685,6 +700,8 @@ func (*Command_Condemn) isCommand_Op() {}
 func (*Command_Collected) isCommand_Op() {}
 
 func (*Command_Reincarnate) isCommand_Op() {}
+
+func (*Command_Recovery) isCommand_Op() {}
 
 func (*Command_Backup) isCommand_Op() {}
 
@@ -857,70 +874,6 @@ func (x *Reincarnate) GetSuspendCredentials() bool {
 	return false
 }
 
-// What holds for the whole cluster. Shard 0 decides it, and the other shards keep copies.
-type ClusterRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Orders the records. It rises with each change, and does not go back in an override.
-	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// What may be logged and stored. A shard takes the higher of its own and a copy's, whatever their versions.
-	Level uint32 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
-	// Unset in a record that only raises the level.
-	Settings      *v1.Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClusterRecord) Reset() {
-	*x = ClusterRecord{}
-	mi := &file_internal_wire_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClusterRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClusterRecord) ProtoMessage() {}
-
-func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
-func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ClusterRecord) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *ClusterRecord) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
-func (x *ClusterRecord) GetSettings() *v1.Settings {
-	if x != nil {
-		return x.Settings
-	}
-	return nil
-}
-
 // The result of comparing the replicas' digests.
 type Divergence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -934,7 +887,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +899,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[5]
+	mi := &file_internal_wire_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +912,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Divergence) GetMembers() []uint64 {
@@ -987,7 +940,7 @@ type RecordLives struct {
 
 func (x *RecordLives) Reset() {
 	*x = RecordLives{}
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +952,7 @@ func (x *RecordLives) String() string {
 func (*RecordLives) ProtoMessage() {}
 
 func (x *RecordLives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[6]
+	mi := &file_internal_wire_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +965,7 @@ func (x *RecordLives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLives.ProtoReflect.Descriptor instead.
 func (*RecordLives) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordLives) GetLives() []uint64 {
@@ -1032,7 +985,7 @@ type TableRevision struct {
 
 func (x *TableRevision) Reset() {
 	*x = TableRevision{}
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +997,7 @@ func (x *TableRevision) String() string {
 func (*TableRevision) ProtoMessage() {}
 
 func (x *TableRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_log_proto_msgTypes[7]
+	mi := &file_internal_wire_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1010,7 @@ func (x *TableRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRevision.ProtoReflect.Descriptor instead.
 func (*TableRevision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableRevision) GetTable() uint64 {
@@ -1078,11 +1031,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xdb\x0f\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x93\x10\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1105,7 +1058,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
-	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x12/\n" +
+	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
+	"\brecovery\x18\xf0\x01 \x01(\v2\x17.tamp.wire.RecoveryStepH\x00R\brecovery\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
@@ -1139,11 +1093,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"`\n" +
 	"\vReincarnate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12/\n" +
-	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\"t\n" +
-	"\rClusterRecord\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\x12-\n" +
-	"\bsettings\x18\x03 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsJ\x04\b\x04\x10\x05\"F\n" +
+	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\"F\n" +
 	"\n" +
 	"Divergence\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +
@@ -1168,28 +1118,28 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
 	(*Collected)(nil),                  // 2: tamp.wire.Collected
 	(*Reincarnate)(nil),                // 3: tamp.wire.Reincarnate
-	(*ClusterRecord)(nil),              // 4: tamp.wire.ClusterRecord
-	(*Divergence)(nil),                 // 5: tamp.wire.Divergence
-	(*RecordLives)(nil),                // 6: tamp.wire.RecordLives
-	(*TableRevision)(nil),              // 7: tamp.wire.TableRevision
-	(*v1.RenewRequest)(nil),            // 8: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 9: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 10: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 11: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 12: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 13: tamp.v1.TakeBlockRequest
-	(*Claim)(nil),                      // 14: tamp.wire.Claim
-	(*Grant)(nil),                      // 15: tamp.wire.Grant
-	(*Expire)(nil),                     // 16: tamp.wire.Expire
-	(*Narrow)(nil),                     // 17: tamp.wire.Narrow
-	(*MergeStep)(nil),                  // 18: tamp.wire.MergeStep
-	(*Condemn)(nil),                    // 19: tamp.wire.Condemn
+	(*Divergence)(nil),                 // 4: tamp.wire.Divergence
+	(*RecordLives)(nil),                // 5: tamp.wire.RecordLives
+	(*TableRevision)(nil),              // 6: tamp.wire.TableRevision
+	(*v1.RenewRequest)(nil),            // 7: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 8: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 9: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 10: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 11: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 12: tamp.v1.TakeBlockRequest
+	(*Claim)(nil),                      // 13: tamp.wire.Claim
+	(*Grant)(nil),                      // 14: tamp.wire.Grant
+	(*Expire)(nil),                     // 15: tamp.wire.Expire
+	(*Narrow)(nil),                     // 16: tamp.wire.Narrow
+	(*MergeStep)(nil),                  // 17: tamp.wire.MergeStep
+	(*Condemn)(nil),                    // 18: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 19: tamp.wire.RecoveryStep
 	(*BackupStep)(nil),                 // 20: tamp.wire.BackupStep
 	(*ChainStep)(nil),                  // 21: tamp.wire.ChainStep
 	(*v1.CreateCredentialRequest)(nil), // 22: tamp.v1.CreateCredentialRequest
@@ -1200,49 +1150,49 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.DropTableRequest)(nil),        // 27: tamp.v1.DropTableRequest
 	(*v1.CancelJobRequest)(nil),        // 28: tamp.v1.CancelJobRequest
 	(*v1.ConfigureRequest)(nil),        // 29: tamp.v1.ConfigureRequest
-	(*v1.Placement)(nil),               // 30: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 31: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 32: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 33: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 34: tamp.v1.SubmitJobRequest
-	(*v1.Settings)(nil),                // 35: tamp.v1.Settings
+	(*ClusterRecord)(nil),              // 30: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 31: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 32: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 33: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 34: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 35: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
-	7,  // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
-	8,  // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	9,  // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	10, // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	11, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	12, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	13, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	14, // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	15, // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	16, // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	17, // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	6,  // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	18, // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	19, // 14: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	6,  // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
+	7,  // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	8,  // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	9,  // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	10, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	11, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	12, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	13, // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	14, // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	15, // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	16, // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	5,  // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	17, // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	18, // 14: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
 	2,  // 15: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	3,  // 16: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	20, // 17: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	5,  // 18: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	21, // 19: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	22, // 20: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	23, // 21: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	24, // 22: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	25, // 23: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	26, // 24: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	27, // 25: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	28, // 26: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	29, // 27: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	4,  // 28: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	30, // 29: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	31, // 30: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	32, // 31: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	33, // 32: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	34, // 33: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	35, // 34: tamp.wire.ClusterRecord.settings:type_name -> tamp.v1.Settings
+	19, // 17: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	20, // 18: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 19: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	21, // 20: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	22, // 21: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	23, // 22: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	24, // 23: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	25, // 24: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	26, // 25: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	27, // 26: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	28, // 27: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	29, // 28: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	30, // 29: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	31, // 30: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	32, // 31: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	33, // 32: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	34, // 33: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	35, // 34: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
@@ -1260,6 +1210,8 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_import_proto_init()
 	file_internal_wire_job_proto_init()
 	file_internal_wire_lease_proto_init()
+	file_internal_wire_record_proto_init()
+	file_internal_wire_recovery_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
@@ -1277,6 +1229,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
+		(*Command_Recovery)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
 		(*Command_Chain)(nil),
@@ -1302,7 +1255,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

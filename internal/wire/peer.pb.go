@@ -521,8 +521,9 @@ type Outcome struct {
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
 	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// With a refusal's dropped_id: the shard still remembers a drop of this very name.
-	NameDropped   bool   `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
-	Chain         *Chain `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
+	NameDropped   bool      `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
+	Chain         *Chain    `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
+	Recovery      *Recovery `protobuf:"bytes,240,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,11 +691,18 @@ func (x *Outcome) GetChain() *Chain {
 	return nil
 }
 
+func (x *Outcome) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -736,7 +744,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xb1\x05\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xe3\x05\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -761,7 +769,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtful\x12\"\n" +
 	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDropped\x12'\n" +
-	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chainB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chain\x120\n" +
+	"\brecovery\x18\xf0\x01 \x01(\v2\x13.tamp.wire.RecoveryR\brecoveryB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -793,6 +802,7 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Placement)(nil),  // 13: tamp.v1.Placement
 	(*BackupHold)(nil),    // 14: tamp.wire.BackupHold
 	(*Chain)(nil),         // 15: tamp.wire.Chain
+	(*Recovery)(nil),      // 16: tamp.wire.Recovery
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -809,11 +819,12 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
 	14, // 12: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
 	15, // 13: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 14: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -824,6 +835,8 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_chain_proto_init()
 	file_internal_wire_log_proto_init()
+	file_internal_wire_record_proto_init()
+	file_internal_wire_recovery_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

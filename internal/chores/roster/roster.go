@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/chores/takeover"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -29,6 +30,7 @@ type Store interface {
 	collector.Store
 	backup.Store
 	shipper.Store
+	takeover.Store
 }
 
 // Chores returns the chores of one replica of a shard. They call open for every use of the store, and never close one.
@@ -38,41 +40,62 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 		return backup.NewVault(store, settings), err
 	}
 	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
-	cfg.FilesAreThere = func(ctx context.Context) error { return collector.FilesAreThere(ctx, env, shard, openForCollector) }
+	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
+	cfg.FilesAreThere = func(ctx context.Context) error { return operator.FilesAreThere(ctx, shard) }
+	notCopied := cfg.MayClaim
+	cfg.MayClaim = func(ctx context.Context) error {
+		if notCopied != nil {
+			if err := notCopied(ctx); err != nil {
+				return err
+			}
+		}
+		return operator.StoreIsNotLeft(ctx, shard)
+	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
-	return slices.Concat(ship.Chores(), collector.Chores(env, shard, ship, openForCollector, log), backup.Chores(env, genesis, id, shard, openVault, log))
+	return slices.Concat(ship.Chores(), []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log), backup.Chores(env, genesis, id, shard, openVault, log))
 }
 
-// A Connection is a node's one client of the store, so that all its shards share connections, keys and pacing.
+// A node keeps clients of so many stores. It uses more than one only around a move.
+const maxOpenStores = 4
+
+// A Connection is a node's one client of each store, so that all its shards share connections, keys and pacing.
 type Connection struct {
-	mu     sync.Mutex
-	config *tampv1.Store
-	store  *s3store.Store
+	mu sync.Mutex
+	// The last used comes first.
+	open []openStore
 }
 
-// Open returns the client, which it replaces if the settings have changed. The keys are those of the environment.
+type openStore struct {
+	config *tampv1.Store
+	*s3store.Store
+}
+
+// Open returns the client for some settings. The keys are those of the environment.
 func (c *Connection) Open(config *tampv1.Store) (*s3store.Store, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.store != nil && proto.Equal(config, c.config) {
-		return c.store, nil
+	i := slices.IndexFunc(c.open, func(s openStore) bool { return proto.Equal(config, s.config) })
+	if i < 0 {
+		store, err := s3store.Open(config)
+		if err != nil {
+			return nil, err
+		}
+		if len(c.open) == maxOpenStores {
+			c.open[maxOpenStores-1].Close()
+			c.open = c.open[:maxOpenStores-1]
+		}
+		i, c.open = len(c.open), append(c.open, openStore{config, store})
 	}
-	store, err := s3store.Open(config)
-	if err != nil {
-		return nil, err
-	}
-	if c.store != nil {
-		c.store.Close()
-	}
-	c.config, c.store = config, store
-	return store, nil
+	used := c.open[i]
+	c.open = slices.Insert(slices.Delete(c.open, i, i+1), 0, used)
+	return used.Store, nil
 }
 
 // Close ends idle connections.
 func (c *Connection) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.store != nil {
-		c.store.Close()
+	for _, s := range c.open {
+		s.Close()
 	}
 }

@@ -94,6 +94,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 
 // header adds what a link says of the phase. That is the one at the cut, since any change of it ends the tenure.
 func (*Shipper) header(c *catalog.Catalog, h *wire.LinkHeader) {
+	h.BeatMs = min(c.Settings().GetShipEveryMs(), uint64(beat.Milliseconds()))
 	if c.Chain().GetStage() == chainstate.Sealed {
 		h.SealedFor = c.Settings().GetStore()
 	}

@@ -108,6 +108,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 }
 
 func (c *Catalog) endEntry() {
+	c.followMove()
 	c.tidy()
 	c.slabPool.Sweep()
 	if c.backups.opening != 0 {

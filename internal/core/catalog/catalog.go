@@ -101,6 +101,7 @@ type Catalog struct {
 	activity       uint64    // See Activity.
 	cut            *wire.Cut // The link that the last entry named, if any.
 
+	adoptions  uint64 // See Adoptions.
 	entries    uint64 // Applied by this process.
 	followed   followed
 	observer   Observer

@@ -72,6 +72,7 @@ func (c *Catalog) linkNamed(cut *wire.Cut) {
 
 func (c *Catalog) linkSettled(link *wire.Settled) {
 	c.tagsAtSettle(link.GetName(), link.GetCount())
+	c.recovered()
 }
 
 // enterPhase puts the shard in a phase that is neither Lost nor Halted.

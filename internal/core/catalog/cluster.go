@@ -56,15 +56,14 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		panic(fmt.Sprintf("the log rises to level %d, and this release knows only level %d: upgrade this node", next.Level, wire.Level))
 	}
 	if next.Settings != c.Settings() {
-		if !next.Settings.GetStore().SameObjects(c.Settings().GetStore()) {
-			c.endUploads()
-			c.chain = c.chain.In(c.chain.GetId(), c.chain.GetStore())
-		}
 		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
 			c.keepPromise()
 		}
 		c.epoch++
 	}
-	c.cluster = next
+	old := c.Settings().GetStore()
+	if c.cluster = next; !old.SameObjects(next.Settings.GetStore()) {
+		c.leaveStore(old)
+	}
 	return &wire.Outcome{Cluster: c.Cluster()}
 }

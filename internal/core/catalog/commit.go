@@ -22,6 +22,8 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return invalid("a pin has nothing to commit")
 	case result.Rare.GetFault() != "":
 		return invalid("%s", result.Rare.GetFault())
+	case result.Runs != "" && c.Fenced():
+		return c.endLate(l, fencedReason)
 	}
 	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
 	if in := (folder{result.Root, result.Table}); in.table != 0 && in != l.table.folder {

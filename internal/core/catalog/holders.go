@@ -46,11 +46,5 @@ func (c *Catalog) endUploads() {
 	}
 }
 
-// storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
-// may have been restored from a copy of it.
-func (c *Catalog) storeMayHaveMoved() bool {
-	return c.chain.GetStore() != nil || len(c.incarnations) > 1
-}
-
 // Files returns the number of the table's live files.
 func (t *tableState) Files() uint64 { return t.size.files }

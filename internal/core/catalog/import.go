@@ -43,6 +43,9 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {
 		return c.judgeUndo(req)
 	}
+	if c.Fenced() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fencedReason)
+	}
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
 	t := c.byName[req.GetTable()]
 	switch {

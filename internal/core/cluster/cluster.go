@@ -44,8 +44,12 @@ func ChangesSettings(changes *tampv1.Settings) bool {
 // Configure returns the record after an operator's request, or else a refusal. It is for the shard that decides, which
 // has lost its history so many times.
 func (r Record) Configure(changes *tampv1.Settings, losses int) (Record, *wire.Outcome) {
+	if isFenceStep(changes) {
+		return r.stepFence(changes.GetStoreFence(), losses), nil
+	}
 	next := proto.CloneOf(r.Settings)
 	proto.Merge(next, changes)
+	next.StoreFence, next.StoreMove = r.Settings.GetStoreFence(), cmp.Or(changes.GetStoreMove(), r.Settings.GetStoreMove())
 	next.Blocked = cmp.Or(changes.GetBlocked(), r.Settings.GetBlocked()) // Merging would join the lists.
 	// Every stored path rests on these. The endpoint may move.
 	if next.GetRoot() != r.Settings.GetRoot() || next.GetStore().GetBucket() != r.Settings.GetStore().GetBucket() ||
@@ -61,8 +65,13 @@ func (r Record) Configure(changes *tampv1.Settings, losses int) (Record, *wire.O
 	case seen != revision:
 		return r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"the settings are at revision %d, not %d: look at them again, and repeat the change if it is still wanted", revision, seen)
+	case changes.GetStoreFence() != 0 && changes.GetStoreFence() != next.StoreFence:
+		return r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "files may have been committed since the new store was checked: stop the writers, and repeat the move")
 	default:
 		next.Revision++
+		if changes.GetStoreFence() != 0 {
+			next.StoreFence++
+		}
 		r = r.with(next, losses)
 	}
 	return r, nil

@@ -54,6 +54,9 @@ func (d *Dispatcher) noWrites() string {
 	if refusal := d.catalog.RefuseWrite(); refusal != nil {
 		return refusal.GetRefusal().GetReason()
 	}
+	if d.catalog.Fenced() {
+		return "the store is being moved" // A result could only be late.
+	}
 	if d.catalog.Chain().GetFull() {
 		return "the store is full, and what room deleting makes is needed for the shard's log"
 	}

@@ -211,6 +211,7 @@ type machine struct{ *Shard }
 
 func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
+	defer m.followAdoption(m.catalog.Adoptions())
 	if m.leader != nil {
 		m.leader.applyNext()
 		m.outbox.Applied(m.now, data, m.catalog, true)

@@ -144,7 +144,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	if c.Client, err = root.Dial(client.Config{Addresses: c.Addresses()}); err != nil {
 		return err
 	}
-	if c.Genesis, err = c.Client.Init(ctx, client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings, Restore: c.config.Restore}); err != nil {
+	options := client.InitOptions{Shards: c.config.Shards, Replicas: c.config.Replicas, Settings: c.Settings}
+	if options.Restore = c.config.Restore; options.Restore != "" {
+		options.Takeover = &tampv1.TakeoverRequest{AcceptDataLoss: true}
+	}
+	if c.Genesis, err = c.Client.Init(ctx, options); err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {

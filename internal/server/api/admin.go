@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -114,7 +114,10 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 	if err := checkStore(req.GetGenesis().GetSettings().GetStore()); err != nil {
 		return nil, err
 	}
-	if err := s.node.InitFrom(req.Genesis, req.Id, backup.Seed(ctx, req.Genesis)); err != nil {
+	if err := takeover.CheckGenesis(req.GetGenesis()); err != nil {
+		return nil, statusOfProcedure(ctx, err)
+	}
+	if err := s.node.Init(req.Genesis, req.Id); err != nil {
 		return nil, statusOfFault(err)
 	}
 	return s.node.Status(), nil

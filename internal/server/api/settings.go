@@ -18,7 +18,10 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	if value := wire.TrialField(req.GetSettings()); wire.Level > wire.ReleaseLevel && value != 0 {
 		return s.configureTrial(ctx, value)
 	}
-	change := &wire.Command{Op: &wire.Command_Configure{Configure: req}}
+	if req.Settings != nil {
+		req.Settings.StoreFence, req.Settings.StoreMove = 0, nil
+	}
+	change := &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: req.Settings}}}
 	if _, err := s.route(change); err != nil {
 		return nil, err
 	}
@@ -27,6 +30,10 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 	proto.Merge(store, req.GetSettings().GetStore())
 	if err := checkStore(store); err != nil {
 		return nil, err
+	}
+	if req.GetSettings().GetStore().GetEndpoint() != "" {
+		settings, err := s.Operator().Move(ctx, req)
+		return settings, statusOfProcedure(ctx, err)
 	}
 	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})

@@ -279,6 +279,10 @@ type Settings struct {
 	BackupsKept uint32 `protobuf:"varint,51,opt,name=backups_kept,json=backupsKept,proto3" json:"backups_kept,omitempty"`
 	// How often a shard that has changed saves its log to the store. Default 5 s.
 	ShipEveryMs uint64 `protobuf:"varint,200,opt,name=ship_every_ms,json=shipEveryMs,proto3" json:"ship_every_ms,omitempty"`
+	// While it is odd, a move of the store is being checked, and results with files are late. Configure ignores any that is given.
+	StoreFence uint64 `protobuf:"varint,240,opt,name=store_fence,json=storeFence,proto3" json:"store_fence,omitempty"`
+	// Configure sets it, and ignores any that is given.
+	StoreMove *StoreMove `protobuf:"bytes,241,opt,name=store_move,json=storeMove,proto3" json:"store_move,omitempty"`
 	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -399,9 +403,86 @@ func (x *Settings) GetShipEveryMs() uint64 {
 	return 0
 }
 
+func (x *Settings) GetStoreFence() uint64 {
+	if x != nil {
+		return x.StoreFence
+	}
+	return 0
+}
+
+func (x *Settings) GetStoreMove() *StoreMove {
+	if x != nil {
+		return x.StoreMove
+	}
+	return nil
+}
+
 func (x *Settings) GetBalancerPaused() bool {
 	if x != nil && x.BalancerPaused != nil {
 		return *x.BalancerPaused
+	}
+	return false
+}
+
+// The latest change of the store's endpoint.
+type StoreMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the settings that it made.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// As in ConfigureRequest.
+	OldStoreGone  bool `protobuf:"varint,2,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
+	AllowMissing  bool `protobuf:"varint,3,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMove) Reset() {
+	*x = StoreMove{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMove) ProtoMessage() {}
+
+func (x *StoreMove) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMove.ProtoReflect.Descriptor instead.
+func (*StoreMove) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreMove) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StoreMove) GetOldStoreGone() bool {
+	if x != nil {
+		return x.OldStoreGone
+	}
+	return false
+}
+
+func (x *StoreMove) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
 	}
 	return false
 }
@@ -415,7 +496,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +508,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +521,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildList) GetBuilds() []string {
@@ -462,11 +543,13 @@ type Genesis struct {
 	// Replicas of each shard: 1, 3 or 5.
 	Replicas uint32    `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	// The id of the backup that the cluster starts from, if any. It is in the store and under the root of
-	// the settings, and has as many shards.
+	// The state that the cluster starts from, if any, as CheckRestore names it. It is in the store and under the root of
+	// the settings, and has as many shards. The cluster serves once Takeover has loaded it.
 	RestoredFrom string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
-	// Leaves the backup's credentials valid. Otherwise all are revoked, since some may have been after it was made.
+	// Leaves that state's credentials valid, but for those revoked since. Otherwise all are revoked.
 	KeepCredentials bool `protobuf:"varint,51,opt,name=keep_credentials,json=keepCredentials,proto3" json:"keep_credentials,omitempty"`
+	// A restore needs this, since it takes the store from the cluster that has used it.
+	AcceptDataLoss bool `protobuf:"varint,240,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Each shard adds its number to the first incarnation, and so has a folder of its own in the store. Without this,
 	// each shard's sweep for orphans must list the others' objects too.
 	IncarnationPerShard bool `protobuf:"varint,100,opt,name=incarnation_per_shard,json=incarnationPerShard,proto3" json:"incarnation_per_shard,omitempty"`
@@ -478,7 +561,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +573,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +586,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -558,6 +641,13 @@ func (x *Genesis) GetRestoredFrom() string {
 func (x *Genesis) GetKeepCredentials() bool {
 	if x != nil {
 		return x.KeepCredentials
+	}
+	return false
+}
+
+func (x *Genesis) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
 	}
 	return false
 }
@@ -676,7 +766,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +778,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +791,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1135,7 +1225,7 @@ type ReadyWork struct {
 
 func (x *ReadyWork) Reset() {
 	*x = ReadyWork{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1237,7 @@ func (x *ReadyWork) String() string {
 func (*ReadyWork) ProtoMessage() {}
 
 func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1250,7 @@ func (x *ReadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
 func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadyWork) GetFormat() string {
@@ -1195,7 +1285,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1297,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1310,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetNumber() uint64 {
@@ -1309,7 +1399,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1411,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1424,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1603,7 +1693,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1705,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1718,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resource) GetName() string {
@@ -1676,7 +1766,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1778,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1791,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1769,7 +1859,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1871,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1884,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -1845,7 +1935,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1947,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1960,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1918,7 +2008,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2020,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2033,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Worker) GetName() string {
@@ -2029,7 +2119,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2131,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2144,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -2082,7 +2172,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2184,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2197,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2171,7 +2261,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2273,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2286,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2364,7 +2454,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2466,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2479,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2446,7 +2536,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xfa\x03\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xd0\x04\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2460,11 +2550,19 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12&\n" +
 	"\x0fbackup_every_ms\x182 \x01(\x04R\rbackupEveryMs\x12!\n" +
 	"\fbackups_kept\x183 \x01(\rR\vbackupsKept\x12#\n" +
-	"\rship_every_ms\x18\xc8\x01 \x01(\x04R\vshipEveryMs\x12-\n" +
+	"\rship_every_ms\x18\xc8\x01 \x01(\x04R\vshipEveryMs\x12 \n" +
+	"\vstore_fence\x18\xf0\x01 \x01(\x04R\n" +
+	"storeFence\x122\n" +
+	"\n" +
+	"store_move\x18\xf1\x01 \x01(\v2\x12.tamp.v1.StoreMoveR\tstoreMove\x12-\n" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
-	"\x10_balancer_pausedJ\x04\bd\x10g\"#\n" +
+	"\x10_balancer_pausedJ\x04\bd\x10g\"r\n" +
+	"\tStoreMove\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
+	"\x0eold_store_gone\x18\x02 \x01(\bR\foldStoreGone\x12#\n" +
+	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\"#\n" +
 	"\tBuildList\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xf2\x02\n" +
+	"\x06builds\x18\x01 \x03(\tR\x06builds\"\x9d\x03\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -2474,7 +2572,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\rR\breplicas\x12-\n" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
-	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
+	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x12)\n" +
+	"\x10accept_data_loss\x18\xf0\x01 \x01(\bR\x0eacceptDataLoss\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
 	"\x05level\x18e \x01(\rR\x05level\"\xcc\x10\n" +
 	"\vShardStatus\x12\x14\n" +
@@ -2710,80 +2809,82 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
 	(*Store)(nil),          // 2: tamp.v1.Store
 	(*Settings)(nil),       // 3: tamp.v1.Settings
-	(*BuildList)(nil),      // 4: tamp.v1.BuildList
-	(*Genesis)(nil),        // 5: tamp.v1.Genesis
-	(*ShardStatus)(nil),    // 6: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),      // 7: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),     // 8: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 10: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
-	(*Backlog)(nil),        // 12: tamp.v1.Backlog
-	(*Histogram)(nil),      // 13: tamp.v1.Histogram
-	(*Worker)(nil),         // 14: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 16: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
-	(*Member)(nil),         // 19: tamp.v1.Member
-	(*ChainStatus)(nil),    // 20: tamp.v1.ChainStatus
-	(*Credential)(nil),     // 21: tamp.v1.Credential
-	(*History)(nil),        // 22: tamp.v1.History
-	(*BalancerStatus)(nil), // 23: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 24: tamp.v1.Placement
-	(*Table)(nil),          // 25: tamp.v1.Table
+	(*StoreMove)(nil),      // 4: tamp.v1.StoreMove
+	(*BuildList)(nil),      // 5: tamp.v1.BuildList
+	(*Genesis)(nil),        // 6: tamp.v1.Genesis
+	(*ShardStatus)(nil),    // 7: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),      // 8: tamp.v1.ReadyWork
+	(*Checkpoint)(nil),     // 9: tamp.v1.Checkpoint
+	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 11: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
+	(*Backlog)(nil),        // 13: tamp.v1.Backlog
+	(*Histogram)(nil),      // 14: tamp.v1.Histogram
+	(*Worker)(nil),         // 15: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 16: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 17: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 18: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
+	(*Member)(nil),         // 20: tamp.v1.Member
+	(*ChainStatus)(nil),    // 21: tamp.v1.ChainStatus
+	(*Credential)(nil),     // 22: tamp.v1.Credential
+	(*History)(nil),        // 23: tamp.v1.History
+	(*BalancerStatus)(nil), // 24: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 25: tamp.v1.Placement
+	(*Table)(nil),          // 26: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
-	4,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
-	19, // 2: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	3,  // 3: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0,  // 4: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	20, // 5: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
-	7,  // 6: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	8,  // 7: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	5,  // 8: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	21, // 9: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 10: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	6,  // 11: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	22, // 12: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	11, // 13: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 14: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	23, // 15: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	24, // 16: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 17: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	14, // 18: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	25, // 19: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	13, // 20: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	13, // 21: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	13, // 22: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	15, // 23: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	12, // 24: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	25, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	5,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	24, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	6,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	6,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	25, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	22, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	23, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	9,  // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
+	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
+	20, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	0,  // 5: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	21, // 6: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	9,  // 8: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
+	6,  // 9: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	22, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 11: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 12: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	23, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 14: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 15: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	24, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	25, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 18: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	15, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	26, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 25: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	26, // 26: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 27: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 28: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 29: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 30: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	25, // 31: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 32: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 33: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 34: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	26, // 35: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	23, // 36: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 37: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	24, // 38: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 39: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2804,7 +2905,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

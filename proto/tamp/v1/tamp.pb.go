@@ -2253,8 +2253,12 @@ func (x *FinishUpgradeResponse) GetLevel() uint32 {
 }
 
 type ConfigureRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// With a new endpoint: give up the files and backups that it lacks. Otherwise such a move is refused.
+	AllowMissing bool `protobuf:"varint,240,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// With a new endpoint: move though the present store cannot record that. It is told later, if it comes back.
+	OldStoreGone  bool `protobuf:"varint,241,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2296,12 +2300,28 @@ func (x *ConfigureRequest) GetSettings() *Settings {
 	return nil
 }
 
+func (x *ConfigureRequest) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
+}
+
+func (x *ConfigureRequest) GetOldStoreGone() bool {
+	if x != nil {
+		return x.OldStoreGone
+	}
+	return false
+}
+
+// The fields are those of the TakeoverRequest that follows the override.
 type OverrideRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Go on even if the surviving disks name files that the store lacks, are older than a backup, or cannot be compared with the store.
-	SkipStoreCheck bool `protobuf:"varint,1,opt,name=skip_store_check,json=skipStoreCheck,proto3" json:"skip_store_check,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MovedTo       string                 `protobuf:"bytes,2,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	OldStoreGone  bool                   `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
+	AllowMissing  bool                   `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OverrideRequest) Reset() {
@@ -2334,9 +2354,23 @@ func (*OverrideRequest) Descriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *OverrideRequest) GetSkipStoreCheck() bool {
+func (x *OverrideRequest) GetMovedTo() string {
 	if x != nil {
-		return x.SkipStoreCheck
+		return x.MovedTo
+	}
+	return ""
+}
+
+func (x *OverrideRequest) GetOldStoreGone() bool {
+	if x != nil {
+		return x.OldStoreGone
+	}
+	return false
+}
+
+func (x *OverrideRequest) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
 	}
 	return false
 }
@@ -2479,7 +2513,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2644,11 +2678,15 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"\x16\n" +
 	"\x14FinishUpgradeRequest\"-\n" +
 	"\x15FinishUpgradeResponse\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"G\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\x94\x01\n" +
 	"\x10ConfigureRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettingsJ\x04\bd\x10e\";\n" +
-	"\x0fOverrideRequest\x12(\n" +
-	"\x10skip_store_check\x18\x01 \x01(\bR\x0eskipStoreCheck\"\x9a\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12$\n" +
+	"\rallow_missing\x18\xf0\x01 \x01(\bR\fallowMissing\x12%\n" +
+	"\x0eold_store_gone\x18\xf1\x01 \x01(\bR\foldStoreGoneJ\x04\bd\x10e\"}\n" +
+	"\x0fOverrideRequest\x12\x19\n" +
+	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
+	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +
+	"\rallow_missing\x18\x04 \x01(\bR\fallowMissingJ\x04\b\x01\x10\x02\"\x9a\x01\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
@@ -2663,7 +2701,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\x82\x12\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xc4\x13\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2699,7 +2737,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x12N\n" +
 	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
-	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x128\n" +
+	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x12=\n" +
+	"\bTakeover\x12\x18.tamp.v1.TakeoverRequest\x1a\x17.tamp.v1.TakeoverReport\x12B\n" +
+	"\fCheckRestore\x12\x1c.tamp.v1.CheckRestoreRequest\x1a\x14.tamp.v1.RestorePlan\x12=\n" +
+	"\n" +
+	"CheckStore\x12\x1a.tamp.v1.CheckStoreRequest\x1a\x13.tamp.v1.StoreCheck\x128\n" +
 	"\bAddNodes\x12\x18.tamp.v1.AddNodesRequest\x1a\x12.tamp.v1.Placement\x12>\n" +
 	"\vRemoveNodes\x12\x1b.tamp.v1.RemoveNodesRequest\x1a\x12.tamp.v1.Placement\x12D\n" +
 	"\rListAddresses\x12\x1d.tamp.v1.ListAddressesRequest\x1a\x14.tamp.v1.AddressList\x125\n" +
@@ -2788,18 +2830,24 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
 	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
 	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
-	(*AddNodesRequest)(nil),         // 67: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 68: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 69: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 70: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 71: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 72: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 73: tamp.v1.Credential
-	(*CredentialList)(nil),          // 74: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 75: tamp.v1.NodeStatus
-	(*Placement)(nil),               // 76: tamp.v1.Placement
-	(*AddressList)(nil),             // 77: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 78: tamp.v1.ClusterStatus
+	(*TakeoverRequest)(nil),         // 67: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 68: tamp.v1.CheckRestoreRequest
+	(*CheckStoreRequest)(nil),       // 69: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 70: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 71: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 72: tamp.v1.ListAddressesRequest
+	(*ImportResponse)(nil),          // 73: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 74: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 75: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 76: tamp.v1.Credential
+	(*CredentialList)(nil),          // 77: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 78: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 79: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 80: tamp.v1.RestorePlan
+	(*StoreCheck)(nil),              // 81: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 82: tamp.v1.Placement
+	(*AddressList)(nil),             // 83: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 84: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2869,50 +2917,56 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	33, // 64: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
 	31, // 65: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
 	34, // 66: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	67, // 67: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	68, // 68: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	69, // 69: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	35, // 70: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	36, // 71: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 72: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45, // 73: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45, // 74: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45, // 75: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46, // 76: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46, // 77: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46, // 78: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 79: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 80: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 81: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	48, // 82: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	48, // 83: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	48, // 84: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 85: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 86: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	48, // 87: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29, // 88: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	27, // 89: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	70, // 90: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	71, // 91: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	48, // 92: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	72, // 93: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	73, // 94: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	73, // 95: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	74, // 96: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 97: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	25, // 98: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	23, // 99: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
-	75, // 100: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	59, // 101: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32, // 102: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	75, // 103: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	76, // 104: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	76, // 105: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	77, // 106: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	75, // 107: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	78, // 108: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	72, // [72:109] is the sub-list for method output_type
-	35, // [35:72] is the sub-list for method input_type
+	67, // 67: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	68, // 68: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	69, // 69: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	70, // 70: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	71, // 71: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	72, // 72: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	35, // 73: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	36, // 74: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 75: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45, // 76: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45, // 77: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45, // 78: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46, // 79: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46, // 80: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46, // 81: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 82: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 83: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 84: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	48, // 85: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	48, // 86: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	48, // 87: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 88: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 89: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	48, // 90: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29, // 91: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	27, // 92: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	73, // 93: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	74, // 94: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	48, // 95: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	75, // 96: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	76, // 97: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	76, // 98: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	77, // 99: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 100: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	25, // 101: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	23, // 102: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
+	78, // 103: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	59, // 104: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32, // 105: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	78, // 106: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	79, // 107: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	80, // 108: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	81, // 109: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	82, // 110: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	82, // 111: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	83, // 112: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	78, // 113: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	84, // 114: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	75, // [75:115] is the sub-list for method output_type
+	35, // [35:75] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2928,6 +2982,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
+	file_proto_tamp_v1_recovery_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_BeginIngest)(nil),

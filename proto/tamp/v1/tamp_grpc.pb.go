@@ -51,6 +51,9 @@ const (
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
+	Tamp_Takeover_FullMethodName         = "/tamp.v1.Tamp/Takeover"
+	Tamp_CheckRestore_FullMethodName     = "/tamp.v1.Tamp/CheckRestore"
+	Tamp_CheckStore_FullMethodName       = "/tamp.v1.Tamp/CheckStore"
 	Tamp_AddNodes_FullMethodName         = "/tamp.v1.Tamp/AddNodes"
 	Tamp_RemoveNodes_FullMethodName      = "/tamp.v1.Tamp/RemoveNodes"
 	Tamp_ListAddresses_FullMethodName    = "/tamp.v1.Tamp/ListAddresses"
@@ -113,8 +116,15 @@ type TampClient interface {
 	// Puts into force the level of the release that every member now runs. No member can go back afterwards.
 	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*FinishUpgradeResponse, error)
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
-	// so credentials are suspended.
+	// so credentials are suspended. With a store, a takeover follows.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// Makes the cluster go on from the store's history, after a restore or an override, on copied data folders, or when another
+	// copy has used the store. It is refused while another cluster writes there. Repeating it is safe.
+	Takeover(ctx context.Context, in *TakeoverRequest, opts ...grpc.CallOption) (*TakeoverReport, error)
+	// Asked of an empty node, it says what a restore would start from, or why it would fail. It changes nothing.
+	CheckRestore(ctx context.Context, in *CheckRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
+	// Looks in a store for the files and backups of one shard, as a move there does.
+	CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
 	// It also keeps a member that is leaving. Status shows the moves.
 	AddNodes(ctx context.Context, in *AddNodesRequest, opts ...grpc.CallOption) (*Placement, error)
@@ -485,6 +495,36 @@ func (c *tampClient) Override(ctx context.Context, in *OverrideRequest, opts ...
 	return out, nil
 }
 
+func (c *tampClient) Takeover(ctx context.Context, in *TakeoverRequest, opts ...grpc.CallOption) (*TakeoverReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TakeoverReport)
+	err := c.cc.Invoke(ctx, Tamp_Takeover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) CheckRestore(ctx context.Context, in *CheckRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestorePlan)
+	err := c.cc.Invoke(ctx, Tamp_CheckRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreCheck)
+	err := c.cc.Invoke(ctx, Tamp_CheckStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) AddNodes(ctx context.Context, in *AddNodesRequest, opts ...grpc.CallOption) (*Placement, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Placement)
@@ -590,8 +630,15 @@ type TampServer interface {
 	// Puts into force the level of the release that every member now runs. No member can go back afterwards.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*FinishUpgradeResponse, error)
 	// Makes a recovering node go on without the members it waits for. Acknowledged changes may be lost,
-	// so credentials are suspended.
+	// so credentials are suspended. With a store, a takeover follows.
 	Override(context.Context, *OverrideRequest) (*NodeStatus, error)
+	// Makes the cluster go on from the store's history, after a restore or an override, on copied data folders, or when another
+	// copy has used the store. It is refused while another cluster writes there. Repeating it is safe.
+	Takeover(context.Context, *TakeoverRequest) (*TakeoverReport, error)
+	// Asked of an empty node, it says what a restore would start from, or why it would fail. It changes nothing.
+	CheckRestore(context.Context, *CheckRestoreRequest) (*RestorePlan, error)
+	// Looks in a store for the files and backups of one shard, as a move there does.
+	CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
 	// It also keeps a member that is leaving. Status shows the moves.
 	AddNodes(context.Context, *AddNodesRequest) (*Placement, error)
@@ -707,6 +754,15 @@ func (UnimplementedTampServer) FinishUpgrade(context.Context, *FinishUpgradeRequ
 }
 func (UnimplementedTampServer) Override(context.Context, *OverrideRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Override not implemented")
+}
+func (UnimplementedTampServer) Takeover(context.Context, *TakeoverRequest) (*TakeoverReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Takeover not implemented")
+}
+func (UnimplementedTampServer) CheckRestore(context.Context, *CheckRestoreRequest) (*RestorePlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckRestore not implemented")
+}
+func (UnimplementedTampServer) CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckStore not implemented")
 }
 func (UnimplementedTampServer) AddNodes(context.Context, *AddNodesRequest) (*Placement, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddNodes not implemented")
@@ -1288,6 +1344,60 @@ func _Tamp_Override_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_Takeover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TakeoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).Takeover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_Takeover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).Takeover(ctx, req.(*TakeoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_CheckRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CheckRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CheckRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CheckRestore(ctx, req.(*CheckRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_CheckStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CheckStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CheckStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CheckStore(ctx, req.(*CheckStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_AddNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddNodesRequest)
 	if err := dec(in); err != nil {
@@ -1496,6 +1606,18 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Override",
 			Handler:    _Tamp_Override_Handler,
+		},
+		{
+			MethodName: "Takeover",
+			Handler:    _Tamp_Takeover_Handler,
+		},
+		{
+			MethodName: "CheckRestore",
+			Handler:    _Tamp_CheckRestore_Handler,
+		},
+		{
+			MethodName: "CheckStore",
+			Handler:    _Tamp_CheckStore_Handler,
 		},
 		{
 			MethodName: "AddNodes",

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Takeover makes the cluster go on from its store's history. See docs/recovery.md. Without the request's AcceptDataLoss it only
+// reports what it would do. It returns once every shard that has a leader is open, and meanwhile calls waiting, if that is set,
+// each time that the cluster says why one is not.
+func (c *Client) Takeover(ctx context.Context, req *tampv1.TakeoverRequest, waiting func(reason string)) (*tampv1.TakeoverReport, error) {
+	var taken []*tampv1.ShardTakeover
+	for {
+		report, err := unary(ctx, c, tampv1.TampClient.Takeover, req)
+		if err != nil {
+			return nil, err
+		}
+		if taken = slices.Concat(taken, report.GetShards()); report.GetWaiting() == "" {
+			report.Shards = taken
+			return report, nil
+		}
+		if waiting != nil {
+			waiting(report.GetWaiting())
+		}
+	}
+}
+
+// Override makes one recovering node go on without the members it waits for, and then take over the store's history.
+// Acknowledged changes may be lost. It is tried once, and may take minutes.
+func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStatus, error) {
+	return c.OverrideWith(ctx, address, &tampv1.OverrideRequest{})
+}
+
+// OverrideWith is [Client.Override] with options for its takeover.
+func (c *Client) OverrideWith(ctx context.Context, address string, req *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
+	return direct(ctx, c, address, tampv1.TampClient.Override, req)
+}
+
+// MoveOptions lift the checks of a move of the store.
+type MoveOptions struct {
+	// AllowMissing gives up the files and backups that the new store lacks.
+	AllowMissing bool
+	// OldStoreGone moves though the present store cannot record that.
+	OldStoreGone bool
+}

@@ -1,0 +1,212 @@
+package takeover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/cluster"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A move is decided by one change of the settings, which each shard then acts on by itself. A shard that found files
+// missing at that point could only wait for them, so the new store is looked at first. Files go on arriving meanwhile, so it
+// is looked at twice, the second time behind a fence that keeps them out. The change holds only if that fence still stands.
+
+type move struct {
+	Operator
+	req      *tampv1.ConfigureRequest
+	from, to place
+	settings *tampv1.Settings
+	// By shard, the versions of the tables whose files the new store has.
+	checked []map[uint64]uint64
+}
+
+// Move changes the settings, and returns once every shard has arrived in their store. After an error the move
+// may have been decided, and then goes on by itself. It is safe to repeat.
+func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
+	views, err := o.askAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.Index(views, nil); i >= 0 {
+		return nil, fmt.Errorf(`shard %d has no leader: see "tamp status"`, i)
+	}
+	seen, change := newestRecord(views).GetSettings(), proto.CloneOf(req.GetSettings())
+	if change.Revision == 0 {
+		change.Revision = seen.GetRevision()
+	}
+	to := proto.CloneOf(seen.GetStore())
+	proto.Merge(to, change.GetStore())
+	sealing := slices.ContainsFunc(views, func(v *view) bool { return v.chain.GetStage() == chainstate.Sealed })
+	switch {
+	case change.Revision != seen.GetRevision() || seen.GetStore().GetEndpoint() == "" || to.GetBucket() != seen.GetStore().GetBucket():
+		// Shard 0 refuses it, unless it repeats a change that was made.
+	case to.GetEndpoint() != seen.GetStore().GetEndpoint():
+		m := &move{Operator: o, req: req, settings: seen, checked: make([]map[uint64]uint64, len(views))}
+		if change.StoreFence, err = m.vet(ctx, views, to); err != nil {
+			if refusal, refused := errors.AsType[Refusal](err); refused {
+				err = "nothing was changed: " + refusal
+			}
+			return nil, err
+		}
+		change.StoreMove = &tampv1.StoreMove{Revision: change.Revision + 1, OldStoreGone: req.GetOldStoreGone(), AllowMissing: req.GetAllowMissing()}
+	case sealing && req.GetOldStoreGone():
+		change.StoreMove = &tampv1.StoreMove{Revision: change.Revision + 1, OldStoreGone: true, AllowMissing: seen.GetStoreMove().GetAllowMissing()}
+	}
+	record, err := o.configure(ctx, change)
+	if err != nil {
+		if change.StoreFence != 0 {
+			_ = o.LowerFence(context.WithoutCancel(ctx), change.StoreFence) // Shard 0's leader does it too, later.
+		}
+		return nil, err
+	}
+	if change.StoreMove == nil && !slices.ContainsFunc(views, isMoving) {
+		return record.GetSettings(), nil
+	}
+	return record.GetSettings(), o.finishMove(ctx)
+}
+
+func isMoving(v *view) bool {
+	return v.chain.GetStage() == chainstate.Sealed || v.chain.GetStage() == chainstate.Arriving
+}
+
+func (o Operator) finishMove(ctx context.Context) error {
+	views, err := o.askAll(ctx)
+	if err != nil {
+		return err
+	}
+	switch waiting, lost, err := o.awaitArrivals(ctx, views); {
+	case err != nil:
+		return err
+	case lost:
+		return Refusal(`the move is decided, but another copy of this cluster has got to one of the stores first: see "tamp status"`)
+	case waiting != "" || slices.Contains(views, nil):
+		return fmt.Errorf("the move is decided, and writes wait until it ends: %s", waiting)
+	}
+	return nil
+}
+
+// configure has shard 0 decide a change, and returns once every shard has it.
+func (o Operator) configure(ctx context.Context, change *tampv1.Settings) (*wire.ClusterRecord, error) {
+	decided, err := o.Cluster.Log(ctx, catalog.ClusterShard, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: change}}})
+	if err != nil {
+		return nil, err
+	}
+	shards := int(o.Genesis.GetShards())
+	return decided.GetCluster(), o.each(shards, shards, func(i int) error {
+		_, err := o.Cluster.Log(ctx, uint32(i), &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: decided.GetCluster()}})
+		return err
+	})
+}
+
+// LowerFence ends the fence of a move that did not happen.
+func (o Operator) LowerFence(ctx context.Context, raised uint64) error {
+	_, err := o.configure(ctx, &tampv1.Settings{StoreFence: raised + 1})
+	return err
+}
+
+// vet returns the count of the fence that it has raised, if any.
+func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence uint64, err error) {
+	id := m.chainID(views[0])
+	if m.from, err = m.open(m.settings.GetStore(), m.settings.GetRoot(), id); err != nil {
+		return 0, err
+	}
+	if m.to, err = m.open(to, m.settings.GetRoot(), id); err != nil {
+		return 0, err
+	}
+	for _, check := range []func(context.Context, *view) error{m.vetPhase, m.vetLeaving, m.vetArriving} {
+		if err := m.each(len(views), len(views), func(i int) error { return check(ctx, views[i]) }); err != nil {
+			return 0, err
+		}
+	}
+	if err := chain.CheckContract(ctx, m.Env, m.to.store, m.to.Root); err != nil {
+		return 0, refusef("%s cannot hold the cluster's history: %v", to.GetEndpoint(), err)
+	}
+	if m.req.GetAllowMissing() {
+		return 0, nil
+	}
+	if err := m.vetFiles(ctx); err != nil {
+		return 0, err
+	}
+	fence = cluster.RaisedFence(m.settings)
+	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
+		err = m.vetFiles(ctx)
+	}
+	if err != nil {
+		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
+	}
+	return fence, err
+}
+
+func (m *move) vetPhase(_ context.Context, v *view) error {
+	switch stage := v.chain.GetStage(); {
+	case stage == chainstate.Arriving: // It may go on, or back, from a store that will not do.
+		return nil
+	case stage == chainstate.Sealed && !m.req.GetOldStoreGone():
+		return refusef("shard %d has yet to seal the store that the last move left. If that is gone for good, add --old-store-gone", v.shard)
+	case v.chain.GetRival() == nil && (stage == chainstate.Open || stage == chainstate.Sealed):
+		return nil
+	}
+	status := &tampv1.ChainStatus{Phase: v.chain.Phase(), Rival: v.chain.GetRival(), LostShards: v.chain.GetLostShards()}
+	return refusef(`only a cluster that has its store can move it, and %s. To go on in a copy of the bucket, run "tamp takeover --moved-to"`, catalog.DescribePhase(v.shard, status))
+}
+
+// vetLeaving shows that the present store would take a seal.
+func (m *move) vetLeaving(ctx context.Context, v *view) error {
+	if m.req.GetOldStoreGone() || v.chain.GetStage() != chainstate.Open {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	_, err := m.from.OfShard(v.shard).Head(brief)
+	if err == nil {
+		err = chores.Settle(ctx, m.Cluster, v.shard)
+	}
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if now, _ := m.ask(ctx, v.shard); now != nil && now.chain.Phase() != chainstate.Open {
+		return cmp.Or(m.vetPhase(ctx, now), err)
+	}
+	return refusef("the present store must record the move, and does not take a link: %s. If it is gone for good, add --old-store-gone", reasonOf(err))
+}
+
+// vetArriving refuses a store in which the shard would lose.
+func (m *move) vetArriving(ctx context.Context, v *view) error {
+	head, err := m.to.OfShard(v.shard).Head(ctx)
+	if err != nil {
+		return m.to.cannotRead(err)
+	}
+	// The new address may lead to the same store.
+	if v, err = m.ask(ctx, v.shard); err != nil || v.owns(head) {
+		return err
+	}
+	return refusef("a copy of this cluster (%s) has used %s, and would lose its history there: choose another store", head.Link.Header.GetWriter(), m.to.location.GetEndpoint())
+}
+
+func (m *move) vetFiles(ctx context.Context) error {
+	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
+	return m.each(len(m.checked), parallelLoads, func(i int) error {
+		check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(i), Store: m.to.location, Checked: m.checked[i]})
+		switch {
+		case err != nil:
+			return err
+		case check.GetMissingFiles() > 0:
+			return refusef(advice, m.to.lack(check))
+		case len(check.GetMissingBackups()) > 0:
+			return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
+		}
+		m.checked[i] = check.GetChecked()
+		return nil
+	})
+}

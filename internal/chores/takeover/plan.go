@@ -1,0 +1,235 @@
+package takeover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// A cluster counts as stopped once it has missed two links, and this much more.
+	rivalSlack = 2 * time.Second
+	// A store that may be gone for good has this long to answer.
+	oldStorePatience = 5 * time.Second
+)
+
+// A plan is what one try of a takeover has found.
+type plan struct {
+	Operator
+	req *tampv1.TakeoverRequest
+	// The newest record, with the store in which the cluster goes on.
+	record *wire.ClusterRecord
+	target place
+	// For a restore: the state that it goes back to.
+	point point
+	// Those that need the takeover.
+	shards    []*shardPlan
+	unreached []uint32
+}
+
+type shardPlan struct {
+	*view
+	// The target's.
+	head *chain.Head
+	// The store that the shard is leaving, if that is another.
+	old    *tampv1.Store
+	report *tampv1.ShardTakeover
+	// These two are as in wire.Takeover, and are set by load.
+	passedOver string
+	migrate    bool
+}
+
+func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views []*view) (p *plan, err error) {
+	p = &plan{Operator: o, req: req, record: proto.CloneOf(newestRecord(views))}
+	first := slices.IndexFunc(views, func(v *view) bool { return v != nil })
+	if first < 0 {
+		return nil, errors.New(`no shard has a leader: see "tamp status"`)
+	}
+	settings := p.record.GetSettings()
+	if to := req.GetMovedTo(); to != "" && to != settings.GetStore().GetEndpoint() {
+		settings.Store.Endpoint = to
+		p.record.Version++
+	}
+	if p.target, err = o.open(settings.GetStore(), settings.GetRoot(), o.chainID(views[first])); err != nil {
+		return nil, err
+	}
+	if p.point, err = parsePoint(o.Genesis.GetRestoredFrom()); err != nil {
+		return nil, err
+	}
+	found := make([]*shardPlan, len(views))
+	err = o.each(len(views), len(views), func(i int) (err error) {
+		if views[i] != nil {
+			found[i], err = p.planShard(ctx, views[i])
+		}
+		return err
+	})
+	for i, s := range found {
+		if views[i] == nil {
+			p.unreached = append(p.unreached, uint32(i))
+		} else if s != nil {
+			p.shards = append(p.shards, s)
+		}
+	}
+	if err == nil && len(p.shards) > 0 && !slices.ContainsFunc(p.shards, (*shardPlan).isInTrouble) && p.shards[0].old != nil {
+		err = Refusal(`the cluster has its store, so it needs no takeover. To move it, run "tamp config set --store-endpoint"`)
+	}
+	return p, err
+}
+
+func (s *shardPlan) isInTrouble() bool { return s.chain.Phase() != chainstate.Open }
+
+// planShard returns nil if the shard needs no takeover.
+func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
+	if v.chain.GetStage() == chainstate.Migrating {
+		return nil, nil
+	}
+	head, err := p.target.OfShard(v.shard).Head(ctx)
+	if err != nil {
+		return nil, p.target.cannotRead(err)
+	}
+	s := &shardPlan{view: v, head: head, report: &tampv1.ShardTakeover{Shard: v.shard}}
+	if present := cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore()); !present.SameObjects(p.target.location) {
+		s.old = present
+	}
+	if stage := v.chain.GetStage(); s.old == nil && v.chain.GetRival() == nil && (stage == chainstate.Open || stage == chainstate.Arriving) {
+		// The shard may have written the head since it was asked.
+		if s.view, err = p.ask(ctx, v.shard); err != nil {
+			return nil, err
+		}
+		stuck := stage == chainstate.Arriving && p.req.GetAllowMissing() && !v.recovery.GetMissingAllowed()
+		rolledBack := stage == chainstate.Open && string(head.Link.Name) < v.chain.GetSettledName()
+		if s.owns(head) && !stuck && !rolledBack {
+			return nil, nil
+		}
+	}
+	return s, p.refuseLeftStore(ctx, s)
+}
+
+func (v *view) owns(head *chain.Head) bool {
+	return head.Link.Name == "" || v.chain.Owns(string(head.Link.Name))
+}
+
+// refuseLeftStore never follows a seal by itself: the keys at hand may not be meant for the store that it names.
+func (p *plan) refuseLeftStore(ctx context.Context, s *shardPlan) error {
+	to, err := p.target.leftFor(ctx, s.shard, s.head)
+	switch {
+	case err != nil:
+		return p.target.cannotRead(err)
+	case to == "" || to == p.target.location.GetEndpoint() || p.req.GetOldStoreGone():
+		return nil
+	}
+	return refusef("the cluster has moved from %s to another store, %s, which has its later changes. Add --moved-to with that store's address. "+
+		"If it is lost, or only a rehearsal moved there, add --old-store-gone, and repeat each export and revocation that was made since the move",
+		p.target.location.GetEndpoint(), to)
+}
+
+// refuseRival waits until the heads are too old to be those of a cluster that runs. Its shard 0 writes links even when idle.
+func (p *plan) refuseRival(ctx context.Context) error {
+	var watched []uint32
+	for _, s := range p.shards {
+		if !s.owns(s.head) || s.chain.GetStage() == chainstate.Copy || s.chain.GetStage() == chainstate.AwaitingTakeover {
+			watched = append(watched, s.shard)
+		}
+	}
+	if len(watched) > 0 && slices.Contains(p.unreached, 0) {
+		watched = slices.Insert(watched, 0, 0)
+	}
+	if len(watched) == 0 || p.Unwatched {
+		return nil
+	}
+	return p.each(len(watched), len(watched), func(i int) error { return p.watch(ctx, watched[i]) })
+}
+
+func (p *plan) watch(ctx context.Context, shard uint32) error {
+	folder := p.target.OfShard(shard)
+	before, err := folder.Head(ctx)
+	if err != nil || before.Link.Name == "" {
+		return cannotReadIf(p.target, err)
+	}
+	now, err := p.target.store.Now(ctx, folder.Prefix())
+	if err != nil {
+		return p.target.cannotRead(err)
+	}
+	header := before.Link.Header
+	quiet := 2*time.Duration(header.GetBeatMs())*time.Millisecond + rivalSlack
+	if !p.Env.Sleep(ctx, min(quiet, quiet-now.Sub(time.UnixMilli(header.GetTimeMs())))) {
+		return ctx.Err()
+	}
+	after, err := folder.Head(ctx)
+	if err != nil || after.Link.Name == before.Link.Name {
+		return cannotReadIf(p.target, err)
+	}
+	return refusef(`another cluster is still running on this store: %s has just written to it. Stop that cluster first. For a rehearsal beside it, use "tamp clone"`,
+		after.Link.Header.GetWriter())
+}
+
+func cannotReadIf(p place, err error) error {
+	if err != nil {
+		return p.cannotRead(err)
+	}
+	return nil
+}
+
+// load returns the state that a shard is to adopt, or nil if it keeps its own.
+func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error) {
+	from, state, head := p.target, (*catalog.Catalog)(nil), s.head
+	var err error
+	if !s.owns(head) {
+		if state, head, err = from.OfShard(s.shard).LoadHead(ctx, catalog.Load); err != nil {
+			return nil, from.cannotRead(err)
+		}
+		if head.Link.Name < s.head.Link.Name {
+			s.passedOver = string(s.head.Link.Name)
+		}
+	}
+	// The cluster may have stopped between its seal and its arrival. The new store then has at most a copy of earlier links.
+	if sealed, seal := p.loadSeal(ctx, s); sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
+		state, head = sealed, seal
+	}
+	if s.owns(head) {
+		state = nil
+	}
+	s.report.Head, s.report.Writer, s.report.HeadUnixMs = string(head.Link.Name), head.Link.Header.GetWriter(), head.Link.Header.GetTimeMs()
+	s.report.Faults = nil
+	for _, fault := range head.Faults {
+		s.report.Faults = append(s.report.Faults, fault.Error())
+	}
+	if s.recovery.GetRestoring() && (state != nil || s.chain.LastNamed() == "") {
+		state, err = p.goBack(ctx, s, state)
+	}
+	s.report.Adopts = state != nil
+	return state, err
+}
+
+// loadSeal returns the last state of the store that a shard is leaving, if that answers and ends with a seal which the shard lacks.
+func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (*catalog.Catalog, *chain.Head) {
+	if s.old == nil {
+		return nil, nil
+	}
+	old, err := p.open(s.old, p.target.Root, p.target.ID)
+	if err != nil {
+		return nil, nil
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	if head, err := old.OfShard(s.shard).Head(brief); err != nil || !head.Link.Seal() || s.owns(head) {
+		return nil, nil
+	}
+	state, head, _ := old.OfShard(s.shard).LoadHead(ctx, catalog.Load) // The state is nil after an error.
+	return state, head
+}
+
+// reasonOf leaves out what gRPC puts before the reason of a refusal.
+func reasonOf(err error) string { return status.Convert(err).Message() }

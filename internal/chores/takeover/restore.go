@@ -1,0 +1,212 @@
+package takeover
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A restore is a takeover by a cluster that was born empty. Its genesis names the chain, and the point in it.
+
+const latest = "latest"
+
+// A point is a state in a chain: that of a backup, or of a time, or else the head's.
+type point struct {
+	chain  uint64
+	backup *backup.ID
+	atMs   int64
+}
+
+func (p point) String() string {
+	switch {
+	case p.backup != nil:
+		return p.backup.String()
+	case p.atMs != 0:
+		return fmt.Sprintf("%016x-at-%d", p.chain, p.atMs)
+	}
+	return fmt.Sprintf("%016x-%s", p.chain, latest)
+}
+
+// parsePoint is the reverse of String. The empty text is the zero point.
+func parsePoint(text string) (p point, err error) {
+	hex, rest, _ := strings.Cut(text, "-")
+	p.chain, _ = strconv.ParseUint(hex, 16, 64)
+	p.atMs, _ = strconv.ParseInt(strings.TrimPrefix(rest, "at-"), 10, 64)
+	if text == "" || p.String() == text {
+		return p, nil
+	}
+	id, err := backup.ParseID(text)
+	if err != nil {
+		return p, refusef(`%v, or "latest"`, err)
+	}
+	return point{chain: id.Cluster, backup: &id}, nil
+}
+
+// CheckGenesis refuses the genesis of a restore that could not be done, or lacks its operator's consent.
+func CheckGenesis(genesis *tampv1.Genesis) error {
+	p, err := parsePoint(genesis.GetRestoredFrom())
+	switch {
+	case err != nil || genesis.GetRestoredFrom() == "":
+		return err
+	case genesis.GetSettings().GetStore().GetEndpoint() == "":
+		return Refusal("a restore needs the store's address, to find the cluster's history")
+	case p.chain == genesis.GetClusterId():
+		return Refusal("a restored cluster needs a new id")
+	case !genesis.GetAcceptDataLoss() || genesis.GetLevel() < wire.BaseLevel:
+		return ErrNoConsent
+	}
+	return nil
+}
+
+// ErrNoConsent refuses a restore that nobody has accepted.
+const ErrNoConsent = Refusal(`a restore takes the store from the cluster that has used it, which can then no longer serve. ` +
+	`If that cluster is gone for good, add --accept-data-loss. For a rehearsal or a copy, use "tamp clone"`)
+
+// CheckRestore finds what a restore would go on from, and refuses one that would fail. It only reads.
+func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequest) (*tampv1.RestorePlan, error) {
+	settings := catalog.New(0, 0, req.GetSettings()).Settings()
+	from, shards, err := o.findPoint(ctx, req, settings)
+	if err != nil {
+		return nil, err
+	}
+	o.Genesis, o.Cluster = &tampv1.Genesis{Shards: shards, Settings: settings, RestoredFrom: from.String()}, nil
+	views := make([]*view, shards)
+	for i := range views {
+		views[i] = &view{uint32(i), chainstate.State{}.Enter(chainstate.AwaitingTakeover), &wire.ClusterRecord{Settings: settings}, &wire.Recovery{Restoring: true}}
+	}
+	p, err := o.plan(ctx, req.GetTakeover(), views)
+	if err == nil && req.GetTakeover().GetAcceptDataLoss() {
+		err = p.refuseRival(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	found := &tampv1.RestorePlan{RestoredFrom: from.String()}
+	var adding sync.Mutex
+	err = p.check(ctx, func(c *catalog.Catalog) {
+		adding.Lock()
+		defer adding.Unlock()
+		for t := range c.TablesAfter(0) {
+			if !t.Dropped() {
+				found.Tables++
+			}
+		}
+		for _, credential := range c.Credentials().GetCredentials() {
+			if !credential.Revoked && c.Shard() == catalog.CredentialShard {
+				found.Credentials = append(found.Credentials, credential.Name)
+			}
+		}
+	})
+	for _, s := range p.shards {
+		found.Shards = append(found.Shards, s.report)
+	}
+	return found, err
+}
+
+// findPoint says which chain a request means, and how many shards that has.
+func (o Operator) findPoint(ctx context.Context, req *tampv1.CheckRestoreRequest, settings *tampv1.Settings) (from point, shards uint32, err error) {
+	if settings.GetStore().GetEndpoint() == "" {
+		return from, 0, Refusal("a restore needs the store's address, to find the cluster's history")
+	}
+	at, err := o.open(settings.GetStore(), settings.GetRoot(), 0)
+	if err != nil {
+		return from, 0, err
+	}
+	vault := backup.NewVault(at.store, settings)
+	if req.GetFrom() == latest {
+		from, err = at.onlyChain(ctx, vault)
+	} else {
+		from, err = parsePoint(req.GetFrom())
+	}
+	switch {
+	case err != nil:
+		return from, 0, err
+	case from.backup != nil && req.GetAtUnixMs() != 0:
+		return from, 0, refusef("the backup %s has its own time: give either that or --at", from.backup)
+	case from.backup != nil:
+		in, err := vault.FindComplete(ctx, *from.backup)
+		if err != nil {
+			return from, 0, Refusal(err.Error())
+		}
+		return from, in.Shards, nil
+	case req.GetAtUnixMs() != 0:
+		from.atMs = req.GetAtUnixMs()
+	}
+	at.ID = from.chain
+	head, err := at.Head(ctx)
+	if err != nil {
+		return from, 0, at.cannotRead(err)
+	}
+	if head.Link.Name == "" {
+		return from, 0, at.noHistory(0)
+	}
+	return from, head.Link.Header.GetShards(), nil
+}
+
+// onlyChain returns the head of the root's one chain. With none, it returns an earlier release's newest backup.
+func (p place) onlyChain(ctx context.Context, vault *backup.Vault) (point, error) {
+	ids, err := chain.IDs(ctx, p.store, p.Root)
+	switch {
+	case err != nil:
+		return point{}, p.cannotRead(err)
+	case len(ids) == 1:
+		return point{chain: ids[0]}, nil
+	case len(ids) > 1:
+		var choices []string
+		for _, id := range slices.Clip(ids[:min(len(ids), 10)]) {
+			choices = append(choices, point{chain: id}.String())
+		}
+		return point{}, refusef("several clusters have used the root %q, so say which: %s", p.Root, strings.Join(choices, ", "))
+	}
+	in, err := vault.Latest(ctx, nil)
+	if err != nil {
+		return point{}, Refusal(err.Error())
+	}
+	return point{chain: in.ID.Cluster, backup: &in.ID}, nil
+}
+
+func (p place) noHistory(shard uint32) error {
+	return refusef("%s has no whole history of shard %d under %s: check --store-endpoint, --bucket and --root, or finish copying the bucket",
+		p.location.GetEndpoint(), shard, p.OfShard(shard).Prefix())
+}
+
+// goBack returns the state from which a restored shard starts, given the head's.
+func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) (*catalog.Catalog, error) {
+	var past *catalog.Catalog
+	var err error
+	switch vault := backup.NewVault(p.target.store, p.record.GetSettings()); {
+	case p.point.backup != nil:
+		var in backup.Info
+		if in, err = vault.FindComplete(ctx, *p.point.backup); err == nil {
+			past, err = vault.Load(ctx, in, s.shard)
+		}
+	case head == nil:
+		return nil, p.target.noHistory(s.shard)
+	case p.point.atMs != 0:
+		past, err = p.target.OfShard(s.shard).LoadAt(ctx, p.point.atMs, catalog.Load)
+	default:
+		return head, nil
+	}
+	switch {
+	case err != nil:
+	case head == nil: // The backup is an earlier release's, and starts the chain.
+		s.migrate = true
+		return past, nil
+	default:
+		err = head.Rewind(past)
+	}
+	if err != nil {
+		return nil, refusef("shard %d cannot go back to %s: %v", s.shard, p.point, err)
+	}
+	return head, nil
+}

@@ -1,0 +1,248 @@
+package takeover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// An adopted state is logged in pieces of this size.
+	pieceBytes = 512 << 10
+	// A link that was on its way when the head was read beats a takeover, which then starts again.
+	tries = 3
+)
+
+// Takeover makes each shard that needs it go on from the store's head, or from its own log if that includes the head.
+// Without the request's consent it changes nothing, and reports what it would do. It is safe to repeat.
+func (o Operator) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*tampv1.TakeoverReport, error) {
+	if o.Genesis.GetSettings().GetStore().GetEndpoint() == "" {
+		return nil, Refusal("the cluster has no store, and so no history there to take over")
+	}
+	report := &tampv1.TakeoverReport{}
+	for range tries {
+		views, err := o.askAll(ctx)
+		if err != nil {
+			return nil, err
+		}
+		p, err := o.plan(ctx, req, views)
+		if err != nil {
+			return nil, err
+		}
+		report.Unreached = p.unreached
+		if err := p.run(ctx, report); err != nil || !req.GetAcceptDataLoss() {
+			return report, err
+		}
+		if lost, err := p.await(ctx, report); err != nil || !lost {
+			return report, err
+		}
+	}
+	return nil, Refusal("another cluster goes on writing to the store, and has won it back: stop that cluster, and repeat this")
+}
+
+// BeforeOverride refuses an override that no takeover could follow, or that would overrule a cluster which still runs.
+// The catalogs are those that the recovering shards would go on from.
+func (o Operator) BeforeOverride(ctx context.Context, req *tampv1.TakeoverRequest, survivors []Survivor) error {
+	if o.Genesis.GetSettings().GetStore().GetEndpoint() == "" {
+		return nil
+	}
+	views, err := o.askAll(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range survivors {
+		views[s.shard] = s.view
+	}
+	p, err := o.plan(ctx, req, views)
+	if err != nil {
+		return err
+	}
+	return p.refuseRival(ctx)
+}
+
+// A Survivor is what BeforeOverride needs of a catalog.
+type Survivor struct{ *view }
+
+// SurvivorOf returns that, as the override will leave it.
+func SurvivorOf(c *catalog.Catalog) Survivor {
+	return Survivor{&view{c.Shard(), c.Chain().Enter(chainstate.AwaitingTakeover), c.Cluster(), c.Recovery()}}
+}
+
+func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
+	if err := p.refuseRival(ctx); err != nil {
+		return err
+	}
+	// A restore has been checked before init, and has nothing to lose.
+	if !p.req.GetAcceptDataLoss() || slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return !s.recovery.GetRestoring() }) {
+		if err := p.check(ctx, nil); err != nil {
+			return err
+		}
+	}
+	if p.req.GetAcceptDataLoss() {
+		// All stop first, so that no two of a cluster's shards serve from different sides of one takeover.
+		err := p.each(len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
+		if err == nil {
+			err = p.each(len(p.shards), parallelLoads, func(i int) error { return p.take(ctx, p.shards[i]) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range p.shards {
+		report.Shards = slices.DeleteFunc(report.Shards, func(old *tampv1.ShardTakeover) bool { return old.Shard == s.shard })
+		report.Shards = append(report.Shards, s.report)
+	}
+	return nil
+}
+
+// check refuses a store that lacks files of the states from which the shards would go on. It shows visit those that it loads.
+func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
+	return p.each(len(p.shards), parallelLoads, func(i int) error {
+		s := p.shards[i]
+		state, err := p.load(ctx, s)
+		switch {
+		case err != nil:
+			return err
+		case state == nil:
+			s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location})
+		default:
+			if s.report.Files, err = p.target.checkFiles(ctx, imagesOf(state)); visit != nil {
+				visit(state)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		s.report.Files.Checked = nil
+		if files := s.report.Files; files.MissingFiles > 0 && !p.req.GetAllowMissing() {
+			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
+		}
+		return nil
+	})
+}
+
+func (p *plan) halt(ctx context.Context, s *shardPlan) (err error) {
+	if s.chain.GetStage() != chainstate.AwaitingTakeover {
+		step := &wire.ChainStep{Tenure: s.chain.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.AwaitingTakeover}}
+		s.chain, err = chores.LogChain(ctx, p.Cluster, s.shard, step)
+	}
+	return err
+}
+
+func (p *plan) take(ctx context.Context, s *shardPlan) error {
+	state, err := p.load(ctx, s)
+	if err != nil {
+		return err
+	}
+	pieces := &pieceWriter{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
+	take := &wire.Takeover{Chain: p.target.ID, Record: p.record, AllowMissing: p.req.GetAllowMissing(), PassedOver: s.passedOver, Migrate: s.migrate}
+	if state != nil {
+		if _, err := state.Freeze().WriteTo(pieces); err != nil {
+			return err
+		}
+		if err := pieces.flush(); err != nil {
+			return err
+		}
+		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
+	}
+	if s.recovery.GetRestoring() {
+		take.Settings, take.Credentials = proto.CloneOf(p.Genesis.GetSettings()), wire.Takeover_CREDENTIALS_REVOKE
+		if p.Genesis.GetKeepCredentials() {
+			take.Credentials = wire.Takeover_CREDENTIALS_KEEP
+		}
+	}
+	return pieces.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Take{Take: take}})
+}
+
+// A pieceWriter logs what is written to it.
+type pieceWriter struct {
+	ctx      context.Context //nolint:containedctx // It lasts for one call.
+	plan     *plan
+	shard    *shardPlan
+	takeover uint64
+	logged   uint32
+	rest     []byte
+}
+
+var _ io.Writer = (*pieceWriter)(nil)
+
+func (w *pieceWriter) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, pieceBytes) {
+		if w.rest = append(w.rest, part...); len(w.rest) >= pieceBytes {
+			if err := w.flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+func (w *pieceWriter) flush() error {
+	piece := &wire.AdoptedPiece{Index: w.logged, Data: w.rest}
+	w.logged, w.rest = w.logged+1, nil
+	return w.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Piece{Piece: piece}})
+}
+
+func (w *pieceWriter) log(step *wire.RecoveryStep) error {
+	step.Tenure, step.Takeover = w.shard.chain.GetTenure(), w.takeover
+	_, err := w.plan.step(w.ctx, w.shard.shard, step)
+	return err
+}
+
+// await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.
+func (p *plan) await(ctx context.Context, report *tampv1.TakeoverReport) (lost bool, err error) {
+	views, err := p.askAll(ctx)
+	if err != nil {
+		return false, err
+	}
+	waiting, lost, err := p.awaitArrivals(ctx, views)
+	report.Waiting = waiting
+	return lost, err
+}
+
+var errLost = errors.New("a shard has lost")
+
+// awaitArrivals returns why some shard is not open yet, or "" once all that have a view are.
+func (o Operator) awaitArrivals(ctx context.Context, views []*view) (waiting string, lost bool, err error) {
+	reasons := make([]string, len(views))
+	err = o.each(len(views), len(views), func(i int) error {
+		for v := views[i]; v != nil; {
+			switch phase := v.chain.Phase(); {
+			case phase == chainstate.Lost:
+				return errLost
+			case reasons[i] != "" || !slices.Contains([]tampv1.ChainPhase{chainstate.Sealed, chainstate.Arriving, chainstate.Halted}, phase):
+				return nil
+			case phase == chainstate.Halted: // It has yet to hear that its sibling has won.
+				if !o.Env.Sleep(ctx, pollEvery) {
+					return ctx.Err()
+				}
+			default:
+				if err := chores.Settle(ctx, o.Cluster, v.shard); err != nil {
+					reasons[i] = reasonOf(err)
+				}
+			}
+			var err error
+			if v, err = o.ask(ctx, v.shard); err != nil {
+				return err
+			}
+			if v.chain.Phase() == chainstate.Open {
+				reasons[i] = ""
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errLost) {
+		return "", true, nil
+	}
+	return cmp.Or(reasons...), false, err
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// takeoverFlags are those of each command that ends in a takeover.
+type takeoverFlags struct {
+	AcceptDataLoss bool   `commandLineOnly:"" help:"Go ahead, though what never reached the store may be lost, and any other cluster on it stops. Without this, only say what would happen."`
+	MovedTo        string `commandLineOnly:"" placeholder:"URL" help:"Go on in the store at this address, to which the cluster has moved or the bucket was copied."`
+	OldStoreGone   bool   `commandLineOnly:"" help:"Go on in a store that the cluster has left, since the one that it went to is gone."`
+	AllowMissing   bool   `commandLineOnly:"" help:"Give up the files that the store lacks."`
+}
+
+func (f takeoverFlags) request() *tampv1.TakeoverRequest {
+	return &tampv1.TakeoverRequest{AcceptDataLoss: f.AcceptDataLoss, MovedTo: f.MovedTo, OldStoreGone: f.OldStoreGone, AllowMissing: f.AllowMissing}
+}
+
+const afterTakeover = `Deleting and retention are paused. Have writers replay from their sequences, and run "tamp verify". Then: tamp resume --all --deleting; tamp resume --all --retention`
+
+type takeoverCmd struct {
+	takeoverFlags
+	Timeout time.Duration `default:"1h" help:"How long to wait for the cluster, which reads its history and looks for every file."`
+	clusterFlag
+}
+
+func (*takeoverCmd) Help() string {
+	return "Use it when the data folders are copies, another copy of the cluster has used the store, or the store has lost files. " +
+		"Stop every other copy first. Repeating it is safe."
+}
+
+func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
+	cl, nodes, err := c.dial(nil)
+	if err != nil {
+		return err
+	}
+	defer cl.Close()
+	if _, err := findMember(ctx, cl, nodes); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	report, err := cl.Takeover(ctx, c.request(), out.sayWaiting)
+	if err != nil {
+		return err
+	}
+	printTakeover(out, report.Shards)
+	switch adopts := slices.ContainsFunc(report.Shards, (*tampv1.ShardTakeover).GetAdopts); {
+	case len(report.Shards) == 0:
+		fmt.Fprintln(out.stdout, "No shard that has a leader needs a takeover.")
+	case !c.AcceptDataLoss:
+		return errors.New("nothing was changed. A takeover ends every lease, and stops any other copy of the cluster. " +
+			"Never give a rehearsal the real store. To go ahead, add --accept-data-loss")
+	case adopts:
+		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", plural(len(report.Shards), "shard"), afterTakeover)
+		fmt.Fprintln(out.stdout, `Credentials are suspended. With the root one, check "tamp credential list", and then run: tamp credential resume --all`)
+	default:
+		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", plural(len(report.Shards), "shard"), afterTakeover)
+	}
+	if len(report.Unreached) > 0 {
+		return fmt.Errorf(`shards %v have no leader, and were left as they are: see "tamp status", and repeat this once they have`, report.Unreached)
+	}
+	return nil
+}
+
+func (out *console) sayWaiting(reason string) {
+	fmt.Fprintln(out.stderr, "Still waiting:", printableLines(reason))
+}
+
+// printTakeover says which state the shards go on from.
+func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
+	if len(shards) == 0 {
+		return
+	}
+	adopting := 0
+	var files, missing uint64
+	for _, s := range shards {
+		if s.Adopts {
+			adopting++
+		}
+		files, missing = files+s.Files.GetFiles(), missing+s.Files.GetMissingFiles()
+		for _, fault := range s.Faults {
+			fmt.Fprintln(out.stderr, "Passed over:", printable(fault))
+		}
+		for _, path := range s.Files.GetMissing() {
+			fmt.Fprintln(out.stderr, "Missing:", printable(path))
+		}
+	}
+	if newest := slices.MaxFunc(shards, func(a, b *tampv1.ShardTakeover) int { return cmp.Compare(a.HeadUnixMs, b.HeadUnixMs) }); newest.Head != "" {
+		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), printable(newest.Writer))
+	}
+	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
+}

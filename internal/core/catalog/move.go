@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/cluster"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Shard 0 decides a move by changing the store in the settings. Each shard then moves by itself, whoever else is up:
+// it stops writes, settles a seal in the store that has its chain, and arrives in the new one. Until it arrives, its
+// chain's state names the old store.
+
+// Fenced reports whether no table may gain a file, for the reason in fencedReason.
+func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
+
+const fencedReason = "the store is being moved, and the new one would lack these files"
+
+// leaveStore follows a change of the settings' store from this one.
+func (c *Catalog) leaveStore(old *tampv1.Store) {
+	c.endUploads() // Their holders upload to the old store, where nobody would find the files.
+	if c.chain.GetStore() == nil {
+		c.chain = c.chain.Leaving(old)
+	}
+	c.followMove()
+}
+
+// followMove takes the next step of a move, if one is under way. A shard that may not ship stays where it is until it may, or until a takeover.
+func (c *Catalog) followMove() {
+	stage, old := c.chain.GetStage(), c.chain.GetStore()
+	switch gone := c.Settings().GetStoreMove().GetOldStoreGone(); {
+	case old == nil:
+	case stage == chainstate.Arriving: // It has promised nothing there.
+		c.arrive()
+	case c.chain.GetRival() != nil:
+	case gone && (stage == chainstate.Open || stage == chainstate.Sealed):
+		if last := c.chain.LastNamed(); last != "" {
+			c.changeRecovery(func(r *wire.Recovery) { r.Left = &wire.LeftStore{Store: old, Link: last} })
+		}
+		c.arrive()
+	case stage == chainstate.Open:
+		c.enterPhase(chainstate.Sealed)
+	}
+}
+
+func (c *Catalog) arrive() {
+	c.setChain(c.chain.In(c.chain.GetId(), nil).Enter(chainstate.Arriving))
+	c.changeRecovery(func(r *wire.Recovery) { r.MissingAllowed = c.Settings().GetStoreMove().GetAllowMissing() })
+}
+
+func (c *Catalog) noteLeft(link string) {
+	if recovery.get(c).GetLeft().GetLink() == link {
+		c.changeRecovery(func(r *wire.Recovery) { r.Left = nil })
+	}
+}
+
+// storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
+// may have been restored from a copy of it.
+func (c *Catalog) storeMayHaveMoved() bool {
+	return c.Settings().GetStoreMove() != nil || len(c.incarnations) > 1
+}
+
+// NeededFiles yields the path and the size of each file that is live, or that a backup names.
+func (im *Image) NeededFiles(yield func(string, uint64) bool) {
+	yieldFiles := func(run *Run) bool {
+		for f := range run.EachFile() {
+			if !yield(im.path(f.Origin, f.Name), f.Bytes) {
+				return false
+			}
+		}
+		return true
+	}
+	for run := range im.Runs {
+		if !yieldFiles(run) {
+			return
+		}
+	}
+	for _, k := range im.kept {
+		_, packed := k.parse()
+		for run := range runstore.Each(packed) {
+			if !yieldFiles(run) {
+				return
+			}
+		}
+	}
+}

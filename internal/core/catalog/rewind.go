@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Going back is a step forward. The tables get the runs, specs and sequences of a past state, and all else stays:
+// credentials, backups, exports, settings and the chain. What leaves a table takes the way of any dropped file.
+
+// Rewind sets the tables to those of an earlier state of the same shard. It fails if one of their files is condemned.
+// Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
+func (c *Catalog) Rewind(past *Catalog) error {
+	c.entries++
+	past.finishDrops()
+	for old := range past.TablesAfter(0) {
+		if err := c.checkRevival(old); err != nil {
+			return err
+		}
+	}
+	for t := range c.TablesAfter(0) {
+		if old := past.TableByID(t.table); old != nil && !old.dropped {
+			c.dropCells(t, &tampv1.Cells{})
+		} else if !t.exported {
+			t.deletingPaused = false
+			c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: uint64(t.table)})
+		}
+	}
+	c.finishDrops()
+	for old := range past.TablesAfter(0) {
+		if !old.dropped {
+			c.revive(old)
+		}
+	}
+	c.ledger.spoilSince(&past.ledger)
+	return nil
+}
+
+func (c *Catalog) finishDrops() {
+	for c.Tidying() {
+		c.tidyBudget = math.MaxInt
+		c.tidy()
+	}
+}
+
+func (c *Catalog) checkRevival(old *Table) error {
+	if old.dropped {
+		return nil
+	}
+	name := old.spec.GetName()
+	if namesake := c.byName[name]; namesake != nil && namesake.table != old.table && namesake.exported {
+		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
+	}
+	uncondemned := map[string]bool{}
+	if t := c.tables.Get(old.table); t != nil {
+		for path := range t.Uncondemned {
+			uncondemned[path] = true
+		}
+	}
+	for run := range old.Runs {
+		for f := range run.EachFile() {
+			if path := old.path(f.Origin, f.Name); !uncondemned[path] {
+				return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
+			}
+		}
+	}
+	return nil
+}
+
+type fileID struct {
+	from Origin
+	name string
+}
+
+// revive gives an empty table its past.
+func (c *Catalog) revive(old *Table) {
+	t := c.tables.Get(old.table)
+	if t == nil {
+		t = c.addTable(old.table, old.spec)
+	}
+	c.touch(t)
+	live := map[fileID]bool{}
+	for run := range old.Runs {
+		for f := range run.EachFile() {
+			live[fileID{f.Origin, f.Name}] = true
+		}
+	}
+	c.unkeep(t, live)
+	t.garbage = garbageWithout(&t.garbage, live)
+
+	now := t.tableState
+	t.tableState = old.tableState
+	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
+	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
+	t.deletingPaused, t.exported = now.deletingPaused, now.exported
+	// Readers may have cached something by either.
+	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
+}
+
+// unkeep takes files out of a table's records of what backups name.
+func (c *Catalog) unkeep(t *Table, files map[fileID]bool) {
+	before := t.kept
+	t.kept = nil
+	for _, k := range before {
+		by, packed := k.parse()
+		record := runstore.AppendSuccessor(nil, by)
+		empty := len(record)
+		for run := range runstore.Each(packed) {
+			// Each is a run of one file.
+			for f := range run.EachFile() {
+				if !files[fileID{f.Origin, f.Name}] {
+					record = append(record, run.Record...)
+				}
+			}
+		}
+		if len(record) > empty {
+			c.addKept(t, k, record)
+		}
+	}
+}
+
+// garbageWithout keeps every record, so that their numbers stay.
+func garbageWithout(log *garbage.Log, files map[fileID]bool) garbage.Log {
+	rest := garbage.Resume(log.Collected(), log.SavedHeld())
+	for _, packed := range log.Packed {
+		record, all := garbage.Parse(packed), uint64(0)
+		var names []byte
+		var left uint64
+		for from, name := range record.Files {
+			if all++; !files[fileID{from, name}] {
+				names, left = garbage.AppendFile(names, from, name), left+1
+			}
+		}
+		record.Bytes = record.Bytes / max(all, 1) * left // Their own sizes are not kept.
+		rest.Append(append(garbage.AppendHead(nil, record), names...), left, record.Bytes)
+	}
+	return rest
+}
+
+// spoilSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.
+func (l *ledger) spoilSince(past *ledger) {
+	l.entries.Copy().Scan(func(hash uint64, e ledgerEntry) bool {
+		if _, had := past.entries.Get(hash); !had && e.fingerprint != 0 {
+			l.entries.Set(hash, ledgerEntry{e.table, mix(e.fingerprint, hash) | 1})
+		}
+		return true
+	})
+}

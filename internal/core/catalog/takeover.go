@@ -1,0 +1,170 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A takeover makes the store's head part of this shard's past, so that its leader may extend the chain. If the log lacks
+// the head, the head's state is logged in pieces, and one more command puts it in the place of the whole catalog. So
+// every replica adopts the same state at the same entry, and Raft knows nothing of it. Package chores/takeover decides.
+
+var recovery = registerRecord[wire.Recovery]("recovery", nil)
+
+func init() {
+	register[*wire.Command_Recovery]((*wire.Command).GetRecovery, command[*wire.RecoveryStep]{
+		check: unchecked[*wire.RecoveryStep], apply: (*Catalog).recoveryStep,
+	})
+}
+
+// AwaitRestore makes a new catalog wait for the takeover that gives it its first state.
+func (c *Catalog) AwaitRestore() {
+	recovery.set(c, &wire.Recovery{Restoring: true})
+	c.enterPhase(chainstate.AwaitingTakeover)
+}
+
+// Recovery returns what the shard knows of a restore, a takeover or a move that is under way. It never changes.
+func (c *Catalog) Recovery() *wire.Recovery {
+	r := recovery.get(c)
+	return &wire.Recovery{Restoring: r.GetRestoring(), MissingAllowed: r.GetMissingAllowed(), Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch()}
+}
+
+// Adoptions counts the times that this process has replaced the whole state. Whatever pointed into the old one is of no use.
+func (c *Catalog) Adoptions() uint64 { return c.adoptions }
+
+// changeRecovery replaces the record, which a snapshot may share.
+func (c *Catalog) changeRecovery(change func(*wire.Recovery)) {
+	next := c.Recovery()
+	next.Takeover, next.Pieces = recovery.get(c).GetTakeover(), slices.Clip(recovery.get(c).GetPieces())
+	change(next)
+	recovery.set(c, next)
+}
+
+func (c *Catalog) recoveryStep(step *wire.RecoveryStep) *wire.Outcome {
+	var refusal *wire.Outcome
+	switch {
+	case step.GetNoted() != "":
+		c.noteLeft(step.GetNoted())
+	case step.GetPiece() == nil && step.GetTake() == nil:
+	case slices.Contains(c.incarnations, uint32(step.GetTakeover())): // It has ended.
+	case step.GetTenure() != c.chain.GetTenure() || c.chain.GetStage() != chainstate.AwaitingTakeover:
+		refusal = c.disturbed()
+	case step.GetPiece() != nil:
+		refusal = c.addPiece(step.GetTakeover(), step.GetPiece())
+	default:
+		refusal = c.takeOver(step.GetTakeover(), step.GetTake())
+	}
+	return cmp.Or(refusal, &wire.Outcome{Chain: c.chain.Chain, Cluster: c.Cluster(), Recovery: c.Recovery()})
+}
+
+func (c *Catalog) disturbed() *wire.Outcome {
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restart or another takeover has interrupted that of shard %d: repeat it", c.shard)
+}
+
+func (c *Catalog) piecesOf(takeover uint64) [][]byte {
+	if recovery.get(c).GetTakeover() != takeover {
+		return nil
+	}
+	return recovery.get(c).GetPieces()
+}
+
+func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outcome {
+	switch had := c.piecesOf(takeover); {
+	case int(piece.GetIndex()) > len(had):
+		return c.disturbed()
+	case int(piece.GetIndex()) == len(had):
+		c.changeRecovery(func(r *wire.Recovery) {
+			r.Takeover, r.Pieces = takeover, append(slices.Clip(had), slices.Clone(piece.GetData()))
+		})
+	}
+	return nil
+}
+
+func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
+	restoring := recovery.get(c).GetRestoring()
+	if req.GetPieces() > 0 {
+		if refusal := c.adopt(id, req.GetPieces()); refusal != nil {
+			return refusal
+		}
+	}
+	c.reincarnate(&wire.Reincarnate{Incarnation: uint32(id), SuspendCredentials: req.GetCredentials() == wire.Takeover_CREDENTIALS_SUSPEND})
+	// Without this the next cold start would pass for the one that an override ends.
+	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: c.starts.GetLives()}
+	for _, old := range c.credentials.List.GetCredentials() {
+		if !old.Revoked && req.GetCredentials() == wire.Takeover_CREDENTIALS_REVOKE {
+			c.credentials.RevokeDigest(old.Digest)
+		}
+	}
+
+	record := c.cluster.Merge(req.GetRecord(), c.shard)
+	record.Settings = overlay(record.Settings, overlay(req.GetSettings(), &tampv1.Settings{Store: req.GetRecord().GetSettings().GetStore()}))
+	record.Settings.StoreMove = nil
+	c.setCluster(record)
+
+	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
+	c.beginEpoch(id)
+	recovery.set(c, &wire.Recovery{Restoring: restoring && !req.GetMigrate(), MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber()})
+	if req.GetMigrate() {
+		c.enterPhase(chainstate.Migrating)
+	} else {
+		c.enterPhase(chainstate.Arriving)
+	}
+	return nil
+}
+
+// adopt replaces the whole state with that of a takeover's pieces.
+func (c *Catalog) adopt(id uint64, count uint32) *wire.Outcome {
+	var pieces []io.Reader
+	for _, piece := range c.piecesOf(id) {
+		pieces = append(pieces, bytes.NewReader(piece))
+	}
+	if len(pieces) != int(count) {
+		return c.disturbed()
+	}
+	next, err := Load(io.MultiReader(pieces...))
+	switch {
+	case err != nil:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "shard %d cannot adopt the store's state: %v", c.shard, err)
+	case next.shard != c.shard || next.Settings().GetRoot() != c.Settings().GetRoot():
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the store's state is that of shard %d under the root %q, not of shard %d under %q",
+			next.shard, next.Settings().GetRoot(), c.shard, c.Settings().GetRoot())
+	}
+	next.inherit(c)
+	for _, t := range c.followed.tables {
+		t.history.wake()
+	}
+	*c = *next
+	return nil
+}
+
+// inherit takes from the state that an adopted one replaces all that belongs to the members and not to the history.
+func (c *Catalog) inherit(local *Catalog) {
+	placement.set(c, placement.get(local))
+	c.starts, c.divergence = local.starts, local.divergence
+	c.cluster.Level = max(c.cluster.Level, local.cluster.Level)
+	c.timeMs, c.ageMs = max(c.timeMs, local.timeMs), max(c.ageMs, local.ageMs)
+	c.epoch = max(c.epoch, local.epoch) + 1
+	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1
+	// Such a revocation was never acknowledged, but somebody wanted it.
+	for _, credential := range local.credentials.List.GetCredentials() {
+		if credential.Revoked {
+			c.credentials.RevokeDigest(credential.Digest)
+		}
+	}
+}
+
+// recovered follows each link that is settled.
+func (c *Catalog) recovered() {
+	if recovery.get(c).GetRestoring() || recovery.get(c).GetMissingAllowed() || recovery.get(c).GetTakeover() != 0 {
+		recovery.set(c, &wire.Recovery{Left: recovery.get(c).GetLeft(), TakenEpoch: recovery.get(c).GetTakenEpoch()})
+	}
+	if c.chain.GetStage() == chainstate.Sealed {
+		c.arrive()
+	}
+}

@@ -1,0 +1,19 @@
+package shard
+
+import "github.com/quarrystone/tamp/internal/core/dispatch"
+
+// followAdoption ends each entry, given the catalog's count of adoptions before it. If a takeover has replaced the
+// whole state, all that was derived from the old one starts again. The shard took no writes meanwhile, so a leader
+// has no grant on its way, and keeps its term.
+func (s *Shard) followAdoption(before uint64) {
+	if s.catalog.Adoptions() == before {
+		return
+	}
+	s.outbox.Reset(s.catalog)
+	s.agreement, s.dispatcher = agreement{}, dispatch.New(s.catalog)
+	if l := s.leader; l != nil {
+		l.clock, l.decisions = newLeaseClock(s.now, s.catalog.TimeMs()), nil
+		s.dispatcher.SetTime(s.now)
+		s.dispatcher.Lead()
+	}
+}

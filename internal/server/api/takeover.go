@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/takeover"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An override waits this long for the shards that it has started to elect leaders.
+const electionPatience = 30 * time.Second
+
+// Operator returns the procedures of recovery, as this node runs them.
+func (s *Service) Operator() takeover.Operator {
+	open := func(config *tampv1.Store) (takeover.Store, error) { return s.OpenStore(config) }
+	return takeover.Operator{Env: chores.Machine{}, Genesis: s.node.Genesis(), Cluster: s, CheckStore: s.CheckStore, Open: open}
+}
+
+// statusOfProcedure turns the error of such a procedure into a status.
+func statusOfProcedure(ctx context.Context, err error) error {
+	if ctx.Err() != nil && err != nil {
+		return statusOfFault(ctx.Err())
+	}
+	if refusal, refused := errors.AsType[takeover.Refusal](err); refused {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, string(refusal))
+	}
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	return statusOfFault(err)
+}
+
+// Takeover implements tampv1.TampServer.
+func (s *Service) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*tampv1.TakeoverReport, error) {
+	if _, err := s.genesis(); err != nil {
+		return nil, err
+	}
+	report, err := s.Operator().Takeover(ctx, req)
+	if err == nil && req.GetAcceptDataLoss() && len(report.GetShards()) > 0 {
+		s.log.Warn("an operator has made this cluster take over the store's history", "shards", len(report.GetShards()))
+	}
+	return report, statusOfProcedure(ctx, err)
+}
+
+// CheckRestore implements tampv1.TampServer.
+func (s *Service) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequest) (*tampv1.RestorePlan, error) {
+	if s.node.Genesis() != nil {
+		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restore needs empty data folders, and this node is in a cluster")
+	}
+	plan, err := s.Operator().CheckRestore(ctx, req)
+	return plan, statusOfProcedure(ctx, err)
+}
+
+// CheckStore implements tampv1.TampServer.
+func (s *Service) CheckStore(ctx context.Context, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
+	genesis, err := s.genesis()
+	switch {
+	case err != nil:
+		return nil, err
+	case req.GetShard() >= genesis.GetShards():
+		return nil, badRequest(errors.New("there is no such shard"))
+	case s.node.Hosts(req.GetShard()) || relayed(ctx) != "":
+		check, err := s.Operator().CheckShard(ctx, ownShard{s, req.GetShard()}, req)
+		return check, statusOfProcedure(ctx, err)
+	}
+	// This is no ordinary relay, which gives up on a replica that is silent for a second.
+	err = errNoLeader
+	for _, member := range s.node.Placement().Hosts(req.GetShard()) {
+		var check *tampv1.StoreCheck
+		if check, err = tampv1.NewTampClient(s.node.Conn(member)).CheckStore(markRelayed(ctx, req.GetShard()), req); status.Code(err) != codes.Unavailable {
+			return check, err
+		}
+	}
+	return nil, err
+}
+
+// An ownShard is this node's replica of one.
+type ownShard struct {
+	*Service
+	shard uint32
+}
+
+func (r ownShard) Leads() bool { return r.node.Leads(r.shard) }
+
+func (r ownShard) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+	return r.node.Inspect(ctx, r.shard, f)
+}
+
+func (r ownShard) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+	return r.node.Read(ctx, r.shard, f)
+}
+
+// Override implements tampv1.TampServer.
+func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
+	take := &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: req.GetMovedTo(), OldStoreGone: req.GetOldStoreGone(), AllowMissing: req.GetAllowMissing()}
+	var survivors []takeover.Survivor
+	var shards []uint32
+	err := s.node.PreviewOverride(ctx, func(c *catalog.Catalog) {
+		survivors, shards = append(survivors, takeover.SurvivorOf(c)), append(shards, c.Shard())
+	})
+	if err == nil && len(survivors) > 0 {
+		err = s.Operator().BeforeOverride(ctx, take, survivors)
+	}
+	if refusal, refused := errors.AsType[takeover.Refusal](err); refused {
+		err = "nothing was changed, because " + refusal
+	}
+	if err == nil {
+		err = s.node.Override(ctx)
+	}
+	if err != nil {
+		return nil, statusOfProcedure(ctx, err)
+	}
+	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() != "" {
+		if err := s.takeOverAfterOverride(ctx, take, shards); err != nil {
+			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				`the override is done, but its shards take no writes until "tamp takeover" succeeds, which it has not: `+status.Convert(err).Message())
+		}
+	}
+	return s.node.Status(), nil
+}
+
+func (s *Service) takeOverAfterOverride(ctx context.Context, req *tampv1.TakeoverRequest, shards []uint32) error {
+	electing, cancel := context.WithTimeout(ctx, electionPatience)
+	defer cancel()
+	for _, shard := range shards {
+		for _, err := chores.AskChain(electing, s, shard); err != nil; _, err = chores.AskChain(electing, s, shard) {
+			if !(chores.Machine{}).Sleep(electing, pingInterval) {
+				return err
+			}
+		}
+	}
+	report, err := s.Takeover(ctx, req)
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(shards, func(shard uint32) bool { return slices.Contains(report.Unreached, shard) }):
+		return errNoLeader
+	case report.Waiting != "":
+		return errors.New(report.Waiting)
+	}
+	return nil
+}
