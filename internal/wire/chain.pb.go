@@ -537,7 +537,10 @@ type Cut struct {
 	// The leader freezes the state at the end of the entry.
 	Checkpoint bool `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The last link that is in the store. It is the parent, if there is one.
-	Head          string `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Head string `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	// Only the leader of this Raft term logs it. If a door could resend it to the next, one name could end two different
+	// logs: a copy of a disk may hold the first try, which never committed.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +601,13 @@ func (x *Cut) GetHead() string {
 		return x.Head
 	}
 	return ""
+}
+
+func (x *Cut) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type Settled struct {
@@ -872,14 +882,15 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x04full\x18\n" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enterB\x06\n" +
-	"\x04step\"e\n" +
+	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x12\n" +
-	"\x04head\x18\x04 \x01(\tR\x04head\"3\n" +
+	"\x04head\x18\x04 \x01(\tR\x04head\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"3\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"3\n" +

@@ -55,7 +55,8 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return errTurnOver
 	}
 	s.cutAt = s.env.Now()
-	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint}}})
+	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint, Term: t.term}
+	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: cut}})
 	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
 		err = errTurnOver
 	}

@@ -124,12 +124,13 @@ type view struct {
 	chainstate.State
 	settings         *tampv1.Settings
 	store            *tampv1.Store
+	term             uint64
 	changed, crowded bool
 }
 
 func (s *Shipper) view(ctx context.Context) (v view, err error) {
 	err = s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
-		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Changed(), o.Crowded()}
+		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded()}
 	})
 	return v, err
 }
@@ -198,7 +199,7 @@ func (s *Shipper) warn(ctx context.Context, err error) {
 
 // ship does whatever is due.
 func (s *Shipper) ship(ctx context.Context, v view) error {
-	if t := s.turn.Load(); t != nil && (t.tenure != v.GetTenure() || !v.MayShip()) {
+	if t := s.turn.Load(); t != nil && (t.tenure != v.GetTenure() || t.term != v.term || !v.MayShip()) {
 		s.endTurn()
 	}
 	at, err := s.site(v)

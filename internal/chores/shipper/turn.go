@@ -25,7 +25,7 @@ const (
 
 // A turn is one leader's run of links. Each value is replaced, never changed.
 type turn struct {
-	tenure uint64
+	tenure, term uint64
 	// The last claim or link that it has written, and the last that it has named.
 	mine, named chain.Name
 	// The count of mine, or 0 for the claim, and that of the last link which a look has settled.
@@ -95,7 +95,7 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	case s.mayLackFiles(v, head) && !checked:
 		return chain.ErrBroken
 	}
-	t := &turn{tenure: tenure, mine: claim, named: claim, head: head.Link, path: head.Path, needsCheckpoint: checked || s.broken || damaged(head.Listing)}
+	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, needsCheckpoint: checked || s.broken || damaged(head.Listing)}
 	if from := head.Path.Checkpoint.Name(); from != "" {
 		h, err := at.Header(ctx, from)
 		if _, isDamage := errors.AsType[*chain.Fault](err); err != nil && !isDamage {

@@ -168,8 +168,10 @@ func (c *Catalog) AwaitedLink(cmd *wire.Command, outcome *wire.Outcome) uint64 {
 	if inherited := c.chain.GetInherited(); !c.chain.IsSettled(inherited) {
 		token, _ := cmd.Token()
 		kind := outcome.GetVerdict().GetKind()
+		committed := kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
-		if kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED && !c.issuedTokens().has(token.Counter) {
+		duplicate := kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
+		if duplicate || committed && !c.issuedTokens().has(token.Counter) {
 			return inherited
 		}
 	}

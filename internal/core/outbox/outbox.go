@@ -36,6 +36,8 @@ type Outbox struct {
 	named, activity uint64
 	// The state at the last cut, if that asked for it and this replica led.
 	frozen io.WriterTo
+	// Term is the last in which this replica led.
+	Term uint64
 	// For status: why the shipper's last step failed, and some objects that it passes over.
 	Trouble string
 	Faults  []string
@@ -67,7 +69,7 @@ func New(shards uint32) *Outbox {
 
 // Reset follows the replacement of the catalog, and so of all that led up to it.
 func (o *Outbox) Reset(c *catalog.Catalog) {
-	*o = Outbox{limit: o.limit, named: c.Chain().GetNamed(), activity: c.Activity()}
+	*o = Outbox{limit: o.limit, Term: o.Term, named: c.Chain().GetNamed(), activity: c.Activity()}
 }
 
 // Applied takes each entry just after the catalog has applied it. The data must never change.

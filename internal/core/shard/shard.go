@@ -250,7 +250,7 @@ func (m machine) Restore(decoded any) {
 // entry has committed, so no entry of a lower level can follow. It then logs an entry, so that the followers rise too.
 func (m machine) Lead(term uint64) {
 	raised := m.raiseLevel()
-	m.leader = newLeader(m.Shard, term)
+	m.leader, m.outbox.Term = newLeader(m.Shard, term), term
 	m.leader.owesEntry = raised
 	m.dispatcher.SetTime(m.now)
 	m.dispatcher.Lead()

@@ -40,6 +40,9 @@ func (l *leader) shortage(files uint64) string {
 
 // admit returns the refusal of a command that must wait for now, or nil.
 func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
+	if cut := cmd.GetChain().GetCut(); cut != nil && cut.GetTerm() != l.term {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard has another leader than the one that cut the link")
+	}
 	if refusal := l.catalog.RefuseInPhase(cmd); refusal != nil {
 		return refusal
 	}

@@ -1,0 +1,120 @@
+package shipper_test
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+)
+
+func TestAStoreThatIsEmptyForAWhileIsNotTakenForTheClustersOwn(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		files := c.Ingest(2)
+		time.Sleep(10 * time.Second)
+		own := c.Store.Mount(onebox.Disk{})
+		time.Sleep(5 * time.Minute)
+		wantTrouble(c, "empty")
+		// The one link that was due went there before the look that found the store out.
+		if written := c.Store.Mount(own); len(written) > 1 {
+			t.Errorf("the wrong store was given %v", written)
+		}
+		time.Sleep(aWhile)
+		wantTrouble(c, "")
+		wantRestorable(c, files...)
+	})
+}
+
+func TestALinkThatLandsInAnotherStoreDoesNotMakeItTheRightOne(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		files, swapped := c.Ingest(1), make(chan onebox.Disk, 1)
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" {
+				c.Store.Before(nil)
+				swapped <- c.Store.Mount(onebox.Disk{})
+			}
+			return nil
+		})
+		time.Sleep(aWhile)
+		wantTrouble(c, "empty")
+		c.Store.Mount(<-swapped)
+		time.Sleep(time.Minute)
+		wantTrouble(c, "")
+		wantRestorable(c, files...)
+	})
+}
+
+func TestAStoreThatLosesOnlyItsChainGetsACheckpoint(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		inputs, output := c.Ingest(2), c.Merge()
+		c.Store.Edit(func(d onebox.Disk) {
+			maps.DeleteFunc(d, func(path string, _ []byte) bool { return strings.HasPrefix(path, "tamp/chain/") })
+		})
+		time.Sleep(aWhile)
+		wantRestorable(c, output)
+		c.WantFiles(deleted, inputs...)
+	})
+}
+
+func TestARolledBackStoreKeepsWhatCameBackUntilTheLiveFilesAreThere(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		inputs := c.Ingest(2)
+		time.Sleep(10 * time.Second)
+		old, output := c.Store.Copy(), c.Merge()
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+		newer := c.Store.Mount(old)
+		// Any write makes the sweep look again, and the inputs are orphans now.
+		more := c.Ingest(1)
+		time.Sleep(10 * aWhile)
+		c.WantFiles(kept, inputs...)
+		wantTrouble(c, "rolled back")
+		wantPhase(c, chainstate.Open)
+		wantRestorable(c, inputs...)
+		c.Store.Edit(func(d onebox.Disk) { d[output] = newer[output] })
+		time.Sleep(aWhile)
+		wantRestorable(c, output, more[0])
+		c.WantFiles(deleted, inputs...)
+	})
+}
+
+func TestGarbageStaysInAStoreThatIsRolledBackPastItsCondemnation(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		inputs := c.Ingest(2)
+		time.Sleep(10 * time.Second)
+		old, output := c.Store.Copy(), c.Merge()
+		// The collector has found the output sound.
+		c.Store.After(func(r onebox.Request) error {
+			if r.Path == output {
+				c.Store.After(nil)
+				c.Store.Mount(old)
+			}
+			return nil
+		})
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, output)
+		c.WantFiles(kept, inputs...)
+	})
+}
+
+func TestATableWithAMissingFileLosesNoOrphan(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		inputs, output := c.Ingest(2), c.Merge()
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+		data := c.Store.Copy()[output]
+		c.Store.Edit(func(d onebox.Disk) {
+			delete(d, output)
+			maps.Copy(d, onebox.Disk{inputs[0]: nil, inputs[1]: nil})
+		})
+		c.Ingest(1)
+		time.Sleep(10 * aWhile)
+		c.WantFiles(kept, inputs...)
+		c.Store.Edit(func(d onebox.Disk) { d[output] = data })
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+	})
+}

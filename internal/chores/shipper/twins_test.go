@@ -1,0 +1,197 @@
+package shipper_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func noHints(cfg *shipper.Config) { cfg.Watch, cfg.WaitForFirst = 0, 0 }
+
+func TestACopyOfARunningClusterLosesAndHarmsNothing(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 4}, func(c onebox.Table) {
+		files := c.Ingest(2)
+		time.Sleep(10 * time.Second)
+		// Every shard of the image has the head, so only the hints favour the original.
+		copied := c.Image().Start(c.T).Table("t")
+		copied.Drop()
+		time.Sleep(aWhile)
+		c.WantFiles(kept, files...)
+		for id := range uint32(4) {
+			if ours, theirs := c.Status(id).GetChain(), copied.Status(id).GetChain(); ours.Phase != chainstate.Open || theirs.Phase == chainstate.Open {
+				t.Errorf("shard %d: the original says %v, and the copy %v", id, ours, theirs)
+			}
+		}
+		if rival := copied.Status(0).GetChain().GetRival(); rival.GetWriter() != "n1" || rival.GetSinceUnixMs() == 0 {
+			t.Errorf("the copy's rival is %v", rival)
+		}
+		create := &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}}
+		refusals := []*wire.Outcome{copied.Ask(create)}
+		copied.Look(copied.Shard, func(state *catalog.Catalog) { refusals = append(refusals, state.RefuseRead()) })
+		for _, outcome := range refusals {
+			if !strings.Contains(outcome.GetRefusal().GetReason(), "tamp takeover") {
+				t.Errorf("the copy answered %v", outcome)
+			}
+		}
+		if chores.Settle(t.Context(), copied, copied.Shard) == nil && copied.Shard == 0 {
+			t.Error("the copy made a promise")
+		}
+		files = append(files, c.Ingest(1)...)
+		time.Sleep(10 * time.Second)
+		wantRestorable(c, files...)
+	})
+}
+
+func TestAStaleImageLosesWithoutAClaimEvenIfItsOriginalIsStopped(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		c.Ingest(2)
+		image := c.Image()
+		output := c.Merge()
+		time.Sleep(aWhile)
+		c.Stop()
+		c.Store.Requests()
+		stale := image.Start(c.T).Table("t")
+		time.Sleep(aWhile)
+		wantPhase(stale, chainstate.Lost)
+		for _, r := range c.Store.Requests() {
+			if r.Verb == "PUT" || r.Verb == "DELETE" {
+				t.Errorf("it sent %v", r)
+			}
+		}
+		wantRestorable(c, output)
+	})
+}
+
+func TestAnOriginalThatItsImageOvertakesDeletesNothingMore(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		files := c.Ingest(2)
+		if err := chores.Settle(t.Context(), c, 0); err != nil {
+			t.Fatal(err)
+		}
+		winner := c.Image().Start(c.T).Table("t")
+		time.Sleep(time.Second)
+		// It has yet to look.
+		c.Drop()
+		time.Sleep(aWhile)
+		wantPhase(c, chainstate.Lost)
+		wantPhase(winner, chainstate.Open)
+		c.WantFiles(kept, files...)
+		wantRestorable(winner, files...)
+	})
+}
+
+func TestAnImageSweepsNothingThatItsOriginalMayHaveCommitted(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		time.Sleep(10 * time.Second)
+		image := c.Image()
+		c.Store.Before(down)
+		c.Do(upload.Commit)
+		c.Stop()
+		c.Store.Before(nil)
+		winner := image.Start(c.T).Table("t")
+		winner.Do(upload.Release)
+		own := winner.Upload(winner.Do(winner.BeginIngest()), 1)
+		winner.Do(own.Release)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, own.Path)
+		c.WantFiles(kept, upload.Path)
+	})
+}
+
+func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Stop()
+		c.Store.Before(down)
+		c = c.Image().Start(c.T).Table("t")
+		// The second is answered from the verdict that the first left, and a release is told that verdict too.
+		for _, cmd := range []*wire.Command{upload.Commit, upload.Commit, upload.Release} {
+			if outcome := c.Ask(cmd); outcome != nil {
+				t.Errorf("with the store down, it heard %v", outcome)
+			}
+		}
+		fresh := c.Ingest(1)
+		c.Store.Before(nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if outcome := c.Try(ctx, 0, upload.Commit); outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+			t.Fatalf("with the store back, it heard %v", outcome)
+		}
+		wantRestorable(c, upload.Path, fresh[0])
+	})
+}
+
+func TestAnOriginalSweepsNothingThatItsWinningImageHasCommitted(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		if err := chores.Settle(t.Context(), c, 0); err != nil {
+			t.Fatal(err)
+		}
+		winner := c.Image().Start(c.T).Table("t")
+		time.Sleep(time.Second)
+		winner.Do(upload.Commit)
+		c.Do(upload.Release)
+		time.Sleep(aWhile)
+		c.WantFiles(kept, upload.Path)
+	})
+}
+
+func TestAnImageCannotCommitWhatItsOriginalHasSwept(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		if err := chores.Settle(t.Context(), c, 0); err != nil {
+			t.Fatal(err)
+		}
+		image, swept := c.Image(), make(chan struct{})
+		c.Store.After(func(r onebox.Request) error {
+			if r == (onebox.Request{Verb: "DELETE", Path: upload.Path}) {
+				close(swept)
+			}
+			return nil
+		})
+		c.Do(upload.Release)
+		<-swept
+		c.Stop()
+		twin := image.Start(c.T).Table("t")
+		for range 10 {
+			if kind := twin.Ask(upload.Commit).GetVerdict().GetKind(); kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+				t.Fatal("a file that is gone was acknowledged")
+			}
+		}
+		wantPhase(twin, chainstate.Lost)
+	})
+}
+
+func TestALoserGoesOnOnceItsRivalsLinksAreGone(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2, Shipper: noHints}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(time.Minute)
+		c.Stop()
+		image, before := c.Image(), c.Store.Copy()
+		rehearsal := image.Start(c.T)
+		time.Sleep(time.Minute)
+		rehearsal.Stop()
+		c = image.Start(c.T).Table("t")
+		time.Sleep(time.Minute)
+		wantPhase(c, chainstate.Lost)
+		// An empty store is no sign that the rival has gone.
+		c.Store.Mount(onebox.Disk{})
+		time.Sleep(time.Minute)
+		wantPhase(c, chainstate.Lost)
+		c.Store.Mount(before)
+		time.Sleep(time.Minute)
+		files = append(files, c.Ingest(1)...)
+		time.Sleep(10 * time.Second)
+		wantRestorable(c, files...)
+	})
+}

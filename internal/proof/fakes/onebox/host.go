@@ -1,0 +1,165 @@
+package onebox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A folder is what one replica has synced.
+type folder struct {
+	state   *wire.DiskState
+	entries []*wire.LogEntry
+	files   map[uint64][]byte
+}
+
+func (f folder) clone() folder { return folder{f.state, slices.Clone(f.entries), maps.Clone(f.files)} }
+
+// A host runs one replica. It is that replica's Env, and its chores' shard.
+type host struct {
+	c      *Cluster
+	member uint64
+	id     uint32
+	folder folder
+	shard  *shard.Shard
+	down   bool
+}
+
+func (h *host) later(f func()) {
+	h.c.events = append(h.c.events, func() {
+		if !h.down {
+			f()
+		}
+	})
+}
+
+// Send implements replica.Env, as do the methods that follow.
+func (h *host) Send(to uint64, m *wire.ReplicaMessage) {
+	peer := h.c.hosts[h.id][to-1]
+	peer.later(func() { peer.shard.Replica().Receive(h.c.now(), h.member, m) })
+}
+
+func (h *host) Write(w *replica.Write) {
+	f := &h.folder
+	if w.TruncateFrom != 0 || w.DropThrough != 0 {
+		f.entries = slices.DeleteFunc(f.entries, func(e *wire.LogEntry) bool {
+			return e.Index <= w.DropThrough || w.TruncateFrom != 0 && e.Index >= w.TruncateFrom
+		})
+	}
+	f.entries, f.state = append(f.entries, w.Entries...), w.State
+	h.later(func() { h.shard.Replica().Written(h.c.now()) })
+}
+
+func (h *host) save(file uint64, state io.WriterTo) []byte {
+	var saved bytes.Buffer
+	_, err := state.WriteTo(&saved)
+	h.c.check(err)
+	h.folder.files[file] = saved.Bytes()
+	return saved.Bytes()
+}
+
+func (h *host) decode(file uint64) any {
+	state, err := shard.Decode(bytes.NewReader(h.folder.files[file]))
+	h.c.check(err)
+	return state
+}
+
+func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
+	size := len(h.save(file, state))
+	h.later(func() { h.shard.Replica().SnapshotSaved(h.c.now(), file, uint64(size)) })
+}
+
+func (h *host) FetchSnapshot(from, ticket, file uint64) {
+	done := func(s *wire.Snapshot, state io.WriterTo) {
+		var decoded any
+		if s != nil {
+			s = &wire.Snapshot{File: file, Index: s.Index, Term: s.Term, Era: s.Era, Bytes: uint64(len(h.save(file, state)))}
+			decoded = h.decode(file)
+		}
+		h.later(func() { h.shard.Replica().SnapshotFetched(h.c.now(), file, s, decoded) })
+	}
+	h.later(func() {
+		if donor := h.c.hosts[h.id][from-1]; donor.down || donor.shard.RefuseToDonate() != nil {
+			done(nil, nil)
+		} else {
+			donor.shard.Replica().Donate(h.c.now(), ticket, done)
+		}
+	})
+}
+
+func (h *host) DeleteSnapshot(file uint64) { delete(h.folder.files, file) }
+
+// Report implements shard.Env.
+func (h *host) Report(_ uint64, r *wire.Report) {
+	for _, outcome := range r.GetOutcomes() {
+		if waiting := h.c.calls[outcome.GetId()]; waiting != nil {
+			delete(h.c.calls, outcome.GetId())
+			waiting <- outcome
+		}
+	}
+}
+
+func (h *host) leads() bool {
+	return !h.down && h.shard.Replica().Status().State == tampv1.ReplicaState_REPLICA_STATE_LEADER
+}
+
+// Leads implements roster.Shard, as do the methods that follow.
+func (h *host) Leads() bool {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	return h.leads()
+}
+
+func (h *host) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
+	h.c.mu.Lock()
+	defer h.c.mu.Unlock()
+	if ctx.Err() == nil {
+		f(h.shard.Catalog(), h.shard.Outbox())
+	}
+	return ctx.Err()
+}
+
+func (h *host) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+	return h.Outbox(ctx, func(c *catalog.Catalog, _ *outbox.Outbox) { f(c) })
+}
+
+func (h *host) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+	done := make(chan error, 1)
+	h.c.turn(func() {
+		h.shard.Read(h.c.now(), func(c *catalog.Catalog, err error) {
+			if err == nil && ctx.Err() == nil {
+				f(c)
+			}
+			done <- err
+		})
+	})
+	select {
+	case err := <-done:
+		return errors.Join(err, ctx.Err())
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *host) Log(ctx context.Context, shard uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	return h.c.Log(ctx, shard, commands...)
+}
+
+func (h *host) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
+	outcome, err := h.Log(ctx, shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
+	return outcome.GetBackup(), err
+}
+
+// resendEvery is how often a call that has no outcome is sent again, as by a door.
+const resendEvery = 300 * time.Millisecond

@@ -1,0 +1,304 @@
+// Package onebox runs a cluster's shards and all their chores inside a test's synctest bubble, beside a store in memory.
+// It is for scenarios that take hours of virtual time. It has no doors, and its network and disks are instant.
+package onebox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/roster"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Endpoint is that of a cluster's first store.
+const Endpoint = "http://store.invalid"
+
+// Options describe a cluster. The zero value has one member and one shard.
+type Options struct {
+	Members, Shards uint32
+	// Settings override a delete delay of 3 s, leases of an hour, and one backup a day.
+	Settings *tampv1.Settings
+	// Shipper may change the default config.
+	Shipper func(*shipper.Config)
+	Env     chores.Env
+	// Stores are by endpoint. If it is nil, the cluster gets an empty store.
+	Stores map[string]*Store
+}
+
+// A Cluster is one history of a cluster.
+type Cluster struct {
+	T       *testing.T
+	Genesis *tampv1.Genesis
+	// Store is the one at Endpoint.
+	Store *Store
+
+	options Options
+	began   time.Time
+	stop    func()
+
+	mu sync.Mutex
+	// By shard, and then by member.
+	hosts    [][]*host
+	events   []func()
+	calls    map[uint64]chan *wire.Outcome
+	lastCall uint64
+}
+
+// An Image is a copy of all of a cluster's data folders.
+type Image struct {
+	genesis *tampv1.Genesis
+	options Options
+	folders [][]folder
+}
+
+// New starts a cluster, and gives it a moment to settle its first links.
+func New(t *testing.T, o Options) *Cluster {
+	t.Helper()
+	o.Members, o.Shards = cmp.Or(o.Members, 1), cmp.Or(o.Shards, 1)
+	if o.Stores == nil {
+		o.Stores = map[string]*Store{Endpoint: NewStore()}
+	}
+	const hourMs = 3_600_000
+	settings := &tampv1.Settings{Root: "tamp", DeleteDelayMs: 3000, LeaseMs: hourMs, BackupEveryMs: 24 * hourMs, Store: &tampv1.Store{Endpoint: Endpoint}}
+	proto.Merge(settings, o.Settings)
+	im := Image{options: o, genesis: &tampv1.Genesis{
+		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: wire.ReleaseLevel, Settings: settings,
+	}}
+	for id := range uint64(o.Members) {
+		im.genesis.Members = append(im.genesis.Members, &tampv1.Member{Id: id + 1, Name: fmt.Sprint("n", id+1)})
+	}
+	im.folders = make([][]folder, o.Shards)
+	for id := range im.folders {
+		for range o.Members {
+			im.folders[id] = append(im.folders[id], folder{state: replica.Birth().State, files: map[uint64][]byte{}})
+		}
+	}
+	c := im.Start(t)
+	time.Sleep(3 * time.Second)
+	return c
+}
+
+// Image copies the folders as they are now.
+func (c *Cluster) Image() Image {
+	im := Image{genesis: c.Genesis, options: c.options, folders: make([][]folder, len(c.hosts))}
+	c.turn(func() {
+		for id, group := range c.hosts {
+			for _, h := range group {
+				im.folders[id] = append(im.folders[id], h.folder.clone())
+			}
+		}
+	})
+	return im
+}
+
+// Start boots the folders with no sync markers: a cold start.
+func (im Image) Start(t *testing.T) *Cluster {
+	t.Helper()
+	c := &Cluster{
+		T: t, Genesis: im.genesis, Store: im.options.Stores[Endpoint], options: im.options, began: time.Now(),
+		hosts: make([][]*host, len(im.folders)), calls: map[uint64]chan *wire.Outcome{},
+	}
+	for id, group := range im.folders {
+		for i, f := range group {
+			h := &host{c: c, member: uint64(i + 1), id: uint32(id), folder: f.clone()}
+			c.hosts[id] = append(c.hosts[id], h)
+			c.boot(h)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	c.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(c.stop)
+	running.Go(func() {
+		for (chores.Machine{}).Sleep(ctx, replica.TickInterval) {
+			c.turn(func() { c.eachUp(func(h *host) { h.shard.Tick(c.now()) }) })
+		}
+	})
+	c.eachUp(func(h *host) { running.Go(func() { c.runChores(ctx, h) }) })
+	return c
+}
+
+func (c *Cluster) boot(h *host) {
+	boot := replica.Boot{State: h.folder.state, Entries: h.folder.entries}
+	if s := boot.State.GetSnapshot(); s != nil {
+		boot.Snapshot = h.decode(s.GetFile())
+	}
+	cfg := shard.Config{Genesis: c.Genesis, Placement: placement.Initial(c.Genesis), Shard: h.id, Replica: replica.Config{ID: h.member, Seed: rand.Uint64()}}
+	h.shard, h.down = shard.New(c.now(), cfg, boot, h), false
+}
+
+func (c *Cluster) runChores(ctx context.Context, h *host) {
+	cfg := shipper.DefaultConfig()
+	if cfg.Writer = fmt.Sprint("n", h.member); c.options.Shipper != nil {
+		c.options.Shipper(&cfg)
+	}
+	runner := chores.Runner{Env: cmp.Or[chores.Env](c.options.Env, chores.Machine{}), Shard: h, Log: slog.New(slog.DiscardHandler)}
+	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, c.Open, runner.Log))
+}
+
+// Open returns the store at an endpoint.
+func (c *Cluster) Open(config *tampv1.Store) (*Store, error) {
+	if s := c.options.Stores[config.GetEndpoint()]; s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("there is no store at %s", config.GetEndpoint())
+}
+
+// Stop is a power cut.
+func (c *Cluster) Stop() { c.stop() }
+
+// Crash stops one member's replicas.
+func (c *Cluster) Crash(member uint64) {
+	c.turn(func() {
+		for _, group := range c.hosts {
+			group[member-1].down = true
+		}
+	})
+}
+
+// Replace starts a member again with empty disks, so that it copies another's state.
+func (c *Cluster) Replace(member uint64) {
+	c.turn(func() {
+		for _, group := range c.hosts {
+			h := group[member-1]
+			h.folder = folder{files: map[uint64][]byte{}}
+			c.boot(h)
+		}
+	})
+}
+
+func (c *Cluster) now() time.Duration { return time.Since(c.began) }
+
+func (c *Cluster) check(err error) {
+	if err != nil {
+		c.T.Error(err)
+	}
+}
+
+func (c *Cluster) eachUp(f func(*host)) {
+	for _, group := range c.hosts {
+		for _, h := range group {
+			if !h.down {
+				f(h)
+			}
+		}
+	}
+}
+
+// turn runs f, and then every replica until all are quiet.
+func (c *Cluster) turn(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+	for more := true; more; {
+		events := c.events
+		c.events, more = nil, false
+		for _, event := range events {
+			event()
+		}
+		c.eachUp(func(h *host) {
+			h.shard.AllowCut()
+			more = h.shard.Advance(c.now()) || more
+		})
+		more = more || len(c.events) > 0
+	}
+}
+
+func (c *Cluster) leaderOf(id uint32) *host {
+	for _, h := range c.hosts[id] {
+		if h.leads() {
+			return h
+		}
+	}
+	return nil
+}
+
+// Leader waits for a shard to have one, and returns its member.
+func (c *Cluster) Leader(id uint32) (member uint64) {
+	for began := time.Now(); member == 0; {
+		c.turn(func() {
+			if h := c.leaderOf(id); h != nil {
+				member = h.member
+			}
+		})
+		if member == 0 {
+			if time.Sleep(replica.TickInterval); time.Since(began) > time.Minute {
+				c.T.Fatalf("shard %d has no leader", id)
+			}
+		}
+	}
+	return member
+}
+
+// On shows f one member's replica.
+func (c *Cluster) On(member uint64, id uint32, f func(*shard.Shard)) {
+	c.turn(func() { f(c.hosts[id][member-1].shard) })
+}
+
+// Look shows f the leader's catalog.
+func (c *Cluster) Look(id uint32, f func(*catalog.Catalog)) {
+	c.On(c.Leader(id), id, func(s *shard.Shard) { f(s.Catalog()) })
+}
+
+// Status returns the leader's status.
+func (c *Cluster) Status(id uint32) (status *tampv1.ShardStatus) {
+	c.On(c.Leader(id), id, func(s *shard.Shard) { status = s.Status() })
+	return status
+}
+
+// Try returns a command's outcome, which may be a refusal, or nil if ctx ends first.
+func (c *Cluster) Try(ctx context.Context, id uint32, cmd *wire.Command) *wire.Outcome {
+	answer, call := make(chan *wire.Outcome, 1), uint64(0)
+	for {
+		c.turn(func() {
+			c.lastCall++
+			if call == 0 {
+				call, c.calls[c.lastCall] = c.lastCall, answer
+			}
+			if h := c.leaderOf(id); h != nil && c.calls[call] != nil {
+				h.shard.Forward(c.now(), h.member, &wire.Forward{Shard: id, Door: 1, Number: c.lastCall, Ids: []uint64{call}, Commands: []*wire.Command{cmd}})
+			}
+		})
+		select {
+		case outcome := <-answer:
+			return outcome
+		case <-ctx.Done():
+			return nil
+		case <-time.After(resendEvery):
+		}
+	}
+}
+
+// Log implements chores.Logger.
+func (c *Cluster) Log(ctx context.Context, id uint32, commands ...*wire.Command) (first *wire.Outcome, err error) {
+	for _, cmd := range commands {
+		outcome := c.Try(ctx, id, cmd)
+		if outcome == nil {
+			return nil, ctx.Err()
+		}
+		if outcome.Refusal != nil {
+			return outcome, errors.New(outcome.Refusal.Reason)
+		}
+		first = cmp.Or(first, outcome)
+	}
+	return first, nil
+}
