@@ -272,7 +272,7 @@ func TestANewIncarnationLeavesOlderObjectsAlone(t *testing.T) {
 	inWorld(t, func(w *world) {
 		l := w.beginIngest("t")
 		file := w.put(l.prefix + "perhaps-acknowledged")
-		w.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 0xc3}}})
+		w.override()
 		w.pauseDeleting(false)
 		time.Sleep(settle)
 		w.wantObjects(file)
@@ -283,7 +283,7 @@ func TestAReportFromBeforeAnOverrideIsIgnored(t *testing.T) {
 	inWorld(t, func(w *world) {
 		// In the history that was lost, the table's first record was deleted.
 		stale := &wire.Collected{Table: w.info("t").Id, Through: 1, Incarnation: 0xa1}
-		w.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 0xc3}}})
+		w.override()
 		w.ingest("t", 2)
 		w.merge("t")
 		w.apply(&wire.Command{Op: &wire.Command_Collected{Collected: stale}})

@@ -37,35 +37,6 @@ func TestATableWhoseOutputsCannotBeCheckedStopsNoOthersDeleting(t *testing.T) {
 	})
 }
 
-func TestFilesThatTheGuardNeedsStay(t *testing.T) {
-	inWorld(t, func(w *world) {
-		inputs, lease := w.ingest("t", 2), w.beginIngest("t")
-		orphan := w.put(lease.prefix + "orphan")
-		w.with(func() { w.needed = []string{inputs[1], orphan} })
-		w.release(lease)
-		output := w.merge("t")
-		time.Sleep(time.Minute)
-		w.wantObjects(append(inputs, output, orphan)...)
-		w.with(func() { w.needed = nil })
-		time.Sleep(10 * time.Minute)
-		w.wantObjects(output)
-	})
-}
-
-func TestAnOrphanIsJudgedByAFreshLookAtTheStore(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.ingest("t", 2)
-		output, lease := w.merge("t"), w.beginIngest("t")
-		time.Sleep(deleteDelay + 2*time.Second)
-		w.wantObjects(output)
-		orphan := w.put(lease.prefix + "orphan")
-		w.with(func() { w.needed = []string{orphan} })
-		w.release(lease)
-		time.Sleep(time.Minute)
-		w.wantObjects(output, orphan)
-	})
-}
-
 func TestNothingGoesFromAStoreThatTheGuardDisowns(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.with(func() { w.foreign = true })

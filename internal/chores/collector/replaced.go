@@ -117,6 +117,10 @@ func (r *replaced) checkOutputs(ctx context.Context, store *site, round *Round) 
 
 // checkAndDelete returns the cause for each path that it could not delete.
 func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round) (map[string]error, error) {
+	// In a store that is down or another's, every output would seem to be at fault.
+	if err := r.guard.Look(ctx, store.chain); err != nil {
+		return nil, err
+	}
 	unsound, err := r.checkOutputs(ctx, store, round)
 	if err != nil {
 		return nil, err

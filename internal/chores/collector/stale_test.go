@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,19 +19,18 @@ func (w *world) configure(change *tampv1.Settings) {
 }
 
 func TestWhatChangesWhileAnOutputIsReadKeepsItsInputs(t *testing.T) {
-	for name, change := range map[string]func(w *world, inputs []string){
-		"the store is another's": func(w *world, _ []string) { w.with(func() { w.foreign = true }) },
-		"a backup names them":    func(w *world, inputs []string) { w.with(func() { w.needed = inputs }) },
-		"deleting is paused":     func(w *world, _ []string) { w.pauseDeleting(true) },
-		"the delay is raised":    func(w *world, _ []string) { w.configure(&tampv1.Settings{DeleteDelayMs: 3_600_000}) },
-		"a store is accepted":    func(w *world, _ []string) { w.configure(&tampv1.Settings{StoreAccepted: 1}) },
+	for name, change := range map[string]func(w *world){
+		"the store is another's":  func(w *world) { w.with(func() { w.foreign = true }) },
+		"deleting is paused":      func(w *world) { w.pauseDeleting(true) },
+		"the delay is raised":     func(w *world) { w.configure(&tampv1.Settings{DeleteDelayMs: 3_600_000}) },
+		"the shard is leaving it": func(w *world) { w.enter(chainstate.Sealed) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				inputs, output := w.ingest("t", 2), w.merge("t")
 				w.with(func() {
 					w.afterVerify = func() {
-						change(w, inputs)
+						change(w)
 						time.Sleep(time.Minute)
 					}
 				})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -37,10 +38,6 @@ type bucket struct {
 	locked string
 	// Paths with this prefix cannot be asked for.
 	denied string
-	needed []string
-	// What the last look found to be needed, and when.
-	lookedUp []string
-	lookedAt time.Time
 	// The guard takes it for another cluster's, though it answers.
 	foreign bool
 	// This object has its size, and other bytes.
@@ -155,35 +152,51 @@ func (b *bucket) AbortMultipart(_ context.Context, upload s3store.Multipart) err
 	})
 }
 
-// The bucket is its own Guard.
-func (b *bucket) Check(context.Context) error {
+// A guard stands in for a shipper that settles every entry at once. Package shipper tests the collector with the real one.
+type guard struct{ *world }
+
+func (guard) InTurn() bool { return true }
+
+func (g guard) Confirm(ctx context.Context) (state chainstate.State, err error) {
+	g.look(func(c *catalog.Catalog) { state = c.Chain() })
+	return state, g.Look(ctx, state)
+}
+
+func (g guard) Look(context.Context, chainstate.State) error {
 	var trouble error
-	err := b.request(func() {
-		if b.foreign {
+	err := g.request(func() {
+		if g.foreign {
 			trouble = errors.New("the store is another's")
 		}
 	})
 	return errors.Join(err, trouble)
 }
 
-// Needed goes by a look of up to 30 s ago unless it must not, as the real one does.
-func (b *bucket) Needed(ctx context.Context, fresh bool) (func(string) error, error) {
-	if err := b.Check(ctx); err != nil {
-		return nil, err
-	}
-	var needed []string
-	b.with(func() {
-		if fresh || time.Since(b.lookedAt) >= 30*time.Second {
-			b.lookedUp, b.lookedAt = b.needed, time.Now()
+// settle logs what a shipper and the replicas do for one link.
+func (w *world) settle() {
+	w.look(func(c *catalog.Catalog) {
+		count, tenure := c.Chain().Next(), c.Chain().GetTenure()
+		name := fmt.Sprintf("turn-%08x", count)
+		for _, step := range []*wire.ChainStep{
+			{Tenure: tenure, Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: name}}},
+			{Tenure: tenure, Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: name, Count: count}}},
+			{Tenure: tenure, Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: count}}},
+		} {
+			c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Chain{Chain: step}}}})
 		}
-		needed = b.lookedUp
 	})
-	return func(path string) error {
-		if slices.Contains(needed, path) {
-			return errors.New("it is needed")
-		}
-		return nil
-	}, nil
+}
+
+// override begins a new incarnation, and lets it go on as a takeover would.
+func (w *world) override() {
+	w.apply(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 0xc3}}})
+	w.enter(chainstate.Open)
+}
+
+func (w *world) enter(phase tampv1.ChainPhase) {
+	step := &wire.ChainStep{Step: &wire.ChainStep_Enter{Enter: phase}}
+	w.look(func(c *catalog.Catalog) { step.Tenure = c.Chain().GetTenure() })
+	w.apply(&wire.Command{Op: &wire.Command_Chain{Chain: step}})
 }
 
 // world is a real catalog, a bucket and the collectors of two replicas, on virtual time.
@@ -209,10 +222,6 @@ func inWorld(t *testing.T, test func(*world)) {
 func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *world {
 	settings := &tampv1.Settings{DeleteDelayMs: uint64(deleteDelay.Milliseconds()), Store: &tampv1.Store{Endpoint: endpoint}}
 	w := &world{T: t, bucket: b, start: time.Now(), catalog: catalog.New(0, incarnation, settings)}
-	first := &wire.Stamp{Counter: 1}
-	for _, kind := range []wire.StampStep_Kind{wire.StampStep_KIND_START, wire.StampStep_KIND_WRITTEN} {
-		w.apply(&wire.Command{Op: &wire.Command_Stamp{Stamp: &wire.StampStep{Kind: kind, Stamp: first, Incarnation: incarnation}}})
-	}
 	var collectors sync.WaitGroup
 	for id := range 2 {
 		collectors.Go(func() {
@@ -227,7 +236,7 @@ func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *wor
 func (w *world) run(ctx context.Context, shard Shard) {
 	env, log := chores.Machine{}, slog.New(slog.DiscardHandler)
 	open := func(*tampv1.Store) (Store, error) { return w.bucket, nil }
-	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, shard, w.bucket, open, log))
+	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, shard, guard{w}, open, log))
 }
 
 type replica struct {
@@ -247,11 +256,12 @@ func (r replica) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
 
 func (r replica) Read(ctx context.Context, f func(*catalog.Catalog)) error { return r.Inspect(ctx, f) }
 
-func (r replica) Log(_ context.Context, reports []*wire.Collected) error {
-	for _, report := range reports {
-		r.apply(&wire.Command{Op: &wire.Command_Collected{Collected: report}})
+func (r replica) Log(_ context.Context, _ uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	for _, cmd := range commands {
+		r.apply(cmd)
 	}
-	return nil
+	r.settle()
+	return &wire.Outcome{}, nil
 }
 
 // look first moves shard time on if anything waits for it, as a leader's ticks do.

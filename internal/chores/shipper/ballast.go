@@ -26,7 +26,15 @@ type ballast struct {
 	triedAt      time.Time
 }
 
-func (b *ballast) fit(linkBytes int64) {
+// Shard time moves by entries, which take about this much of a link for each second.
+const clockBytesPerSecond = 50
+
+// fit follows each link. The one that condemns garbage in a full store has all the entries of a delete delay.
+func (b *ballast) fit(v view, linkBytes int64) {
+	if v.GetFull() {
+		linkBytes = 0
+	}
+	linkBytes = max(linkBytes, clockBytesPerSecond*int64(v.settings.GetDeleteDelayMs()/1000))
 	for b.wanted = max(b.wanted, leastBallast); b.wanted < min(ballastLinks*linkBytes, mostBallast); {
 		b.wanted *= 2
 	}

@@ -133,7 +133,7 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 		}
 	})
 	s.draft, s.broken = nil, false
-	s.ballast.fit(d.link.Bytes)
+	s.ballast.fit(v, d.link.Bytes)
 	return s.settle(ctx, v, at)
 }
 

@@ -40,11 +40,11 @@ func endsTurn(err error) bool {
 func (s *Shipper) ownLook(ctx context.Context, at site) error {
 	s.doubted.Store(false)
 	listing, err := s.look(ctx, at, s.turn.Load())
+	s.lookedAt = s.env.Now()
 	if listing == nil {
 		s.doubted.Store(true)
 		return err
 	}
-	s.lookedAt = s.env.Now()
 	s.noteFaults(listing)
 	if endsTurn(err) {
 		s.broken = s.broken || errors.Is(err, chain.ErrBroken)

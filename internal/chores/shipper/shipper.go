@@ -235,8 +235,8 @@ func (s *Shipper) linkIsDue(v view) bool {
 		return true
 	case v.GetFull():
 		return false // What room there is goes to the links that let garbage be deleted.
-	case v.changed:
-		return waited >= v.shipEvery() || v.crowded
+	case v.crowded, v.changed && waited >= v.shipEvery():
+		return true
 	}
 	return s.id == catalog.ClusterShard && waited >= min(v.shipEvery(), beat)
 }

@@ -103,12 +103,13 @@ func TestCommitsGoOnWhileTheStoreIsDownAndStatusSaysHowMuchIsNotThere(t *testing
 			t.Errorf("10 s after a commit, the shard says %v", got)
 		}
 		wantTrouble(c, "down")
-		if err := chores.Settle(t.Context(), c, 0); err == nil || !strings.Contains(err.Error(), "down") {
+		if err := chores.Settle(c.T.Context(), c, 0); err == nil || !strings.Contains(err.Error(), "down") {
 			t.Errorf("a promise gave %v", err)
 		}
 		c.Store.Requests()
-		if time.Sleep(time.Minute); len(c.Store.Requests()) > 60 {
-			t.Error("a store that is down gets more than a request a second")
+		time.Sleep(time.Minute)
+		if requests := c.Store.Requests(); len(requests) > 60 {
+			t.Errorf("in a minute, a store that is down gets %v", requests)
 		}
 		c.Store.Before(nil)
 		time.Sleep(10 * time.Second)
@@ -124,7 +125,7 @@ func TestCommitsGoOnWhileTheStoreIsDownAndStatusSaysHowMuchIsNotThere(t *testing
 func TestAPromiseIsShippedAtOnce(t *testing.T) {
 	inCluster(t, onebox.Options{Settings: &tampv1.Settings{ShipEveryMs: 60_000}}, func(c onebox.Table) {
 		files, began := c.Ingest(1), time.Now()
-		if err := chores.Settle(t.Context(), c, 0); err != nil || time.Since(began) > 300*time.Millisecond {
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil || time.Since(began) > 300*time.Millisecond {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 		wantRestorable(c, files...)
@@ -178,12 +179,12 @@ func TestTheChainStaysShortAndTheDelayStaysRestorable(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			links = append(links, chain.Name(chainOf(c).SettledLink))
 			oldest := links[max(0, len(links)-11)]
-			if _, _, err := folderOf(c).Load(t.Context(), oldest, catalog.Load); err != nil {
+			if _, _, err := folderOf(c).Load(c.T.Context(), oldest, catalog.Load); err != nil {
 				t.Fatalf("a link of the last minute does not load: %v", err)
 			}
 		}
 		c.WantFiles(deleted, folderOf(c).Prefix()+string(links[0]), folderOf(c).Prefix()+string(links[9]))
-		if head, err := folderOf(c).Head(t.Context()); err != nil || len(head.Path.Links()) > 7 {
+		if head, err := folderOf(c).Head(c.T.Context()); err != nil || len(head.Path.Links()) > 7 {
 			t.Errorf("a restore would replay %v, %v", head.Path.Links(), err)
 		}
 	})
@@ -191,7 +192,7 @@ func TestTheChainStaysShortAndTheDelayStaysRestorable(t *testing.T) {
 
 func TestLinksGoOnWhileACheckpointIsWritten(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: func(cfg *shipper.Config) { cfg.CheckpointLinks = 2 }}, func(c onebox.Table) {
-		ctx, release := context.WithCancel(t.Context())
+		ctx, release := context.WithCancel(c.T.Context())
 		defer release()
 		c.Store.Before(func(r onebox.Request) error {
 			if r.Verb == "PUT" && strings.Contains(r.Path, ".piece") {
@@ -238,6 +239,8 @@ func TestAFullStoreIsEmptiedByDeletingAndThenTakesLeasesAgain(t *testing.T) {
 		// Only the first backup could still hold the inputs, and it came after the merge.
 		time.Sleep(10 * time.Minute)
 		c.WantFiles(deleted, inputs...)
+		for p, d := range c.Store.Copy() {
+			t.Log(p, len(d))
 		c.Ingest(1)
 	})
 }

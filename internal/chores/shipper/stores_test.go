@@ -2,6 +2,7 @@ package shipper_test
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestAStoreThatIsEmptyForAWhileIsNotTakenForTheClustersOwn(t *testing.T) {
 		wantTrouble(c, "empty")
 		// The one link that was due went there before the look that found the store out.
 		if written := c.Store.Mount(own); len(written) > 1 {
-			t.Errorf("the wrong store was given %v", written)
+			t.Errorf("the wrong store was given %v", slices.Collect(maps.Keys(written)))
 		}
 		time.Sleep(aWhile)
 		wantTrouble(c, "")

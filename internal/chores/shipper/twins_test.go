@@ -42,7 +42,7 @@ func TestACopyOfARunningClusterLosesAndHarmsNothing(t *testing.T) {
 				t.Errorf("the copy answered %v", outcome)
 			}
 		}
-		if chores.Settle(t.Context(), copied, copied.Shard) == nil && copied.Shard == 0 {
+		if chores.Settle(c.T.Context(), copied, copied.Shard) == nil && copied.Shard == 0 {
 			t.Error("the copy made a promise")
 		}
 		files = append(files, c.Ingest(1)...)
@@ -74,7 +74,7 @@ func TestAStaleImageLosesWithoutAClaimEvenIfItsOriginalIsStopped(t *testing.T) {
 func TestAnOriginalThatItsImageOvertakesDeletesNothingMore(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
 		files := c.Ingest(2)
-		if err := chores.Settle(t.Context(), c, 0); err != nil {
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil {
 			t.Fatal(err)
 		}
 		winner := c.Image().Start(c.T).Table("t")
@@ -122,7 +122,7 @@ func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testi
 		}
 		fresh := c.Ingest(1)
 		c.Store.Before(nil)
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		ctx, cancel := context.WithTimeout(c.T.Context(), 20*time.Second)
 		defer cancel()
 		if outcome := c.Try(ctx, 0, upload.Commit); outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
 			t.Fatalf("with the store back, it heard %v", outcome)
@@ -134,7 +134,7 @@ func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testi
 func TestAnOriginalSweepsNothingThatItsWinningImageHasCommitted(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
-		if err := chores.Settle(t.Context(), c, 0); err != nil {
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil {
 			t.Fatal(err)
 		}
 		winner := c.Image().Start(c.T).Table("t")
@@ -149,7 +149,7 @@ func TestAnOriginalSweepsNothingThatItsWinningImageHasCommitted(t *testing.T) {
 func TestAnImageCannotCommitWhatItsOriginalHasSwept(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
-		if err := chores.Settle(t.Context(), c, 0); err != nil {
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil {
 			t.Fatal(err)
 		}
 		image, swept := c.Image(), make(chan struct{})

@@ -100,10 +100,9 @@ func (s State) Owns(name string) bool {
 
 // with returns a changed copy. The change must replace the lists and messages, which the two share.
 func (s State) with(change func(*wire.Chain)) State {
-	next := &wire.Chain{
-		Id: s.GetId(), Store: s.GetStore(), Stage: s.GetStage(), Tenure: s.GetTenure(), Epoch: s.GetEpoch(), Turns: s.GetTurns(),
-		Named: s.GetNamed(), Settled: s.GetSettled(), SettledName: s.GetSettledName(), Wanted: s.GetWanted(), Inherited: s.GetInherited(),
-		Agreed: s.GetAgreed(), Rival: s.GetRival(), LostShards: s.GetLostShards(), Full: s.GetFull(),
+	next := &wire.Chain{}
+	for field, value := range s.ProtoReflect().Range {
+		next.ProtoReflect().Set(field, value)
 	}
 	change(next)
 	return State{next}

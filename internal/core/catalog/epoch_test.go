@@ -32,8 +32,8 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 	recordLives(original, 4, 5, 3)
 	recordLives(original, 4, 5, 6)
 	recordLives(copied, 7, 8, 9)
-	if original.AfterColdStart() || !copied.AfterColdStart() || !copied.HasDeadline() {
-		t.Fatalf("cold: the original %v, the copy %v", original.AfterColdStart(), copied.AfterColdStart())
+	if ours, theirs := original.Chain().GetEpoch(), copied.Chain().GetEpoch(); ours != nil || theirs.GetNumber() != 1 {
+		t.Fatalf("the original is in epoch %v, and the copy in %v", ours, theirs)
 	}
 	own := abandonIngest(copied)
 	paths := []string{shared, own}
@@ -44,12 +44,8 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 		t.Errorf("both write %s", own)
 	}
 	orphans := func(c *Catalog) []string { return c.Sweep([]TableID{c.Table("t").ID()}).Orphans(paths) }
-	if got := orphans(copied); len(got) > 0 {
-		t.Errorf("in its first minute the copy sweeps %v", got)
-	}
-	copied.Apply(&wire.Entry{TimeMs: copied.TimeMs() + coldStartPauseMs})
-	if got := orphans(reloaded(t, copied)); !slices.Equal(got, paths[:2]) {
-		t.Errorf("later the copy sweeps %v", got)
+	if got := orphans(reloaded(t, copied)); !slices.Equal(got, []string{own}) {
+		t.Errorf("the copy sweeps %v", got)
 	}
 	if slices.Contains(orphans(original), own) {
 		t.Error("the original sweeps the copy's object")
@@ -60,7 +56,7 @@ func TestANewIncarnationIsNoColdStart(t *testing.T) {
 	c := New(0, 1, nil)
 	recordLives(c, 1)
 	c.reincarnate(&wire.Reincarnate{Incarnation: 2})
-	if recordLives(c, 2); c.AfterColdStart() {
+	if recordLives(c, 2); c.Chain().GetEpoch() != nil {
 		t.Error("an override counts as a cold start")
 	}
 }
