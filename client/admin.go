@@ -3,14 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -154,25 +151,20 @@ func (c *Client) CreateBackup(ctx context.Context) (id string, err error) {
 	return backup.GetId(), err
 }
 
-// HeldBackups returns the ids of the backups whose files the cluster holds, whether or not the store has them.
-// With a node of an earlier release the error is errors.ErrUnsupported: that one lets go of a backup that the store lacks.
-func (c *Client) HeldBackups(ctx context.Context) ([]string, error) {
-	var held *tampv1.HeldBackups
-	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
-		if held, err = n.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{}); status.Code(err) == codes.Unimplemented {
-			return nil
-		}
-		return err
-	})
-	if err == nil && held == nil {
-		return nil, fmt.Errorf("the node runs an earlier release: %w", errors.ErrUnsupported)
-	}
-	return held.GetIds(), err
+// HeldBackups returns the backups whose files the cluster holds, whether or not the store still has them.
+func (c *Client) HeldBackups(ctx context.Context) (*tampv1.HeldBackups, error) {
+	return unary(ctx, c, tampv1.TampClient.ListHeldBackups, &tampv1.ListHeldBackupsRequest{})
 }
 
-// GiveUpBackup frees the files of a backup that was deleted from a store with no room to record that.
-func (c *Client) GiveUpBackup(ctx context.Context, id string) error {
-	_, err := change(ctx, c, tampv1.TampClient.GiveUpBackup, &tampv1.Backup{Id: id})
+// KeepBackup adds uses to a backup, which does not expire while it has any, or ends them.
+func (c *Client) KeepBackup(ctx context.Context, request *tampv1.KeepBackupRequest) error {
+	_, err := change(ctx, c, tampv1.TampClient.KeepBackup, request)
+	return err
+}
+
+// DeleteBackup ends a backup, so that the files which only it names can go.
+func (c *Client) DeleteBackup(ctx context.Context, request *tampv1.DeleteBackupRequest) error {
+	_, err := change(ctx, c, tampv1.TampClient.DeleteBackup, request)
 	return err
 }
 

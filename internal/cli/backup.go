@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -33,28 +33,43 @@ type vaultFlags struct {
 	Root          string `group:"Where the backups are" placeholder:"FOLDER" help:"The root that was given at init. Default: the cluster's, or with --store-endpoint, tamp."`
 }
 
-// backups is a vault, and the cluster that it was found through. That is nil if the flags chose the place.
+// backups is a vault, and the cluster that has its register. That is nil if the flags chose the place.
 type backups struct {
 	*backup.Vault
-	cluster *tampv1.Genesis
+	conn *connection
 	// caller is set if they were found through a secured cluster.
 	caller *tampv1.Credential
 }
 
-func (f vaultFlags) open(ctx context.Context, cluster connectFlags) (backups, error) {
+// with calls use while the backups are open.
+func (f vaultFlags) with(ctx context.Context, cluster connectFlags, use func(backups) error) error {
 	if f.StoreEndpoint != "" {
 		vault, err := backup.Open(&tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: cmp.Or(f.Bucket, "tamp")}})
-		return backups{Vault: vault}, err
+		if err != nil {
+			return err
+		}
+		defer vault.Close()
+		return use(backups{Vault: vault})
 	}
-	var node *tampv1.NodeStatus
-	if err := cluster.stream(ctx, func(conn *connection) error { node = conn.node; return nil }); err != nil {
-		return backups{}, fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
+	connected := false
+	err := cluster.stream(ctx, func(conn *connection) error {
+		connected = true
+		vault, err := f.openBeside(conn)
+		if err != nil {
+			return err
+		}
+		defer vault.Close()
+		return use(vault)
+	})
+	if err != nil && !connected {
+		return fmt.Errorf("%w\nWith no cluster, say where the backups are with --store-endpoint", err)
 	}
-	return f.openBeside(node)
+	return err
 }
 
 // openBeside opens the backups in a cluster's store: its own, unless the flags name another bucket or root.
-func (f vaultFlags) openBeside(node *tampv1.NodeStatus) (backups, error) {
+func (f vaultFlags) openBeside(conn *connection) (backups, error) {
+	node := conn.node
 	if err := needWholeCluster(node); err != nil {
 		return backups{}, err
 	}
@@ -65,60 +80,47 @@ func (f vaultFlags) openBeside(node *tampv1.NodeStatus) (backups, error) {
 	settings := proto.CloneOf(node.GetSettings())
 	proto.Merge(settings, &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Region: f.StoreRegion, Bucket: f.Bucket}})
 	found := backups{caller: node.GetCaller()}
+	if found.Vault, err = backup.Open(settings, options...); err != nil {
+		return backups{}, err
+	}
 	if settings.Root == node.Settings.Root && settings.Store.Bucket == node.Settings.Store.Bucket {
-		found.cluster = node.GetGenesis()
-	}
-	found.Vault, err = backup.Open(settings, options...)
-	return found, err
-}
-
-// list has the backups that the cluster misses too, of which a full store has no note.
-func (b backups) list(ctx context.Context, out *console, cluster connectFlags) ([]backup.Info, error) {
-	if b.cluster == nil {
-		return b.List(ctx)
-	}
-	var held []string
-	err := cluster.call(ctx, func(ctx context.Context, conn *connection) (err error) {
-		held, err = conn.HeldBackups(ctx)
-		return err
-	})
-	// An earlier release holds no files for a backup that has gone, whatever notes an export has left for it.
-	if errors.Is(err, errors.ErrUnsupported) {
-		return b.List(ctx)
-	}
-	if err != nil {
-		fmt.Fprintf(out.stderr, "A backup that has gone missing may be left out, since the cluster has not said which it holds: %s\n", trouble(err))
-	}
-	infos, _, err := b.ListWithHeld(ctx, b.cluster.GetClusterId(), held)
-	return infos, err
-}
-
-// delete tells the cluster of a deletion that the store has no room to record.
-func (b backups) delete(ctx context.Context, cluster connectFlags, in backup.Info) error {
-	err := b.Delete(ctx, in)
-	if errors.Is(err, backup.ErrUnrecorded) && b.cluster != nil {
-		tellErr := cluster.call(ctx, func(ctx context.Context, conn *connection) error { return conn.GiveUpBackup(ctx, in.ID.String()) })
-		if tellErr == nil {
-			return nil
+		found.conn = conn
+		found.Register = func(ctx context.Context) (*tampv1.HeldBackups, error) {
+			ctx, cancel := conn.bound(ctx)
+			defer cancel()
+			return conn.HeldBackups(ctx)
 		}
-		err = fmt.Errorf("%w, and the cluster did not take it: %w", err, tellErr)
 	}
-	if errors.Is(err, backup.ErrUnrecorded) {
-		return fmt.Errorf("%s is gone, but its files stay: %w\n"+`To free them, run "tamp backup delete %[1]s --yes" on the cluster, without --store-endpoint`, in.ID, err)
-	}
-	return err
+	return found, nil
 }
 
 // find takes an id or "latest".
 func (b backups) find(ctx context.Context, name string) (backup.Info, error) {
-	if name == "latest" {
-		return b.Latest(ctx, b.cluster)
-	}
-	id, err := backup.ParseID(name)
-	if err != nil {
+	if _, err := backup.ParseID(name); err != nil && name != "latest" {
 		return backup.Info{}, usageError{err}
 	}
-	return b.FindComplete(ctx, id)
+	return b.Find(ctx, name)
+}
+
+// aloneFlag is for a command that changes the register of backups, and may have no cluster to ask.
+type aloneFlag struct {
+	AcceptDataLoss bool `commandLineOnly:"" help:"With no cluster: take over its history in the store. If the cluster is only stopped, it will then need \"tamp takeover\", which leaves out its last few seconds of commits."`
+}
+
+// mayChange refuses to take a chain over unasked.
+func (f aloneFlag) mayChange(b backups, in backup.Info) error {
+	if b.conn != nil || in.Chain == 0 || f.AcceptDataLoss {
+		return nil
+	}
+	return errors.New("with no cluster, this takes over the cluster's history in the store, and one that is only stopped would lose its last few seconds of commits. " +
+		"If it can run, start it and leave out --store-endpoint. Otherwise add --accept-data-loss")
+}
+
+func adviseOnRunning(err error) error {
+	if errors.Is(err, backup.ErrRunning) {
+		return fmt.Errorf("%w: ask that, by leaving out --store-endpoint, --bucket and --root", err)
+	}
+	return err
 }
 
 // printBackupAge adds a row to the status of a cluster that has a store.
@@ -140,7 +142,7 @@ func backupExpiry(made time.Time, settings *tampv1.Settings) string {
 	if expiry := time.Unix(made.Unix()+life, 0); expiry.After(time.Now()) {
 		return "until about " + expiry.UTC().Format("2006-01-02 15:04 UTC")
 	}
-	return `past its time, because it was exported or restored from, or later ones are overdue; see "tamp backup list"`
+	return `past its time, because it was exported or cloned, or later ones are overdue; see "tamp backup list"`
 }
 
 // describeHold says until when backups keep the rows that have left a table.
@@ -180,55 +182,68 @@ type backupListCmd struct {
 }
 
 type listedBackup struct {
-	ID         string    `json:"id"`
-	Time       time.Time `json:"time"`
-	Complete   bool      `json:"complete"`
-	Shards     uint32    `json:"shards"`
-	Bytes      int64     `json:"bytes"`
-	RestoredAs []string  `json:"restored_as,omitempty"`
-	Exported   bool      `json:"exported,omitempty"`
-	Missing    bool      `json:"missing,omitempty"`
+	ID       string    `json:"id"`
+	Time     time.Time `json:"time"`
+	Complete bool      `json:"complete"`
+	Shards   uint32    `json:"shards"`
+	Bytes    int64     `json:"bytes"`
+	Epoch    bool      `json:"epoch,omitempty"`
+	ClonedAs []string  `json:"cloned_as,omitempty"`
+	Exported bool      `json:"exported,omitempty"`
+	Missing  bool      `json:"missing,omitempty"`
 }
 
 func (c *backupListCmd) Run(ctx context.Context, out *console) error {
-	vault, err := c.open(ctx, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
-	infos, err := vault.list(ctx, out, c.connectFlags)
-	switch {
-	case err != nil:
-		return err
-	case c.JSON:
+	return c.with(ctx, c.connectFlags, func(vault backups) error {
+		infos, err := vault.List(ctx)
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			for _, in := range infos {
+				listed := listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.Epoch, clonesOf(in), in.Uses.GetExported(), in.Missing()}
+				err = errors.Join(err, printJSON(out.stdout, listed))
+			}
+			return err
+		case len(infos) == 0:
+			fmt.Fprintln(out.stderr, "No backups found.")
+			return nil
+		}
+		g := newGrid(out.stdout, "BACKUP", "AGE", "SHARDS", "SIZE", "STATE")
 		for _, in := range infos {
-			err = errors.Join(err, printJSON(out.stdout, listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.RestoredAs, in.Exported, in.Missing()}))
+			g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), stateOfBackup(in))
 		}
-		return err
-	case len(infos) == 0:
-		fmt.Fprintln(out.stderr, "No backups found.")
-		return nil
+		return g.flush()
+	})
+}
+
+func clonesOf(in backup.Info) (ids []string) {
+	for _, id := range in.Uses.GetClones() {
+		ids = append(ids, fmt.Sprintf("%016x", id))
 	}
-	g := newGrid(out.stdout, "BACKUP", "AGE", "SHARDS", "SIZE", "STATE")
-	for _, in := range infos {
-		state := "unfinished"
-		if in.Complete() {
-			state = "complete"
-		} else if in.Missing() {
-			state = "missing, and holds its files"
-		}
-		if len(in.RestoredAs) > 0 {
-			state += ", restored as " + strings.Join(in.RestoredAs, " and ")
-		}
-		if in.Copies > 0 {
-			state += ", being copied to " + plural(in.Copies, "table")
-		}
-		if in.Exported {
-			state += ", exported"
-		}
-		g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), state)
+	return ids
+}
+
+func stateOfBackup(in backup.Info) string {
+	state := "unfinished"
+	if in.Complete() {
+		state = "complete"
+	} else if in.Missing() {
+		state = "missing, and holds its files"
 	}
-	return g.flush()
+	if in.Epoch {
+		state += ", from a cold start or a takeover"
+	}
+	if clones := clonesOf(in); len(clones) > 0 {
+		state += ", cloned as " + strings.Join(clones, " and ")
+	}
+	if n := len(in.Uses.GetCopies()); n > 0 {
+		state += ", being copied to " + plural(n, "table")
+	}
+	if in.Uses.GetExported() {
+		state += ", exported"
+	}
+	return state
 }
 
 type backupCheckCmd struct {
@@ -243,11 +258,10 @@ func (*backupCheckCmd) Help() string {
 }
 
 func (c *backupCheckCmd) Run(ctx context.Context, out *console) error {
-	vault, err := c.open(ctx, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
+	return c.with(ctx, c.connectFlags, func(vault backups) error { return c.check(ctx, out, vault) })
+}
+
+func (c *backupCheckCmd) check(ctx context.Context, out *console, vault backups) error {
 	in, survey, err := surveyBackup(ctx, vault, c.Backup)
 	if err != nil {
 		return err
@@ -285,7 +299,7 @@ func printSurvey(out *console, in backup.Info, s *backup.Survey) {
 		bytes += uint64(object.Bytes)
 	}
 	if len(s.Unknown) > 0 {
-		fmt.Fprintf(out.stdout, "Objects newer than the backup, or unknown to it: %s (%s). A restored cluster never deletes them.\n"+
+		fmt.Fprintf(out.stdout, "Objects newer than the backup, or unknown to it: %s (%s).\n"+
 			"To list them: tamp backup check %s --show newer\n", count(len(s.Unknown)), byteSize(bytes), in.ID)
 	}
 }
@@ -299,85 +313,83 @@ func missingFiles(s *backup.Survey) error {
 }
 
 type backupDeleteCmd struct {
-	Backup   string `arg:"" help:"A backup's id; or a cluster's, for all of its backups."`
-	Restored bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was restored from. Stop either that cluster or the old one for good first."`
-	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although a cluster may then delete files that the manifest names."`
+	Backup   string `arg:"" help:"A backup's id; or the 16 digits that start it, for all such backups."`
+	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although the cluster may then delete files that the manifest names."`
+	Cloned   bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was cloned from, although the clone may then lose files."`
 	Copying  bool   `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
-	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups, or one that is missing."`
+	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
+	aloneFlag
 	vaultFlags
 	connectFlags
 }
 
 func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
-	vault, err := c.open(ctx, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
-	if err := needAdmin(vault.caller); err != nil {
-		return err
-	}
-	infos, err := vault.list(ctx, out, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	infos = slices.DeleteFunc(infos, func(in backup.Info) bool {
-		return c.Backup != in.ID.String() && c.Backup != fmt.Sprintf("%016x", in.ID.Cluster)
-	})
-	if len(infos) == 0 {
-		return fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
-	}
-	// Clearing away a cluster's backups must not depend on giving up an export. A missing one may have had one.
-	var kept []backup.Info
-	stays := func(in backup.Info) bool { return in.Exported && !c.Exported || in.Missing() }
-	goes := func(in backup.Info) bool { return !stays(in) }
-	parts := func(in backup.Info) bool { return c.Restored && c.Yes && len(in.RestoredAs) > 0 }
-	if whole := c.Backup != infos[0].ID.String(); whole && (slices.ContainsFunc(infos, goes) || slices.ContainsFunc(infos, parts)) {
-		kept = slices.DeleteFunc(slices.Clone(infos), goes)
-		infos = slices.DeleteFunc(infos, stays)
-	}
-	for _, in := range infos {
-		if in.Missing() && (!c.Yes || c.Backup != in.ID.String()) {
-			return fmt.Errorf("nothing was deleted: %s is missing from the store, which therefore cannot say whether it was exported or restored from; "+
-				"once nothing needs its files, give its id and --yes", in.ID)
-		}
-		if len(in.RestoredAs) > 0 && !c.Restored {
-			return fmt.Errorf("nothing was deleted: cluster %s was restored from %s, which keeps it and the old cluster from deleting each other's files; "+
-				"once only one of them can ever run again, add --restored", in.RestoredAs[0], in.ID)
-		}
-		if in.Copies > 0 && !c.Copying {
-			return fmt.Errorf(`nothing was deleted: a table is being restored from %s; finish that, end it with "tamp table restore --cancel", or add --copying`, in.ID)
-		}
-		if in.Exported && !c.Exported {
-			return fmt.Errorf("nothing was deleted: %s was exported, and keeps its cluster, and any that is restored from it, from deleting the manifest's files; "+
-				"keep it until nothing reads them, and then add --exported", in.ID)
-		}
-	}
-	if !c.Yes && c.Backup != infos[0].ID.String() {
-		return fmt.Errorf("nothing was deleted: this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
-			c.Backup, plural(len(infos), "backup"), infos[len(infos)-1].ID)
-	}
-	// The record of a deletion is a new object. A damaged backup cannot say how to encrypt it, and may still be deleted.
-	for _, in := range slices.Backward(slices.Concat(kept, infos)) {
-		if c.StoreEndpoint == "" {
-			break
-		}
-		if saved, err := vault.Load(ctx, in, 0); err == nil && vault.EncryptAs(saved.Settings()) == nil {
-			break
-		}
-	}
-	for _, in := range infos {
-		if err := vault.delete(ctx, c.connectFlags, in); err != nil {
+	return c.with(ctx, c.connectFlags, func(vault backups) error {
+		if err := needAdmin(vault.caller); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
-	}
-	for _, in := range kept {
-		if in.Missing() {
-			fmt.Fprintf(out.stdout, "Kept the files of %s, which is missing and may have been exported. Delete it once nothing needs them.\n", in.ID)
-		} else {
+		infos, err := vault.List(ctx)
+		if err != nil {
+			return err
+		}
+		infos, kept, err := c.choose(vault, infos)
+		if err != nil {
+			return fmt.Errorf("nothing was deleted: %w", err)
+		}
+		for _, in := range infos {
+			if err := c.delete(ctx, vault, in); err != nil {
+				return err
+			}
+			fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
+		}
+		for _, in := range kept {
 			fmt.Fprintf(out.stdout, "Kept %s, which was exported. Delete it once nothing reads the manifest's files.\n", in.ID)
 		}
+		return nil
+	})
+}
+
+func (c *backupDeleteCmd) request(in backup.Info) *tampv1.DeleteBackupRequest {
+	return &tampv1.DeleteBackupRequest{Id: in.ID.String(), Exported: c.Exported, Cloned: c.Cloned, Copying: c.Copying}
+}
+
+// choose returns the backups to delete, and those of a whole cluster's that stay. The cluster judges each again.
+func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept []backup.Info, err error) {
+	for _, in := range all {
+		switch whole := c.Backup == fmt.Sprintf("%016x", in.ID.Cluster); {
+		case whole && in.Uses.GetExported() && !c.Exported:
+			// Clearing away a cluster's backups must not depend on giving up an export.
+			kept = append(kept, in)
+		case whole || c.Backup == in.ID.String():
+			going = append(going, in)
+		}
 	}
-	return nil
+	if len(going) == 0 {
+		going, kept = kept, nil
+	}
+	if len(going) == 0 {
+		return nil, nil, fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
+	}
+	for _, in := range going {
+		if why := catalog.WhyKept(in.Uses, c.request(in)); why != "" {
+			return nil, nil, fmt.Errorf("%s %s", in.ID, why)
+		}
+		if err := c.mayChange(vault, in); err != nil {
+			return nil, nil, err
+		}
+	}
+	if !c.Yes && c.Backup != going[0].ID.String() {
+		return nil, nil, fmt.Errorf("this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
+			c.Backup, plural(len(going), "backup"), going[len(going)-1].ID)
+	}
+	return going, kept, nil
+}
+
+func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.Info) error {
+	if vault.conn == nil {
+		return adviseOnRunning(vault.DeleteAlone(ctx, in, c.request(in)))
+	}
+	ctx, cancel := vault.conn.bound(ctx)
+	defer cancel()
+	return vault.conn.DeleteBackup(ctx, c.request(in))
 }

@@ -7,17 +7,19 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type exportCmd struct {
-	Tables      []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
-	Backup      string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
-	Unpaused    bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
-	ClusterGone bool     `commandLineOnly:"" help:"The cluster that made the backup, or that this one was restored from, can never run again, so do not wait for it to confirm the mark."`
-	AlsoGone    []string `placeholder:"CLUSTER" commandLineOnly:"" help:"With --backup and --cluster-gone: further related clusters that can never run again, by their ids."`
+	Tables   []string `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
+	Backup   string   `placeholder:"ID" commandLineOnly:"" help:"Export the tables as this backup has them: an id, or \"latest\"."`
+	Unpaused bool     `commandLineOnly:"" help:"Export tables whose deleting is on, and mark no table or backup as exported, although the cluster may then delete files that the manifest names."`
+	aloneFlag
 	vaultFlags
 	connectFlags
 }
@@ -27,11 +29,8 @@ func (*exportCmd) Help() string {
 }
 
 func (c *exportCmd) Run(ctx context.Context, out *console) error {
-	if len(c.AlsoGone) > 0 && (c.Backup == "" || !c.ClusterGone) {
-		return usagef("--also-gone needs --backup and --cluster-gone")
-	}
 	if c.Backup != "" {
-		return c.exportBackup(ctx, out)
+		return c.with(ctx, c.connectFlags, func(vault backups) error { return c.exportBackup(ctx, out, vault) })
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		tables, err := tableChoice{Tables: c.Tables}.find(ctx, conn)
@@ -45,12 +44,18 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		}
 		w := manifest.NewWriter(out.stdout)
 		var files uint64
+		var changed []*tampv1.Table
 		for _, t := range tables {
 			exported, err := exportTable(ctx, conn, t.Spec.Name, w)
 			if err != nil {
 				return fmt.Errorf("the manifest is incomplete: table %q: %w", t.Spec.Name, err)
 			}
-			files += exported.GetFiles()
+			if files += exported.GetFiles(); !c.Unpaused && !sameVersion(exported, t) {
+				changed = append(changed, exported)
+			}
+		}
+		if err := settleVersions(ctx, conn, changed); err != nil {
+			return fmt.Errorf("the manifest is incomplete: %w", err)
 		}
 		if err := w.Finish(); err != nil {
 			return err
@@ -70,11 +75,32 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 		return fmt.Errorf("deleting is on in table %q, so this cluster could delete files that the manifest names. "+
 			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
 	}
-	// Those that have the mark get it again, in case the store has no record of it yet.
-	if _, _, err := (switches{exported: new(true), clusterGone: c.ClusterGone}).setAll(ctx, conn, tables); err != nil {
+	// Those that have the mark get it again, in case the store does not have it yet.
+	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, tables); err != nil {
 		return fmt.Errorf("marking the tables as exported: %w", err)
 	}
 	return nil
+}
+
+func sameVersion(a, b *tampv1.Table) bool {
+	return a.GetId() == b.GetId() && a.GetIncarnation() == b.GetIncarnation() && a.GetVersion() == b.GetVersion()
+}
+
+// settleVersions marks again the tables that have changed since they were marked, as by a merge. A takeover could
+// otherwise undo the change, and then nothing would keep the files that it added.
+func settleVersions(ctx context.Context, conn *connection, listed []*tampv1.Table) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelAlters)
+	for _, t := range listed {
+		group.Go(func() error {
+			now, err := switches{exported: new(true)}.set(ctx, conn, t)
+			if err == nil && (!t.Exported || now.GetId() != t.Id || now.GetIncarnation() != t.Incarnation || now.GetVersion() < t.Version) {
+				return fmt.Errorf("table %q was resumed, replaced or taken over meanwhile: export it again", t.Spec.Name)
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // exportTable takes the listing whole, so that a slow reader of the output or a failover cannot break it off.
@@ -96,18 +122,16 @@ func exportTable(ctx context.Context, conn *connection, name string, w *manifest
 }
 
 // exportBackup needs no cluster. It holds one shard in memory at a time.
-func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
-	vault, err := c.open(ctx, c.connectFlags)
-	if err != nil {
-		return err
-	}
-	defer vault.Close()
+func (c *exportCmd) exportBackup(ctx context.Context, out *console, vault backups) error {
 	if err := needAdmin(vault.caller); err != nil && !c.Unpaused {
 		return err
 	}
 	in, err := vault.find(ctx, c.Backup)
 	if err != nil {
 		return err
+	}
+	if err := c.mayChange(vault, in); err != nil && !c.Unpaused {
+		return fmt.Errorf("nothing was exported: %w. If nothing will read the files, add --unpaused", err)
 	}
 	w := manifest.NewWriter(out.stdout)
 	exported := map[string]bool{}
@@ -138,7 +162,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	until := "only until it expires"
 	if !c.Unpaused {
-		if err := vault.ClaimForExport(ctx, in.ID); err != nil {
+		if err := keepForExport(ctx, vault, in); err != nil {
 			return fmt.Errorf("the manifest is incomplete: cannot keep the backup from expiring: %w\nIf nothing will read the files, add --unpaused", err)
 		}
 		until = "until you delete it"
@@ -148,6 +172,15 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console) error {
 	}
 	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID, until)
 	return nil
+}
+
+func keepForExport(ctx context.Context, vault backups, in backup.Info) error {
+	if vault.conn == nil {
+		return adviseOnRunning(vault.ExportAlone(ctx, in))
+	}
+	ctx, cancel := vault.conn.bound(ctx)
+	defer cancel()
+	return vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}})
 }
 
 func exportImage(image *catalog.Image, w *manifest.Writer) error {

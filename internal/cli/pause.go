@@ -163,7 +163,6 @@ func switchWord(paused bool) string {
 // switches are changes to a table. Nil leaves one as it is.
 type switches struct {
 	mergingPaused, deletingPaused, exported *bool
-	clusterGone                             bool
 }
 
 // setAll counts the tables that still exist, and those of them whose deleting is then paused.
@@ -197,7 +196,7 @@ func (s switches) set(ctx context.Context, conn *connection, t *tampv1.Table) (*
 	for {
 		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{
 			Table: t.Spec.Name, Id: t.Id, Revision: t.Revision,
-			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported, ClusterGone: s.clusterGone,
+			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported,
 		})
 		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 			return nil, nil

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -32,7 +31,6 @@ const (
 	restoreBatchBytes    = 8 << 30
 	restoreBatchMetadata = 512 << 10
 	parallelCopies       = 16
-	fenceRest            = 200 * time.Millisecond
 	// A run is copied as several if its new paths could take it past what one commit holds.
 	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
 )
@@ -53,8 +51,6 @@ func (*tableRestoreCmd) Help() string {
 type tableRestore struct {
 	conn  *connection
 	vault backups
-	// store is where the vault is. It follows a move.
-	store *tampv1.Store
 	from  backup.Info
 	// name and table are the new table's. table is nil until that exists.
 	name  string
@@ -63,12 +59,12 @@ type tableRestore struct {
 
 func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 	return c.stream(ctx, func(conn *connection) error {
-		vault, err := vaultFlags{}.openBeside(conn.node)
+		vault, err := vaultFlags{}.openBeside(conn)
 		if err != nil {
 			return err
 		}
-		r := &tableRestore{conn: conn, vault: vault, store: conn.node.GetSettings().GetStore(), name: cmp.Or(c.As, c.Table)}
-		defer func() { r.vault.Close() }()
+		r := &tableRestore{conn: conn, vault: vault, name: cmp.Or(c.As, c.Table)}
+		defer vault.Close()
 		if err := needAdmin(vault.caller); err != nil {
 			return err
 		}
@@ -129,11 +125,11 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 			return r.nameTaken()
 		}
 	}
-	if err := r.vault.ClaimForCopy(ctx, r.from.ID, r.conn.node.Genesis.ClusterId, r.name); err != nil {
+	if err := r.use(ctx, &tampv1.KeepBackupRequest{Id: r.from.ID.String()}); err != nil {
 		return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
 	}
-	err := r.outlastMove(ctx)
-	if err == nil && committed == 0 {
+	var err error
+	if committed == 0 {
 		err = r.create(ctx, image, producer)
 	}
 	if err == nil {
@@ -297,9 +293,6 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 		return fmt.Errorf("table %q was dropped meanwhile", r.name)
 	}
 	objects, err := store.At(ingest.Location())
-	if err == nil {
-		err = r.follow(ctx, ingest.Location())
-	}
 	if err != nil {
 		return err
 	}
@@ -331,43 +324,18 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	return err
 }
 
-// outlastMove follows the claim, which a move that is in its last look may have missed. Any later move sees it.
-func (r *tableRestore) outlastMove(ctx context.Context) error {
+// use begins or ends the new table's use of a backup.
+func (r *tableRestore) use(ctx context.Context, request *tampv1.KeepBackupRequest) error {
 	ctx, cancel := r.conn.bound(ctx)
 	defer cancel()
-	settings, err := r.conn.Configure(ctx, nil)
-	if err != nil {
-		return err
-	}
-	return r.follow(ctx, settings.GetStore())
+	request.Uses = &tampv1.BackupUses{Copies: []string{r.name}}
+	return r.conn.KeepBackup(ctx, request)
 }
 
-// follow claims the backup in a store that the cluster has moved to, so that the claim ends there too.
-func (r *tableRestore) follow(ctx context.Context, store *tampv1.Store) error {
-	if store.GetEndpoint() == "" || store.GetEndpoint() == r.store.GetEndpoint() {
-		return nil
-	}
-	node := proto.CloneOf(r.conn.node)
-	node.Settings.Store = store
-	vault, err := vaultFlags{}.openBeside(node)
-	if err != nil {
-		return err
-	}
-	r.vault.Close()
-	r.vault, r.store = vault, store
-	return vault.ClaimForCopy(ctx, r.from.ID, node.Genesis.ClusterId, r.name)
-}
-
-// release ends every claim under the new table's name, which is no longer being restored. One may be left from a run
+// release ends every use under the new table's name, which is no longer being restored. One may be left from a run
 // that was killed when another backup was the latest, or whose table was dropped.
 func (r *tableRestore) release(ctx context.Context) error {
-	infos, err := r.vault.List(ctx)
-	for _, info := range infos {
-		if info.Copies > 0 {
-			err = errors.Join(err, r.vault.EndCopy(ctx, info.ID, r.conn.node.Genesis.ClusterId, r.name))
-		}
-	}
-	return err
+	return r.use(ctx, &tampv1.KeepBackupRequest{End: true})
 }
 
 func (r *tableRestore) cancel(ctx context.Context, out *console) error {
@@ -381,7 +349,7 @@ func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 			return err
 		}
 	}
-	// The claim goes last. If the drop is refused, the restore can still go on.
+	// The use goes last. If the drop is refused, the restore can still go on.
 	if err := r.release(ctx); err != nil {
 		return err
 	}

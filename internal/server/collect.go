@@ -70,10 +70,6 @@ func (h hosted) Log(ctx context.Context, shard uint32, commands ...*wire.Command
 	return h.service.Log(ctx, shard, commands...)
 }
 
-func (h hosted) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	return h.service.LogBackupStep(ctx, shard, step)
-}
-
 func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error {
 	return h.service.MoveCutoff(ctx, req)
 }

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -26,7 +27,7 @@ type BackupState int32
 const (
 	BackupState_BACKUP_STATE_RUNNING  BackupState = 0
 	BackupState_BACKUP_STATE_COMPLETE BackupState = 1
-	// These two last until the backup's objects are gone.
+	// Only one of the old layout has these two, until its objects are gone.
 	BackupState_BACKUP_STATE_FAILED  BackupState = 2
 	BackupState_BACKUP_STATE_EXPIRED BackupState = 3
 )
@@ -83,29 +84,38 @@ const (
 	BackupStep_KIND_BEGIN          BackupStep_Kind = 2
 	BackupStep_KIND_COMPLETE       BackupStep_Kind = 3
 	BackupStep_KIND_FAIL           BackupStep_Kind = 4
-	BackupStep_KIND_EXPIRE         BackupStep_Kind = 5
-	BackupStep_KIND_FORGET         BackupStep_Kind = 6
-	// To the others: follow the register.
+	// End the backups that are past the count.
+	BackupStep_KIND_EXPIRE BackupStep_Kind = 5
+	// The objects of one of the old layout are gone.
+	BackupStep_KIND_FORGET BackupStep_Kind = 6
+	// A shard has data, so the first backup should not wait for the schedule.
+	BackupStep_KIND_FIRST_DATA BackupStep_Kind = 9
+	BackupStep_KIND_KEEP       BackupStep_Kind = 10
+	// Undo a KEEP. With no id, it does so in every backup.
+	BackupStep_KIND_UNKEEP BackupStep_Kind = 11
+	BackupStep_KIND_DELETE BackupStep_Kind = 12
+	// To any: follow a settled register. The outcome has the shard's tags of running backups.
 	BackupStep_KIND_FOLLOW BackupStep_Kind = 7
 	// To any: make garbage of some files that no hold names any more.
 	BackupStep_KIND_RELEASE BackupStep_Kind = 8
-	// To shard 0: a shard has data, so the first backup should not wait for the schedule.
-	BackupStep_KIND_FIRST_DATA BackupStep_Kind = 9
 )
 
 // Enum value maps for BackupStep_Kind.
 var (
 	BackupStep_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_START_SCHEDULE",
-		2: "KIND_BEGIN",
-		3: "KIND_COMPLETE",
-		4: "KIND_FAIL",
-		5: "KIND_EXPIRE",
-		6: "KIND_FORGET",
-		7: "KIND_FOLLOW",
-		8: "KIND_RELEASE",
-		9: "KIND_FIRST_DATA",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_START_SCHEDULE",
+		2:  "KIND_BEGIN",
+		3:  "KIND_COMPLETE",
+		4:  "KIND_FAIL",
+		5:  "KIND_EXPIRE",
+		6:  "KIND_FORGET",
+		9:  "KIND_FIRST_DATA",
+		10: "KIND_KEEP",
+		11: "KIND_UNKEEP",
+		12: "KIND_DELETE",
+		7:  "KIND_FOLLOW",
+		8:  "KIND_RELEASE",
 	}
 	BackupStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -115,9 +125,12 @@ var (
 		"KIND_FAIL":           4,
 		"KIND_EXPIRE":         5,
 		"KIND_FORGET":         6,
+		"KIND_FIRST_DATA":     9,
+		"KIND_KEEP":           10,
+		"KIND_UNKEEP":         11,
+		"KIND_DELETE":         12,
 		"KIND_FOLLOW":         7,
 		"KIND_RELEASE":        8,
-		"KIND_FIRST_DATA":     9,
 	}
 )
 
@@ -148,22 +161,29 @@ func (BackupStep_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_backup_proto_rawDescGZIP(), []int{3, 0}
 }
 
-// A shard's part in backups. Shard 0's is the register, and the others follow it.
+// A shard's tags. Each keeps one of its states restorable, by holding that state's files and links.
+// A backup is a tag in every shard. Shard 0's tags are also the register of backups, which the others follow.
 type Backups struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By rising number.
 	Holds []*BackupHold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
-	// The highest number heard of. No hold at or below it is ever taken again.
+	// The highest number that a hold has had.
 	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// If not 0, a hold has ended, and tables from this id on may still keep files for it.
 	ReleaseFrom uint64 `protobuf:"varint,3,opt,name=release_from,json=releaseFrom,proto3" json:"release_from,omitempty"`
-	// Only in shard 0, and by wall clocks, in Unix ms: when the latest complete backup began, or else
-	// when the schedule did; and when the latest began, complete or not.
+	// Only in shard 0, and by the store's clock, in Unix ms: when the latest complete backup began, or else
+	// when the schedule did; and when the latest began, complete or not. Those of epochs do not count.
 	ScheduleMs int64 `protobuf:"varint,4,opt,name=schedule_ms,json=scheduleMs,proto3" json:"schedule_ms,omitempty"`
 	AttemptMs  int64 `protobuf:"varint,5,opt,name=attempt_ms,json=attemptMs,proto3" json:"attempt_ms,omitempty"`
 	// Only in shard 0: why the latest backup that ended failed, and who asked for it.
 	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	FailedRequest uint64 `protobuf:"fixed64,7,opt,name=failed_request,json=failedRequest,proto3" json:"failed_request,omitempty"`
+	// The highest id heard of. No backup at or below it is ever taken again.
+	LastId uint64 `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// If not 0, the holds from this number on keep nothing yet. They come into force at the next cut.
+	WaitingFrom uint64 `protobuf:"varint,9,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
+	// A takeover has tagged the head already, so the epoch that it begins needs no other tag.
+	HeadTagged    bool `protobuf:"varint,10,opt,name=head_tagged,json=headTagged,proto3" json:"head_tagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,22 +267,54 @@ func (x *Backups) GetFailedRequest() uint64 {
 	return 0
 }
 
-// Keeps the files that one backup names.
+func (x *Backups) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *Backups) GetWaitingFrom() uint64 {
+	if x != nil {
+		return x.WaitingFrom
+	}
+	return 0
+}
+
+func (x *Backups) GetHeadTagged() bool {
+	if x != nil {
+		return x.HeadTagged
+	}
+	return false
+}
+
+// One tag.
 type BackupHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster that made it. A restored cluster inherits the holds of its ancestors.
+	// With id, it names the backup: the id of the chain, or for the old layout, that of the cluster that made it.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// When it began, in Unix ms, raised if need be to pass the number before.
-	Number  uint64      `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Its place among the shard's holds. It is the id, raised if need be to pass the number before.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Only the register's says more than RUNNING or COMPLETE.
 	State   BackupState `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.wire.BackupState" json:"state,omitempty"`
 	Request uint64      `protobuf:"fixed64,4,opt,name=request,proto3" json:"request,omitempty"`
-	// The backup names no file of a later token, nor of one that was open. Rising.
+	// The tag names no file of a later token, nor of one that was open. Rising.
 	LastCounter uint64   `protobuf:"varint,5,opt,name=last_counter,json=lastCounter,proto3" json:"last_counter,omitempty"`
 	Open        []uint64 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
 	// Nor of the tokens of blocks that were unspent. Rising: the first of each range, and then the one after its last.
 	Unspent []uint64 `protobuf:"varint,7,rep,packed,name=unspent,proto3" json:"unspent,omitempty"`
-	// Where the store has this shard's state, once a link is named for it.
-	At            *TagLink `protobuf:"bytes,8,opt,name=at,proto3" json:"at,omitempty"`
+	// Where the store has this shard's state, once a link is named for it, and whether that link is settled.
+	At      *TagLink `protobuf:"bytes,8,opt,name=at,proto3" json:"at,omitempty"`
+	Settled bool     `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
+	// When the backup began, in Unix ms, raised if need be to pass the id before. It is 0 until the register knows an epoch's tag.
+	Id uint64 `protobuf:"varint,10,opt,name=id,proto3" json:"id,omitempty"`
+	// It is of the state in which an epoch began, here or in another shard.
+	Epoch bool `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// An earlier release made it, so its states are under ROOT/backups/, and it has no links.
+	OldLayout bool `protobuf:"varint,12,opt,name=old_layout,json=oldLayout,proto3" json:"old_layout,omitempty"`
+	// Only in the register: each shard's at, once the backup is complete; and what keeps it from expiring.
+	Parts         []*TagLink     `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
+	Uses          *v1.BackupUses `protobuf:"bytes,14,opt,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +405,48 @@ func (x *BackupHold) GetAt() *TagLink {
 	return nil
 }
 
+func (x *BackupHold) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *BackupHold) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BackupHold) GetEpoch() bool {
+	if x != nil {
+		return x.Epoch
+	}
+	return false
+}
+
+func (x *BackupHold) GetOldLayout() bool {
+	if x != nil {
+		return x.OldLayout
+	}
+	return false
+}
+
+func (x *BackupHold) GetParts() []*TagLink {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *BackupHold) GetUses() *v1.BackupUses {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
 // Finds a tag's state in a shard's chain.
 type TagLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,18 +511,27 @@ func (x *TagLink) GetNumber() uint64 {
 }
 
 type BackupStep struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Kind   BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
-	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
+	// The backup's. For FOLLOW it is the register's last_id, and for the BEGIN of an epoch's, that of the shard which asks.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// For START_SCHEDULE, FIRST_DATA and BEGIN.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	// For BEGIN.
+	// With id, it names the backup.
 	Cluster uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// For BEGIN.
 	Request uint64 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
+	Epoch   bool   `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For FAIL.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// For FOLLOW: shard 0's holds, without their counters. The number is its last.
-	Holds         []*BackupHold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
+	// For FOLLOW: what names the register's backups, and their states.
+	Holds []*BackupHold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
+	// For COMPLETE.
+	Parts []*TagLink `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
+	// For KEEP and UNKEEP.
+	Uses *v1.BackupUses `protobuf:"bytes,10,opt,name=uses,proto3" json:"uses,omitempty"`
+	// For DELETE.
+	Delete        *v1.DeleteBackupRequest `protobuf:"bytes,11,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,9 +573,9 @@ func (x *BackupStep) GetKind() BackupStep_Kind {
 	return BackupStep_KIND_UNSPECIFIED
 }
 
-func (x *BackupStep) GetNumber() uint64 {
+func (x *BackupStep) GetId() uint64 {
 	if x != nil {
-		return x.Number
+		return x.Id
 	}
 	return 0
 }
@@ -498,6 +601,13 @@ func (x *BackupStep) GetRequest() uint64 {
 	return 0
 }
 
+func (x *BackupStep) GetEpoch() bool {
+	if x != nil {
+		return x.Epoch
+	}
+	return false
+}
+
 func (x *BackupStep) GetReason() string {
 	if x != nil {
 		return x.Reason
@@ -512,7 +622,28 @@ func (x *BackupStep) GetHolds() []*BackupHold {
 	return nil
 }
 
-// Runs that have left a table, and that the backups with numbers from first to last name.
+func (x *BackupStep) GetParts() []*TagLink {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *BackupStep) GetUses() *v1.BackupUses {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *BackupStep) GetDelete() *v1.DeleteBackupRequest {
+	if x != nil {
+		return x.Delete
+	}
+	return nil
+}
+
+// Runs that have left a table, and that the holds with numbers from first to last name.
 type KeptRuns struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -573,7 +704,7 @@ func (x *KeptRuns) GetRecord() []byte {
 	return nil
 }
 
-// Starts a shard's object in a backup. The catalog's snapshot follows.
+// Starts a shard's object in a backup of the old layout. The catalog's snapshot follows.
 type BackupHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -646,7 +777,7 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\"\xee\x01\n" +
+	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xcb\x02\n" +
 	"\aBackups\x12+\n" +
 	"\x05holds\x18\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12!\n" +
@@ -656,7 +787,12 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"attempt_ms\x18\x05 \x01(\x03R\tattemptMs\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12%\n" +
-	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\"\xfb\x01\n" +
+	"\x0efailed_request\x18\a \x01(\x06R\rfailedRequest\x12\x17\n" +
+	"\alast_id\x18\b \x01(\x04R\x06lastId\x12!\n" +
+	"\fwaiting_from\x18\t \x01(\x04R\vwaitingFrom\x12\x1f\n" +
+	"\vhead_tagged\x18\n" +
+	" \x01(\bR\n" +
+	"headTagged\"\xad\x03\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -666,20 +802,33 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\flast_counter\x18\x05 \x01(\x04R\vlastCounter\x12\x12\n" +
 	"\x04open\x18\x06 \x03(\x04R\x04open\x12\x18\n" +
 	"\aunspent\x18\a \x03(\x04R\aunspent\x12\"\n" +
-	"\x02at\x18\b \x01(\v2\x12.tamp.wire.TagLinkR\x02at\"K\n" +
+	"\x02at\x18\b \x01(\v2\x12.tamp.wire.TagLinkR\x02at\x12\x18\n" +
+	"\asettled\x18\t \x01(\bR\asettled\x12\x0e\n" +
+	"\x02id\x18\n" +
+	" \x01(\x04R\x02id\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\bR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"old_layout\x18\f \x01(\bR\toldLayout\x12(\n" +
+	"\x05parts\x18\r \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
+	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\"K\n" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xaa\x03\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf2\x04\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x17\n" +
 	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x18\n" +
-	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x16\n" +
+	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\bR\x05epoch\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12+\n" +
-	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\"\xc1\x01\n" +
+	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12(\n" +
+	"\x05parts\x18\t \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
+	"\x04uses\x18\n" +
+	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +
+	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\"\xf2\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +
@@ -688,10 +837,14 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\rKIND_COMPLETE\x10\x03\x12\r\n" +
 	"\tKIND_FAIL\x10\x04\x12\x0f\n" +
 	"\vKIND_EXPIRE\x10\x05\x12\x0f\n" +
-	"\vKIND_FORGET\x10\x06\x12\x0f\n" +
+	"\vKIND_FORGET\x10\x06\x12\x13\n" +
+	"\x0fKIND_FIRST_DATA\x10\t\x12\r\n" +
+	"\tKIND_KEEP\x10\n" +
+	"\x12\x0f\n" +
+	"\vKIND_UNKEEP\x10\v\x12\x0f\n" +
+	"\vKIND_DELETE\x10\f\x12\x0f\n" +
 	"\vKIND_FOLLOW\x10\a\x12\x10\n" +
-	"\fKIND_RELEASE\x10\b\x12\x13\n" +
-	"\x0fKIND_FIRST_DATA\x10\t\"L\n" +
+	"\fKIND_RELEASE\x10\b\"L\n" +
 	"\bKeptRuns\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x16\n" +
@@ -722,26 +875,33 @@ func file_internal_wire_backup_proto_rawDescGZIP() []byte {
 var file_internal_wire_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_backup_proto_goTypes = []any{
-	(BackupState)(0),     // 0: tamp.wire.BackupState
-	(BackupStep_Kind)(0), // 1: tamp.wire.BackupStep.Kind
-	(*Backups)(nil),      // 2: tamp.wire.Backups
-	(*BackupHold)(nil),   // 3: tamp.wire.BackupHold
-	(*TagLink)(nil),      // 4: tamp.wire.TagLink
-	(*BackupStep)(nil),   // 5: tamp.wire.BackupStep
-	(*KeptRuns)(nil),     // 6: tamp.wire.KeptRuns
-	(*BackupHeader)(nil), // 7: tamp.wire.BackupHeader
+	(BackupState)(0),               // 0: tamp.wire.BackupState
+	(BackupStep_Kind)(0),           // 1: tamp.wire.BackupStep.Kind
+	(*Backups)(nil),                // 2: tamp.wire.Backups
+	(*BackupHold)(nil),             // 3: tamp.wire.BackupHold
+	(*TagLink)(nil),                // 4: tamp.wire.TagLink
+	(*BackupStep)(nil),             // 5: tamp.wire.BackupStep
+	(*KeptRuns)(nil),               // 6: tamp.wire.KeptRuns
+	(*BackupHeader)(nil),           // 7: tamp.wire.BackupHeader
+	(*v1.BackupUses)(nil),          // 8: tamp.v1.BackupUses
+	(*v1.DeleteBackupRequest)(nil), // 9: tamp.v1.DeleteBackupRequest
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
-	3, // 0: tamp.wire.Backups.holds:type_name -> tamp.wire.BackupHold
-	0, // 1: tamp.wire.BackupHold.state:type_name -> tamp.wire.BackupState
-	4, // 2: tamp.wire.BackupHold.at:type_name -> tamp.wire.TagLink
-	1, // 3: tamp.wire.BackupStep.kind:type_name -> tamp.wire.BackupStep.Kind
-	3, // 4: tamp.wire.BackupStep.holds:type_name -> tamp.wire.BackupHold
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: tamp.wire.Backups.holds:type_name -> tamp.wire.BackupHold
+	0,  // 1: tamp.wire.BackupHold.state:type_name -> tamp.wire.BackupState
+	4,  // 2: tamp.wire.BackupHold.at:type_name -> tamp.wire.TagLink
+	4,  // 3: tamp.wire.BackupHold.parts:type_name -> tamp.wire.TagLink
+	8,  // 4: tamp.wire.BackupHold.uses:type_name -> tamp.v1.BackupUses
+	1,  // 5: tamp.wire.BackupStep.kind:type_name -> tamp.wire.BackupStep.Kind
+	3,  // 6: tamp.wire.BackupStep.holds:type_name -> tamp.wire.BackupHold
+	4,  // 7: tamp.wire.BackupStep.parts:type_name -> tamp.wire.TagLink
+	8,  // 8: tamp.wire.BackupStep.uses:type_name -> tamp.v1.BackupUses
+	9,  // 9: tamp.wire.BackupStep.delete:type_name -> tamp.v1.DeleteBackupRequest
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }

@@ -518,6 +518,8 @@ type Outcome struct {
 	TotalsLag bool `protobuf:"varint,170,opt,name=totals_lag,json=totalsLag,proto3" json:"totals_lag,omitempty"`
 	// Without its counters.
 	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
+	// A shard's tags of running backups, without their counters.
+	Tags []*BackupHold `protobuf:"bytes,220,rep,name=tags,proto3" json:"tags,omitempty"`
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
 	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// With a refusal's dropped_id: the shard still remembers a drop of this very name.
@@ -670,6 +672,13 @@ func (x *Outcome) GetBackup() *BackupHold {
 	return nil
 }
 
+func (x *Outcome) GetTags() []*BackupHold {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 func (x *Outcome) GetDoubtful() bool {
 	if x != nil {
 		return x.Doubtful
@@ -744,7 +753,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xe3\x05\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x8f\x06\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -766,7 +775,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"unfinished\x12\x1e\n" +
 	"\n" +
 	"totals_lag\x18\xaa\x01 \x01(\bR\ttotalsLag\x12-\n" +
-	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12\x1a\n" +
+	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupHoldR\x06backup\x12*\n" +
+	"\x04tags\x18\xdc\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x04tags\x12\x1a\n" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtful\x12\"\n" +
 	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDropped\x12'\n" +
 	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chain\x120\n" +
@@ -818,13 +828,14 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
 	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
 	14, // 12: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	15, // 13: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	16, // 14: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 13: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	15, // 14: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	16, // 15: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

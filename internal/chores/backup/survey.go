@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -43,7 +42,7 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 			}
 		}
 	}
-	err := v.store.Walk(ctx, v.root+"/", func(object s3store.Entry) {
+	err := v.store.WalkAfter(ctx, v.root+"/", "", func(object s3store.Entry) {
 		if size, known := sizes[object.Path]; known && size == uint64(object.Bytes) {
 			sizes[object.Path] = 0
 		} else if _, ours := rules.ParsePath(v.root, object.Path); ours && !known {
@@ -95,5 +94,5 @@ func (v *Vault) Lack(ctx context.Context, in Info) (string, error) {
 // missing looks for the files that still have a size in sizes. An imported one may lie outside the root.
 func (v *Vault) missing(ctx context.Context, sizes map[string]uint64) ([]string, error) {
 	maps.DeleteFunc(sizes, func(_ string, size uint64) bool { return size == 0 })
-	return collector.Missing(ctx, chores.Machine{}, v.store, sizes)
+	return collector.Missing(ctx, v.env, v.store, sizes)
 }

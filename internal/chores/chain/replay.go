@@ -19,7 +19,7 @@ const (
 	readAheadBytes = 64 << 20
 )
 
-// A Loader makes a catalog of a snapshot: catalog.Load, or catalog.LoadPast beside a cluster that has gone on.
+// A Loader makes a catalog of a snapshot, as catalog.Load does.
 type Loader func(io.Reader) (*catalog.Catalog, error)
 
 type readLink struct {

@@ -35,10 +35,7 @@ type Store interface {
 
 // Chores returns the chores of one replica of a shard. They call open for every use of the store, and never close one.
 func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (S, error), log *slog.Logger) []chores.Chore {
-	openVault := func(settings *tampv1.Settings) (*backup.Vault, error) {
-		store, err := open(settings.GetStore())
-		return backup.NewVault(store, settings), err
-	}
+	openForBackups := func(config *tampv1.Store) (backup.Store, error) { return open(config) }
 	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
 	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
 	cfg.FilesAreThere = func(ctx context.Context) error { return operator.FilesAreThere(ctx, shard) }
@@ -52,7 +49,8 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 		return operator.StoreIsNotLeft(ctx, shard)
 	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
-	return slices.Concat(ship.Chores(), []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log), backup.Chores(env, genesis, id, shard, openVault, log))
+	return slices.Concat(ship.Chores(), []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log),
+		backup.Chores(env, genesis, id, shard, ship, openForBackups, log))
 }
 
 // A node keeps clients of so many stores. It uses more than one only around a move.

@@ -122,7 +122,7 @@ func (o Operator) findPoint(ctx context.Context, req *tampv1.CheckRestoreRequest
 	if err != nil {
 		return from, 0, err
 	}
-	vault := backup.NewVault(at.store, settings)
+	vault := backup.NewVault(o.Env, at.store, settings)
 	if req.GetFrom() == latest {
 		from, err = at.onlyChain(ctx, vault)
 	} else {
@@ -168,7 +168,7 @@ func (p place) onlyChain(ctx context.Context, vault *backup.Vault) (point, error
 		}
 		return point{}, refusef("several clusters have used the root %q, so say which: %s", p.Root, strings.Join(choices, ", "))
 	}
-	in, err := vault.Latest(ctx, nil)
+	in, err := vault.Latest(ctx)
 	if err != nil {
 		return point{}, Refusal(err.Error())
 	}
@@ -184,7 +184,7 @@ func (p place) noHistory(shard uint32) error {
 func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) (*catalog.Catalog, error) {
 	var past *catalog.Catalog
 	var err error
-	switch vault := backup.NewVault(p.target.store, p.record.GetSettings()); {
+	switch vault := backup.NewVault(p.target.Env, p.target.store, p.record.GetSettings()); {
 	case p.point.backup != nil:
 		var in backup.Info
 		if in, err = vault.FindComplete(ctx, *p.point.backup); err == nil {

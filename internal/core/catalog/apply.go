@@ -111,12 +111,7 @@ func (c *Catalog) endEntry() {
 	c.followMove()
 	c.tidy()
 	c.slabPool.Sweep()
-	if c.backups.opening != 0 {
-		c.openHolds()
-	}
-	if c.Freezing() {
-		c.continueFreeze()
-	}
+	c.tagsAtEnd()
 	if c.cut != nil {
 		c.linkNamed(c.cut)
 	}

@@ -2,15 +2,15 @@ package catalog
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"io"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// A backup is a tag in every shard, and an entry in the register that shard 0 keeps. All that is decided of one is
+// in that shard's log, so nothing can race its expiry. The other shards follow only a register that is settled.
 
 const (
 	// BackupShard holds the register of backups.
@@ -20,17 +20,13 @@ const (
 
 	// A backup holds every file that it names, so the first one leaves time for the first files to be merged.
 	firstBackupAfterMs = 5 * 60_000
-	// The rest is room for backups that are inherited, restored from or being deleted.
+	// The rest is room for backups that have a use, or are of epochs.
 	maxBackupHolds = 2 * rules.MaxBackupsKept
+	// Epochs' backups do not count towards those that are kept, so that restarts cannot take the others. This bounds them.
+	maxEpochBackups = 200
+	// A backup has at most this many clones, and as many tables that are being restored from it.
+	maxBackupUses = 10_000
 )
-
-type backups struct {
-	*wire.Backups // Replaced, never changed.
-	// If not 0, the holds from this number on were taken in the entry being applied. They come into force at its end.
-	opening uint64
-	// The state as of the newest hold, while its backup runs. A replica that loaded a later snapshot has none.
-	frozen io.WriterTo
-}
 
 func init() {
 	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
@@ -38,167 +34,206 @@ func init() {
 	})
 }
 
-// Backups returns the shard's part in backups. It never changes.
-func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
-
-// HasFiles reports whether any table has a live file.
-func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
-
-// FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it
-// or is still Freezing.
-func (c *Catalog) FrozenForBackup() io.WriterTo {
-	if c.Freezing() {
-		return nil
-	}
-	return c.backups.frozen
+// Register returns the backups among a shard's tags, oldest first.
+func Register(b *wire.Backups) []*wire.BackupHold {
+	all := slices.DeleteFunc(slices.Clone(b.GetHolds()), func(h *wire.BackupHold) bool { return h.Id == 0 })
+	slices.SortStableFunc(all, func(a, b *wire.BackupHold) int { return cmp.Compare(a.Id, b.Id) })
+	return all
 }
 
-// Freezing reports whether what a backup saves needs more entries to be complete. The leader should log some.
-func (c *Catalog) Freezing() bool { return c.freezing.frozen != nil }
-
-// RunningBackup returns the backup that is neither complete nor failed, or nil. Only the newest can be.
-func RunningBackup(b *wire.Backups) *wire.BackupHold {
-	if n := len(b.GetHolds()); n > 0 && b.Holds[n-1].State == wire.BackupState_BACKUP_STATE_RUNNING {
-		return b.Holds[n-1]
-	}
-	return nil
+// BackupsIn returns those of a register that are in one state, oldest first.
+func BackupsIn(b *wire.Backups, state wire.BackupState) []*wire.BackupHold {
+	return slices.DeleteFunc(Register(b), func(h *wire.BackupHold) bool { return h.State != state })
 }
 
-// FollowStep returns the step that brings another shard up to date with the register.
-func FollowStep(register *wire.Backups) *wire.BackupStep {
-	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Number: register.GetLast()}
-	for _, h := range register.GetHolds() {
-		step.Holds = append(step.Holds, withoutCounters(h))
+// FollowStep returns the step that brings a shard up to date with the register.
+func FollowStep(b *wire.Backups) *wire.BackupStep {
+	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Id: b.GetLastId()}
+	for _, h := range Register(b) {
+		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, State: h.State, Epoch: h.Epoch})
 	}
 	return step
 }
 
-func withoutCounters(h *wire.BackupHold) *wire.BackupHold {
-	return &wire.BackupHold{Cluster: h.Cluster, Number: h.Number, State: h.State, Request: h.Request}
+// WithoutCounters returns a copy of all that others need to know of a hold.
+func WithoutCounters(h *wire.BackupHold) *wire.BackupHold {
+	h = clone(h)
+	h.LastCounter, h.Open, h.Unspent = 0, nil, nil
+	return h
 }
 
-func findHold(holds []*wire.BackupHold, number uint64) (int, bool) {
-	return slices.BinarySearchFunc(holds, number, func(h *wire.BackupHold, n uint64) int { return cmp.Compare(h.Number, n) })
-}
-
-// backupStep is safe against any delay or repetition: numbers only rise, and states only move forward.
-// At worst a very late begin makes one more backup.
+// backupStep is safe against any delay or repetition: ids only rise, and states only move forward.
+// At worst a very late step makes one more backup, or keeps one.
 func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
-	if step.Kind == wire.BackupStep_KIND_BEGIN {
-		return c.beginBackup(step)
+	if refusal := c.refuseBackupStep(step.Kind); refusal != nil {
+		return refusal
 	}
-	b := clone(c.backups.Backups)
-	c.backups.Backups = b
-	outcome := &wire.Outcome{}
-	switch i, found := findHold(b.Holds, step.Number); {
-	case step.Kind == wire.BackupStep_KIND_START_SCHEDULE:
-		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
-	case step.Kind == wire.BackupStep_KIND_FIRST_DATA:
-		if b.Last == 0 {
-			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.Settings().GetBackupEveryMs()))
-		}
-	case step.Kind == wire.BackupStep_KIND_FOLLOW:
-		c.followRegister(step)
-	case step.Kind == wire.BackupStep_KIND_RELEASE:
-		c.releaseKept()
-	case found:
-		h := b.Holds[i]
-		c.advanceBackup(h, step)
-		outcome.Backup = withoutCounters(h)
-	}
-	if RunningBackup(b) == nil {
-		c.backups.frozen = nil
+	outcome := c.takeBackupStep(step)
+	if outcome.Refusal == nil {
+		outcome.Chain = c.chain.Chain
 	}
 	return outcome
 }
 
+func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
+	b := c.backups.change()
+	switch step.Kind {
+	case wire.BackupStep_KIND_BEGIN:
+		return c.beginBackup(step)
+	case wire.BackupStep_KIND_FOLLOW:
+		return c.followRegister(step)
+	case wire.BackupStep_KIND_START_SCHEDULE:
+		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
+	case wire.BackupStep_KIND_FIRST_DATA:
+		if b.AttemptMs == 0 {
+			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.Settings().GetBackupEveryMs()))
+		}
+	case wire.BackupStep_KIND_RELEASE:
+		c.releaseKept()
+	case wire.BackupStep_KIND_EXPIRE:
+		for _, h := range PastTheCount(b, c.Settings(), step.Cluster) {
+			c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
+		}
+	case wire.BackupStep_KIND_UNKEEP:
+		for _, h := range b.Holds {
+			if step.Id == 0 || names(step, h) {
+				h.Uses = withoutUses(h.Uses, step.Uses)
+			}
+		}
+	default:
+		return c.advanceBackup(step)
+	}
+	return &wire.Outcome{}
+}
+
+// refuseBackupStep keeps a shard from deciding what it could not settle, or would settle in a store that it is leaving.
+func (c *Catalog) refuseBackupStep(kind wire.BackupStep_Kind) *wire.Outcome {
+	promises := []wire.BackupStep_Kind{wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE, wire.BackupStep_KIND_KEEP, wire.BackupStep_KIND_DELETE}
+	switch {
+	case !slices.Contains(promises, kind):
+	case !c.HasStore():
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
+	case !c.chain.MayDelete():
+		return c.refusalOfPhase()
+	}
+	return nil
+}
+
+func names(step *wire.BackupStep, h *wire.BackupHold) bool {
+	return h.Id != 0 && h.Id == step.Id && h.Cluster == step.Cluster
+}
+
 func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	b := c.backups.Backups
-	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return h.Request == step.Request })
+	// Shards that began their epochs together share one backup.
+	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool {
+		return h.Request == step.Request || step.Epoch && h.Epoch && h.Id > step.Id && h.State == wire.BackupState_BACKUP_STATE_RUNNING
+	})
 	switch {
-	case c.Settings().GetStore().GetEndpoint() == "":
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
 	case b.FailedRequest == step.Request:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, ForgottenFailure))
 	case i >= 0:
-		return &wire.Outcome{Backup: withoutCounters(b.Holds[i])}
-	case RunningBackup(b) != nil:
-		return wire.Throttle(500, "another backup is running")
+		return &wire.Outcome{Backup: WithoutCounters(b.Holds[i])}
 	case len(b.Holds) >= maxBackupHolds:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
+	case step.Epoch:
+		// The shard that asks may have followed a register that the store has since lost.
+		b.LastId = max(b.LastId, step.Id)
+	default:
+		b.AttemptMs = step.WallMs
 	}
-	b = clone(b)
-	c.backups.Backups = b
-	b.AttemptMs, b.Last = step.WallMs, max(b.Last+1, uint64(step.WallMs))
-	h := &wire.BackupHold{Cluster: step.Cluster, Number: b.Last, Request: step.Request}
-	c.addHold(h)
-	return &wire.Outcome{Backup: withoutCounters(h)}
+	b.LastId = max(b.LastId+1, uint64(step.WallMs))
+	h := c.tagBackup(&wire.BackupHold{Cluster: step.Cluster, Id: b.LastId, Request: step.Request, Epoch: step.Epoch})
+	return &wire.Outcome{Backup: WithoutCounters(h)}
 }
 
-func (c *Catalog) advanceBackup(h *wire.BackupHold, step *wire.BackupStep) {
-	b, running := c.backups.Backups, h.State == wire.BackupState_BACKUP_STATE_RUNNING
-	switch {
-	case step.Kind == wire.BackupStep_KIND_COMPLETE && running:
-		h.State, b.ScheduleMs, b.Failure = wire.BackupState_BACKUP_STATE_COMPLETE, b.AttemptMs, ""
-	case step.Kind == wire.BackupStep_KIND_FAIL && running:
-		h.State, b.Failure, b.FailedRequest = wire.BackupState_BACKUP_STATE_FAILED, step.Reason, h.Request
-	case step.Kind == wire.BackupStep_KIND_EXPIRE && h.State == wire.BackupState_BACKUP_STATE_COMPLETE:
-		h.State = wire.BackupState_BACKUP_STATE_EXPIRED
-	case step.Kind == wire.BackupStep_KIND_FORGET && h.State >= wire.BackupState_BACKUP_STATE_FAILED:
+// advanceBackup applies a step that names one backup.
+func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
+	b, h := c.backups.Backups, &wire.BackupHold{State: wire.BackupState_BACKUP_STATE_EXPIRED}
+	if i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return names(step, h) }); i >= 0 {
+		h = b.Holds[i]
+	}
+	running, complete := h.State == wire.BackupState_BACKUP_STATE_RUNNING, h.State == wire.BackupState_BACKUP_STATE_COMPLETE
+	switch kind := step.Kind; {
+	case kind == wire.BackupStep_KIND_COMPLETE && running:
+		if h.State, h.Parts = wire.BackupState_BACKUP_STATE_COMPLETE, step.Parts; !h.Epoch {
+			b.ScheduleMs, b.Failure = b.AttemptMs, ""
+		}
+	case kind == wire.BackupStep_KIND_FAIL && running:
+		b.Failure, b.FailedRequest = step.Reason, h.Request
+		c.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
+	case kind == wire.BackupStep_KIND_FORGET && !running && !complete:
+		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
+	case kind == wire.BackupStep_KIND_KEEP && !complete:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, `there is no such complete backup: see "tamp backup list"`)
+	case kind == wire.BackupStep_KIND_KEEP:
+		uses := withUses(h.Uses, step.Uses)
+		if max(len(uses.GetClones()), len(uses.GetCopies())) > maxBackupUses {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup has %d uses of that kind, which is the limit", maxBackupUses)
+		}
+		h.Uses = uses
+	case kind == wire.BackupStep_KIND_DELETE && (running || complete):
+		if why := WhyKept(h.Uses, step.Delete); why != "" {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup %s", why)
+		}
+		if running {
+			b.Failure, b.FailedRequest = "it was deleted before it was complete", h.Request
+		}
+		c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
+	}
+	return &wire.Outcome{Backup: WithoutCounters(h)}
+}
+
+// endBackup ends a backup's hold, unless it has objects of its own, which must go first.
+func (c *Catalog) endBackup(h *wire.BackupHold, state wire.BackupState) {
+	if h.State = state; !h.OldLayout {
 		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
 	}
 }
 
-func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
-	b, before := c.backups.Backups, len(c.backups.Holds)
-	b.Holds = slices.DeleteFunc(b.Holds, ends)
-	if len(b.Holds) < before && c.gauges.kept > 0 {
-		b.ReleaseFrom = uint64(c.tableID(1))
+// PastTheCount returns the backups of a chain's register that expire now. Expiry is by count, so that no clock can take
+// the last good ones. Those that another cluster made, before there were chains, stay until they are deleted.
+func PastTheCount(b *wire.Backups, settings *tampv1.Settings, chain uint64) (past []*wire.BackupHold) {
+	var newer, newerEpochs uint32
+	for _, h := range slices.Backward(BackupsIn(b, wire.BackupState_BACKUP_STATE_COMPLETE)) {
+		if h.OldLayout && h.Cluster != chain {
+			continue
+		}
+		if (newer >= settings.GetBackupsKept() || h.Epoch && newerEpochs >= maxEpochBackups) && h.Uses.SizeVT() == 0 {
+			past = append(past, h)
+		}
+		if h.Epoch {
+			newerEpochs++
+		} else {
+			newer++
+		}
 	}
+	return past
 }
 
 // followRegister takes a view of the register, which may be old.
-func (c *Catalog) followRegister(step *wire.BackupStep) {
+func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 	b := c.backups.Backups
-	c.endHolds(func(h *wire.BackupHold) bool {
-		i, found := findHold(step.Holds, h.Number)
-		if found {
-			h.State = max(h.State, step.Holds[i].State)
+	if c.shard != BackupShard {
+		c.endHolds(func(h *wire.BackupHold) bool {
+			i, found := slices.BinarySearchFunc(step.Holds, h.Id, func(other *wire.BackupHold, id uint64) int { return cmp.Compare(other.Id, id) })
+			if found && step.Holds[i].State != wire.BackupState_BACKUP_STATE_RUNNING {
+				h.State = wire.BackupState_BACKUP_STATE_COMPLETE
+			}
+			return !found && h.Id != 0 && h.Id <= step.Id
+		})
+		for _, h := range step.Holds {
+			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && h.Id > b.LastId {
+				c.tagBackup(h)
+			}
 		}
-		return !found && h.Number <= step.Number
-	})
-	if h := RunningBackup(&wire.Backups{Holds: step.Holds}); h != nil && h.Number > b.Last {
-		c.addHold(withoutCounters(h))
+		b.LastId = max(b.LastId, step.Id)
 	}
-	b.Last = max(b.Last, step.Number)
-}
-
-func (c *Catalog) addHold(h *wire.BackupHold) {
-	c.backups.Holds, c.backups.opening = append(c.backups.Holds, h), cmp.Or(c.backups.opening, h.Number)
-}
-
-// inForce returns the holds that have their counters. A later one names every live file that an earlier one does.
-func (b *backups) inForce() []*wire.BackupHold {
-	if b.opening == 0 {
-		return b.Holds
+	outcome := &wire.Outcome{}
+	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
+		outcome.Tags = append(outcome.Tags, WithoutCounters(h))
 	}
-	n, _ := findHold(b.Holds, b.opening)
-	return b.Holds[:n]
-}
-
-// openHolds puts new holds into force and freezes the state, with nothing in between. So a hold keeps
-// exactly what its backup names, and every replica, and so any later leader, has the same state to save.
-func (c *Catalog) openHolds() {
-	open := c.openTokens()
-	b := &c.backups
-	opened := b.Holds[len(b.inForce()):]
-	for _, h := range opened {
-		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.leases, open.unspent
-	}
-	b.opening = 0
-	if len(opened) > 0 && RunningBackup(b.Backups) != nil {
-		b.frozen = c.beginFreeze()
-	}
+	return outcome
 }
 
 func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
@@ -211,38 +246,8 @@ func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
 		s.BackupDueUnixMs = uint64(from) + c.Settings().GetBackupEveryMs()
 	}
 	for _, h := range c.backups.Holds {
-		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
-			s.BackupUnixMs = h.Number
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.Epoch {
+			s.BackupUnixMs = max(s.BackupUnixMs, h.Id)
 		}
 	}
-}
-
-// Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
-// that backup's own among them, so the new cluster does not break the backups that it descends from.
-func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
-	incarnation := rules.FirstIncarnation(genesis, c.shard)
-	if slices.Contains(c.incarnations, incarnation) {
-		return errors.New("the new incarnation is one that the old cluster had; init again with another")
-	}
-	settings := overlay(c.cluster.Settings, genesis.GetSettings())
-	if settings.GetRoot() != c.Settings().GetRoot() {
-		return fmt.Errorf("the backup names files under the root %q, not %q", c.Settings().GetRoot(), settings.GetRoot())
-	}
-	c.cluster.Settings = settings
-	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
-	placement.set(c, nil) // Its members are those of its genesis.
-	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
-	for _, old := range c.credentials.List.GetCredentials() {
-		if !old.Revoked && !genesis.GetKeepCredentials() {
-			c.credentials.Revoke(old.Name)
-		}
-	}
-	b := clone(c.backups.Backups)
-	for _, h := range b.Holds {
-		// From now on the store alone says whether each exists.
-		h.State = wire.BackupState_BACKUP_STATE_COMPLETE
-	}
-	b.Failure = ""
-	c.backups.Backups = b
-	return nil
 }

@@ -96,8 +96,7 @@ type Catalog struct {
 	failingJobs    int64
 	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
 	stale          []*Table
-	staleGoal      int // How many the last Prepare left, or 0 after a Freeze.
-	freezing       gradualFreeze
+	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
 	activity       uint64    // See Activity.
 	cut            *wire.Cut // The link that the last entry named, if any.
 

@@ -66,12 +66,12 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 
 // linkNamed ends the entry that names a link.
 func (c *Catalog) linkNamed(cut *wire.Cut) {
-	c.tagsAtCut(cut.GetName(), cut.GetParent(), cut.GetHead())
+	c.tagsAtCut(cut)
 	c.digestLink()
 }
 
 func (c *Catalog) linkSettled(link *wire.Settled) {
-	c.tagsAtSettle(link.GetName(), link.GetCount())
+	c.tagsAtSettle(link.GetName())
 	c.recovered()
 }
 

@@ -41,7 +41,6 @@ func (c *Catalog) Prepare() (done bool) {
 // makeImages takes the tables that changed first.
 func (c *Catalog) makeImages(n int) {
 	for _, t := range c.stale[:n] {
-		c.addToFreeze(t)
 		t.stale = false
 		if !c.forgotten(t.table) {
 			c.images.Set(t.table, t.Image())
@@ -55,47 +54,6 @@ func (c *Catalog) makeImages(n int) {
 func (c *Catalog) Freeze() io.WriterTo {
 	c.makeImages(len(c.stale))
 	c.staleGoal = 0
-	return c.freezeAllButStale()
-}
-
-// A gradualFreeze is of the state at one entry, which a backup needs and which nobody could prepare for. It starts
-// without the stale tables. Each later entry adds some, and a table that is about to change is added first.
-type gradualFreeze struct {
-	number uint32  // Rises with each.
-	frozen *frozen // Nil once it is whole.
-	left   []*Table
-}
-
-// beginFreeze gives up any earlier gradual freeze.
-func (c *Catalog) beginFreeze() *frozen {
-	c.freezing = gradualFreeze{c.freezing.number + 1, c.freezeAllButStale(), slices.Clone(c.stale)}
-	return c.freezing.frozen
-}
-
-// addToFreeze precedes each change to a table, and to whether it is stale.
-func (c *Catalog) addToFreeze(t *Table) {
-	if t.lastFreeze == c.freezing.number {
-		return
-	}
-	t.lastFreeze = c.freezing.number
-	if c.freezing.frozen != nil && t.stale && !c.forgotten(t.table) {
-		c.freezing.frozen.images.Set(t.table, t.Image())
-	}
-}
-
-func (c *Catalog) continueFreeze() {
-	f := &c.freezing
-	n := min(len(f.left), tablesPerStep)
-	for _, t := range f.left[:n] {
-		c.addToFreeze(t)
-	}
-	f.left = f.left[n:]
-	if len(f.left) == 0 {
-		f.frozen, f.left = nil, nil
-	}
-}
-
-func (c *Catalog) freezeAllButStale() *frozen {
 	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts()}
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)

@@ -30,7 +30,6 @@ type Table struct {
 	changedIn  uint64   // The last entry that raised the version.
 	stale      bool     // It is in the catalog's stale list.
 	undigested bool     // It is in the digests' list of changed tables.
-	lastFreeze uint32   // The last gradual freeze that has seen it.
 	tableState
 }
 
@@ -254,7 +253,6 @@ func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 
 // touch precedes every change to a table's state.
 func (c *Catalog) touch(t *Table) {
-	c.addToFreeze(t)
 	t.image = nil
 	if !t.undigested {
 		t.undigested = true

@@ -1,7 +1,161 @@
 package catalog
 
-func (c *Catalog) tagsAtCut(_, _, _ string) {}
+import (
+	"cmp"
+	"slices"
 
-func (c *Catalog) tagsAtSettle(string, uint64) {}
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
-func (c *Catalog) tagsAtEpoch() {}
+// A tag keeps one state of the shard restorable. Its hold keeps the state's files from becoming garbage, as kept.go
+// says, and names the link that has the state, which trimming then leaves. Nothing is promised of a tag until that link is settled.
+//
+// A backup's tag takes the state at the next cut. A link that is named may never be written, so until its link is in the
+// store, the tag takes the state again at each cut. An epoch's tag cannot wait, since the new epoch may be a rehearsal that
+// drops a table at once. So it holds files from the epoch's own entry, and its state is found by replaying up to there.
+//
+// A hold that is taken again keeps all that it kept before, so a later hold still names every live file that an earlier one does.
+
+type backups struct {
+	*wire.Backups // Replaced, never changed.
+	// The entry being applied has begun an epoch.
+	newEpoch bool
+}
+
+// Backups returns the shard's tags. They never change.
+func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
+
+// HasFiles reports whether any table has a live file.
+func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
+
+// change returns a copy of the tags, which has taken their place.
+func (b *backups) change() *wire.Backups {
+	b.Backups = clone(b.Backups)
+	return b.Backups
+}
+
+func findHold(holds []*wire.BackupHold, number uint64) (int, bool) {
+	return slices.BinarySearchFunc(holds, number, func(h *wire.BackupHold, n uint64) int { return cmp.Compare(h.Number, n) })
+}
+
+// inForce returns the holds that have their counters. A later one names every live file that an earlier one does.
+func (b *backups) inForce() []*wire.BackupHold {
+	if b.WaitingFrom == 0 {
+		return b.Holds
+	}
+	n, _ := findHold(b.Holds, b.WaitingFrom)
+	return b.Holds[:n]
+}
+
+// addHold follows a change.
+func (c *Catalog) addHold(h *wire.BackupHold) {
+	b := c.backups.Backups
+	b.Last = max(b.Last+1, h.Id)
+	h.Number, b.Holds, b.WaitingFrom = b.Last, append(b.Holds, h), cmp.Or(b.WaitingFrom, b.Last)
+}
+
+// takeHolds follows a change. It makes the holds from a number on, and all that wait, keep the live files.
+func (c *Catalog) takeHolds(from uint64) {
+	b, open := c.backups.Backups, c.openTokens()
+	first, _ := findHold(b.Holds, min(from, cmp.Or(b.WaitingFrom, from)))
+	for _, h := range b.Holds[first:] {
+		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.leases, open.unspent
+	}
+	b.WaitingFrom = 0
+}
+
+// endHolds follows a change.
+func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
+	b, before := c.backups.Backups, len(c.backups.Holds)
+	b.Holds = slices.DeleteFunc(b.Holds, ends)
+	if len(b.Holds) < before && c.gauges.kept > 0 {
+		b.ReleaseFrom = uint64(c.tableID(1))
+	}
+}
+
+// tagBackup follows a change, and gives the shard its tag of a backup. For an epoch's, that is the one that it took then, if it did.
+func (c *Catalog) tagBackup(of *wire.BackupHold) *wire.BackupHold {
+	h := UnregisteredTag(c.backups.Backups)
+	if h == nil || !of.Epoch {
+		h = &wire.BackupHold{Id: of.Id}
+		c.addHold(h)
+	}
+	h.Cluster, h.Id, h.Request, h.Epoch = of.Cluster, of.Id, of.Request, of.Epoch
+	if !h.Settled {
+		c.wantLink()
+	}
+	return h
+}
+
+// UnregisteredTag returns the oldest tag of an epoch that is not yet part of a backup, or nil.
+func UnregisteredTag(b *wire.Backups) *wire.BackupHold {
+	if i := slices.IndexFunc(b.GetHolds(), func(h *wire.BackupHold) bool { return h.Id == 0 }); i >= 0 {
+		return b.Holds[i]
+	}
+	return nil
+}
+
+func (c *Catalog) tagsAtEpoch() {
+	switch {
+	case c.backups.HeadTagged:
+		c.backups.change().HeadTagged = false
+	case c.HasStore() && c.HasFiles():
+		b := c.backups.change()
+		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
+		c.takeHolds(b.Last)
+		c.backups.newEpoch = true
+	}
+}
+
+// tagsAtEnd ends each entry. An epoch's tag is of the state then.
+func (c *Catalog) tagsAtEnd() {
+	if c.backups.newEpoch {
+		c.takeHolds(c.backups.change().Last)
+		c.backups.newEpoch = false
+	}
+}
+
+// TagHead is for a takeover that has loaded the head of a chain. It makes this state the tag of the epoch that it is about to begin.
+func (c *Catalog) TagHead(head string) {
+	c.tagsAtSettle(head)
+	b := c.backups.change()
+	if b.HeadTagged = true; c.HasFiles() {
+		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Link: head}, Settled: true})
+		c.takeHolds(b.Last)
+	}
+}
+
+// tagsAtCut ends the entry that names a link.
+func (c *Catalog) tagsAtCut(cut *wire.Cut) {
+	head := max(cut.GetHead(), cut.GetParent())
+	unwritten := func(h *wire.BackupHold) bool {
+		return !h.Settled && !h.OldLayout && (h.At.GetLink() == "" || h.At.GetLink() > head)
+	}
+	first := slices.IndexFunc(c.backups.Holds, unwritten)
+	if first < 0 {
+		return
+	}
+	b := c.backups.change()
+	c.takeHolds(b.Holds[first].Number)
+	for _, h := range b.Holds[first:] {
+		switch at := h.At; {
+		case !unwritten(h):
+		case at.GetFirst() != "" && at.GetFirst() <= head:
+			at.Link = head // An earlier link has landed late.
+		case at.GetNumber() != 0 && cut.GetParent() != "":
+			at.Link, at.First = cut.GetName(), cmp.Or(at.First, cut.GetName())
+		default:
+			// A link with no parent has no log, so it cannot give an epoch's first state either.
+			h.At = &wire.TagLink{Link: cut.GetName()}
+		}
+	}
+}
+
+func (c *Catalog) tagsAtSettle(link string) {
+	settles := func(h *wire.BackupHold) bool { return !h.Settled && h.At.GetLink() != "" && h.At.GetLink() <= link }
+	if slices.ContainsFunc(c.backups.Holds, settles) {
+		for _, h := range c.backups.change().Holds {
+			h.Settled = h.Settled || settles(h)
+		}
+	}
+}

@@ -77,6 +77,11 @@ func CheckBackupStep(step *wire.BackupStep) error {
 	if step.GetKind() == wire.BackupStep_KIND_BEGIN && (step.GetRequest() == 0 || step.GetWallMs() <= 0) {
 		return errors.New("a backup needs a request number, and a clock that is set")
 	}
+	for _, table := range step.GetUses().GetCopies() {
+		if err := CheckTableName(table); err != nil {
+			return err
+		}
+	}
 	return checkText("the reason", step.GetReason(), maxReasonBytes)
 }
 

@@ -196,7 +196,7 @@ func (l *leader) cut() *proposal {
 		requests = l.gather()
 	}
 	needsTime := l.catalog.HasDeadline() || l.cfg.Genesis.GetReplicas() > 1 && l.catalog.OwesCheckpoint()
-	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.catalog.Freezing() && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
+	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
 		return nil
 	}
 	l.owesEntry = false

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/check"
@@ -43,7 +44,7 @@ func (r *run) drillRestore(ctx context.Context) error {
 	settings := &tampv1.Settings{Store: status.GetSettings().GetStore(), Root: status.GetSettings().GetRoot()}
 	if r.noise != nil {
 		// The neighbour's files were never stored, so a restore would refuse the backup.
-		return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
+		return r.deleteBackup(ctx)
 	}
 	// The first drill exports a table and is lost. The second must know of that, and ends it, so that the files can go.
 	for i, exports := range []bool{true, false} {
@@ -63,7 +64,7 @@ func (r *run) drillRestore(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.deleteBackup(ctx, backup.NewVault(r.store, settings))
+	return r.deleteBackup(ctx)
 }
 
 // setExported begins or ends a table's export. One that it is to end must come back from the store.
@@ -111,10 +112,10 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 
 // deleteBackup deletes every backup, and makes a new one. That holds only live files, and has the register compared
 // with the store at once.
-func (r *run) deleteBackup(ctx context.Context, vault *backup.Vault) error {
-	stored, err := vault.List(ctx)
-	for _, in := range stored {
-		err = errors.Join(err, vault.Delete(ctx, in))
+func (r *run) deleteBackup(ctx context.Context) error {
+	held, err := r.operator.HeldBackups(ctx)
+	for _, b := range held.GetBackups() {
+		err = errors.Join(err, r.operator.DeleteBackup(ctx, &tampv1.DeleteBackupRequest{Id: b.GetId(), Exported: true}))
 	}
 	if err != nil {
 		return fmt.Errorf("deleting the backups: %w", err)
@@ -131,7 +132,7 @@ func (r *run) backedUpElsewhere(ctx context.Context) (map[string]bool, error) {
 	if !r.external() {
 		return named, nil
 	}
-	vault := backup.NewVault(r.store, &tampv1.Settings{Root: r.root})
+	vault := backup.NewVault(chores.Machine{}, r.store, &tampv1.Settings{Root: r.root})
 	stored, err := vault.List(ctx)
 	for _, in := range stored {
 		for shard := uint32(0); shard < in.Shards && in.Complete(); shard++ {

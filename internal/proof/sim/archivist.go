@@ -32,7 +32,7 @@ type savedBackup struct {
 }
 
 func (w *world) vault() *backup.Vault {
-	return backup.NewVault(bucket{w.store, w, true}, w.plan.genesis.GetSettings())
+	return backup.NewVault(operatorEnv{w: w}, bucket{w.store, w, true}, w.plan.genesis.GetSettings())
 }
 
 func startArchivist(c *client) {
@@ -53,34 +53,20 @@ func (a archivist) act(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		begin, n := backup.Begin(a.plan.genesis, a.Uint64()|1, now), pick(a.world, a.nodes...)
+		begin, n := backup.Begin(a.plan.genesis.GetClusterId(), a.Uint64()|1, now), pick(a.world, a.nodes...)
 		commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: begin}}, func(*wire.Outcome) {})
 	}
 	stored, _ := a.vault.List(ctx)
 	for _, in := range stored {
-		saved := a.store.backups[in.ID]
-		switch {
-		case saved == nil || !in.Complete() && !in.Claimed():
-			// The keepers tidy what is left of a backup, and put back the parts of one that still runs.
-		case a.weather.healed || a.oneIn(20):
-			saved.exported, saved.confirmed = false, false
-			_ = a.vault.Delete(ctx, in)
-		case a.oneIn(10) && a.vault.ClaimForExport(ctx, in.ID) == nil:
-			a.reach("backup exported")
-			saved.exported = true
-			a.spawn(func(ctx context.Context) { a.confirm(ctx, in.ID, saved) })
+		if a.weather.healed || a.oneIn(20) {
+			step, n := backup.Delete(in.ID, nil), pick(a.world, a.nodes...)
+			commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: step}}, func(*wire.Outcome) {})
 		}
 	}
 }
 
-func (a archivist) confirm(ctx context.Context, id backup.ID, saved *savedBackup) {
-	// The operator's store keeps the mark, and gets the stamps that follow its loss. A real one would show the loss, and fail the command.
-	start := a.now
-	if ctx.Err() == nil && saved.exported && saved.unmarkedUntil < start {
-		a.reach("export confirmed")
-		saved.confirmed = true
-	}
-}
+// Parallel implements chores.Env.
+func (operatorEnv) Parallel(int) int { return 1 }
 
 // An operatorEnv is the chores.Env of a command.
 type operatorEnv struct {

@@ -141,13 +141,6 @@ func (c choreHost) Log(_ context.Context, shard uint32, commands ...*wire.Comman
 	return first, nil
 }
 
-// Step implements backup.Shard.
-func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	c.h.reach("backup step: " + step.GetKind().String())
-	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
-	return outcome.GetBackup(), err
-}
-
 // Now gives the store's clock, which no node's skew moves.
 func (b bucket) Now(context.Context, string) (now time.Time, err error) {
 	err = b.request(func() { now = choreEpoch.Add(b.w.now * b.w.plan.choreSpeed) })

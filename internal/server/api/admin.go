@@ -39,7 +39,6 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
-	req.ClusterGone = false // It is not for the log.
 	cmd, err := s.alteration(ctx, req)
 	if err != nil {
 		return nil, err

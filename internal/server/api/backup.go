@@ -4,107 +4,118 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// CreateBackup implements tampv1.TampServer. It repeats its request until the register has an end for it.
-func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequest) (*tampv1.Backup, error) {
-	genesis, err := s.genesis()
+// vault returns the cluster's backups, and the id of its chain.
+func (s *Service) vault(ctx context.Context) (*backup.Vault, uint64, error) {
+	settings, err := s.currentSettings(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	if settings.GetStore().GetEndpoint() == "" {
+		return nil, 0, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err != nil {
+		return nil, 0, refusalOfBackup(ctx, err)
+	}
+	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
+	if err != nil {
+		return nil, 0, err
+	}
+	vault := backup.NewVault(chores.Machine{}, store, settings)
+	vault.Register = func(context.Context) (*tampv1.HeldBackups, error) { return held, nil }
+	return vault, held.GetChain(), nil
+}
+
+// CreateBackup implements tampv1.TampServer.
+func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequest) (*tampv1.Backup, error) {
 	now, err := s.storeTime(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request := cmp.Or(req.GetRequest(), backup.NewRequest())
-	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
-		var hold *wire.BackupHold
-		if hold, request, err = backup.Ask(ctx, genesis, request, now, s.LogBackupStep); err != nil {
-			return nil, err
-		}
-		switch hold.GetState() {
-		case wire.BackupState_BACKUP_STATE_COMPLETE:
-			return &tampv1.Backup{Id: backup.IDOf(hold).String()}, nil
-		case wire.BackupState_BACKUP_STATE_FAILED, wire.BackupState_BACKUP_STATE_EXPIRED:
-			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup has failed or already expired; make another")
-		case wire.BackupState_BACKUP_STATE_RUNNING:
-		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return nil, statusOfFault(ctx.Err())
-		}
+	_, chain, err := s.vault(ctx)
+	if err != nil {
+		return nil, err
 	}
+	hold, err := backup.Create(ctx, chores.Machine{}, s, backup.Begin(chain, cmp.Or(req.GetRequest(), backup.NewRequest()), now))
+	return s.vouchFor(ctx, hold, err)
+}
+
+// vouchFor follows a promise of a backup, whose link may have been settled in a store that had just lost the backup's own.
+func (s *Service) vouchFor(ctx context.Context, hold *wire.BackupHold, err error) (*tampv1.Backup, error) {
+	if ctx.Err() != nil {
+		return nil, statusOfFault(ctx.Err())
+	} else if err != nil {
+		return nil, err
+	}
+	vault, chain, err := s.vault(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The register may have gone on: a backup that has expired already was made all the same.
+	described := backup.Describe(hold)
+	vault.Register = func(context.Context) (*tampv1.HeldBackups, error) {
+		return &tampv1.HeldBackups{Chain: chain, Backups: []*tampv1.Backup{described}}, nil
+	}
+	if _, err := vault.FindComplete(ctx, backup.IDOf(hold)); err != nil {
+		return nil, refusalOfBackup(ctx, err)
+	}
+	return described, nil
 }
 
 // ListHeldBackups implements tampv1.TampServer.
-func (s *Service) ListHeldBackups(ctx context.Context, req *tampv1.ListHeldBackupsRequest) (*tampv1.HeldBackups, error) {
+func (s *Service) ListHeldBackups(ctx context.Context, req *tampv1.ListHeldBackupsRequest) (held *tampv1.HeldBackups, err error) {
 	genesis, err := s.genesis()
 	if err != nil {
 		return nil, err
 	}
-	held := &tampv1.HeldBackups{}
 	err = read[tampv1.HeldBackups]{
 		method: tampv1.Tamp_ListHeldBackups_FullMethodName, request: req,
 		local: func(shard uint32) error {
-			return statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { held.Ids = backup.Held(genesis, c.Backups()) }))
+			var chain uint64
+			var register *wire.Backups
+			err := s.readShard(ctx, shard, func(c *catalog.Catalog) { chain, register = backup.ChainOf(genesis, c), c.Backups() })
+			held = backup.Held(chain, register)
+			return statusOfFault(err)
 		},
 		send: func(theirs *tampv1.HeldBackups) error {
-			held.Ids = theirs.GetIds()
+			held = theirs
 			return nil
 		},
 	}.ofShard(ctx, s, catalog.BackupShard)
 	return held, err
 }
 
-// GiveUpBackup implements tampv1.TampServer.
-func (s *Service) GiveUpBackup(ctx context.Context, req *tampv1.Backup) (*tampv1.Backup, error) {
+// KeepBackup implements tampv1.TampServer.
+func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest) (*tampv1.Backup, error) {
+	id, err := backup.ParseID(req.GetId())
+	switch {
+	case err != nil && (req.GetId() != "" || !req.GetEnd()):
+		return nil, badRequest(err)
+	case req.GetUses().SizeVT() == 0:
+		return nil, badRequest(errors.New("the request names no use"))
+	case req.GetEnd():
+		// A takeover that undoes this only keeps files for longer.
+		_, err := backup.Log(ctx, s, backup.Unkeep(id, req.GetUses()))
+		return &tampv1.Backup{Id: req.GetId()}, err
+	}
+	hold, err := backup.Promise(ctx, s, backup.Keep(id, req.GetUses()))
+	return s.vouchFor(ctx, hold, err)
+}
+
+// DeleteBackup implements tampv1.TampServer.
+func (s *Service) DeleteBackup(ctx context.Context, req *tampv1.DeleteBackupRequest) (*tampv1.Backup, error) {
 	id, err := backup.ParseID(req.GetId())
 	if err != nil {
 		return nil, badRequest(err)
 	}
-	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
-	if err != nil {
-		return nil, err
-	}
-	settings, err := s.currentSettings(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if settings.GetStore().GetEndpoint() == "" {
-		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster has no store")
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	store, err := s.OpenStore(settings.GetStore())
-	if err == nil {
-		err = backup.NewVault(store, settings).GiveUp(ctx, s.node.Genesis().GetClusterId(), held.GetIds(), id, s.LogBackupStep)
-	}
-	switch {
-	case errors.Is(err, backup.ErrPresent):
-		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
-	case err != nil:
-		return nil, status.Errorf(codes.Unavailable, "cannot give up the backup: %v", err)
-	}
-	return req, nil
-}
-
-// LogBackupStep logs a step on a shard, and returns the backup that it concerns. No client can make this call.
-func (s *Service) LogBackupStep(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	call, err := s.route(&wire.Command{Op: &wire.Command_Backup{Backup: step}})
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := s.perform(ctx, door.Call{Shard: shard, Command: call.Command})
-	return outcome.GetBackup(), err
+	_, err = backup.Promise(ctx, s, backup.Delete(id, req))
+	return &tampv1.Backup{Id: req.GetId()}, err
 }

@@ -33,31 +33,21 @@ func (s *Service) listBackup(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Li
 	if err := rules.CheckTableName(req.Table); err != nil {
 		return badRequest(err)
 	}
-	id, err := backup.ParseID(req.Backup)
-	if err != nil && req.Backup != "latest" {
+	if _, err := backup.ParseID(req.Backup); err != nil && req.Backup != "latest" {
 		return badRequest(err)
 	}
 	settings, err := s.currentSettings(ctx)
 	if err != nil {
 		return err
 	}
-	store, err := s.OpenStore(settings.GetStore())
+	// It has only this cluster's backups. Another under the same root has credentials of its own.
+	vault, _, err := s.vault(ctx)
+	if err != nil {
+		return err
+	}
+	in, err := vault.Find(ctx, req.Backup)
 	if err != nil {
 		return refusalOfBackup(ctx, err)
-	}
-	vault := backup.NewVault(store, settings)
-	var in backup.Info
-	if req.Backup == "latest" {
-		in, err = vault.Latest(ctx, genesis)
-	} else {
-		in, err = vault.FindComplete(ctx, id)
-	}
-	if err != nil {
-		return refusalOfBackup(ctx, err)
-	}
-	// Another cluster under the same root has credentials of its own, and this one's must not open its tables.
-	if in.ID.Cluster != genesis.ClusterId && in.ID.String() != genesis.RestoredFrom {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "that backup is another cluster's")
 	}
 	image, err := s.backups.load(ctx, vault, in, req.Table)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -37,7 +38,7 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	now, err := backup.NewVault(store, settings).Now(ctx)
+	now, err := backup.NewVault(chores.Machine{}, store, settings).Now(ctx)
 	if err != nil && ctx.Err() == nil {
 		return now, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: "+err.Error())
 	}

@@ -28,7 +28,8 @@ http:
     - {selector: tamp.v1.Tamp.ListCredentials, get: /v1/credentials}
     - {selector: tamp.v1.Tamp.CreateBackup, post: /v1/backups, body: "*"}
     - {selector: tamp.v1.Tamp.ListHeldBackups, get: /v1/backups/held}
-    - {selector: tamp.v1.Tamp.GiveUpBackup, delete: "/v1/backups/held/{id}"}
+    - {selector: tamp.v1.Tamp.KeepBackup, post: /v1/backups/uses, body: "*"}
+    - {selector: tamp.v1.Tamp.DeleteBackup, delete: "/v1/backups/held/{id}"}
     - {selector: tamp.v1.Tamp.FindUnknown, post: /v1/unknown, body: "*"}
     - {selector: tamp.v1.Tamp.FindObject, get: "/v1/tables/{table}/object"}
     - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}

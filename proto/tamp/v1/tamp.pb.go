@@ -1096,8 +1096,6 @@ type AlterTableRequest struct {
 	Merge *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	// A request that would leave a table exported, and its deleting on, is a conflict.
 	Exported *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
-	// With exported, in a restored cluster: the one that it came from can never run again, so need not confirm the mark.
-	ClusterGone bool `protobuf:"varint,13,opt,name=cluster_gone,json=clusterGone,proto3" json:"cluster_gone,omitempty"`
 	// Ends the table's restore, so that anyone may read and write it.
 	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1214,13 +1212,6 @@ func (x *AlterTableRequest) GetMerge() *Cells {
 func (x *AlterTableRequest) GetExported() bool {
 	if x != nil && x.Exported != nil {
 		return *x.Exported
-	}
-	return false
-}
-
-func (x *AlterTableRequest) GetClusterGone() bool {
-	if x != nil {
-		return x.ClusterGone
 	}
 	return false
 }
@@ -1754,176 +1745,6 @@ func (x *CancelJobRequest) GetJob() uint64 {
 	return 0
 }
 
-type CreateBackupRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A random number. A retry with the same one waits for the same backup. With 0, each call makes its own.
-	Request       uint64 `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CreateBackupRequest) Reset() {
-	*x = CreateBackupRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CreateBackupRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CreateBackupRequest) ProtoMessage() {}
-
-func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
-func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *CreateBackupRequest) GetRequest() uint64 {
-	if x != nil {
-		return x.Request
-	}
-	return 0
-}
-
-type Backup struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster's id and the time, such as 0123456789abcdef-20260102T150405.000Z.
-	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Backup) Reset() {
-	*x = Backup{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Backup) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Backup) ProtoMessage() {}
-
-func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
-func (*Backup) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Backup) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-type ListHeldBackupsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListHeldBackupsRequest) Reset() {
-	*x = ListHeldBackupsRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListHeldBackupsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListHeldBackupsRequest) ProtoMessage() {}
-
-func (x *ListHeldBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListHeldBackupsRequest.ProtoReflect.Descriptor instead.
-func (*ListHeldBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
-}
-
-type HeldBackups struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeldBackups) Reset() {
-	*x = HeldBackups{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeldBackups) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeldBackups) ProtoMessage() {}
-
-func (x *HeldBackups) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeldBackups.ProtoReflect.Descriptor instead.
-func (*HeldBackups) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *HeldBackups) GetIds() []string {
-	if x != nil {
-		return x.Ids
-	}
-	return nil
-}
-
 type FindObjectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1934,7 +1755,7 @@ type FindObjectRequest struct {
 
 func (x *FindObjectRequest) Reset() {
 	*x = FindObjectRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +1767,7 @@ func (x *FindObjectRequest) String() string {
 func (*FindObjectRequest) ProtoMessage() {}
 
 func (x *FindObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +1780,7 @@ func (x *FindObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObjectRequest.ProtoReflect.Descriptor instead.
 func (*FindObjectRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindObjectRequest) GetTable() string {
@@ -1985,7 +1806,7 @@ type FindObjectResponse struct {
 
 func (x *FindObjectResponse) Reset() {
 	*x = FindObjectResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +1818,7 @@ func (x *FindObjectResponse) String() string {
 func (*FindObjectResponse) ProtoMessage() {}
 
 func (x *FindObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +1831,7 @@ func (x *FindObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindObjectResponse.ProtoReflect.Descriptor instead.
 func (*FindObjectResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindObjectResponse) GetFound() bool {
@@ -2032,7 +1853,7 @@ type FindUnknownRequest struct {
 
 func (x *FindUnknownRequest) Reset() {
 	*x = FindUnknownRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +1865,7 @@ func (x *FindUnknownRequest) String() string {
 func (*FindUnknownRequest) ProtoMessage() {}
 
 func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +1878,7 @@ func (x *FindUnknownRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownRequest.ProtoReflect.Descriptor instead.
 func (*FindUnknownRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindUnknownRequest) GetTableId() uint64 {
@@ -2083,7 +1904,7 @@ type FindUnknownResponse struct {
 
 func (x *FindUnknownResponse) Reset() {
 	*x = FindUnknownResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +1916,7 @@ func (x *FindUnknownResponse) String() string {
 func (*FindUnknownResponse) ProtoMessage() {}
 
 func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +1929,7 @@ func (x *FindUnknownResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindUnknownResponse.ProtoReflect.Descriptor instead.
 func (*FindUnknownResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindUnknownResponse) GetPaths() []string {
@@ -2129,7 +1950,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +1962,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +1975,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InitRequest) GetGenesis() *Genesis {
@@ -2179,7 +2000,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2012,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2025,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{26}
 }
 
 type FinishUpgradeResponse struct {
@@ -2217,7 +2038,7 @@ type FinishUpgradeResponse struct {
 
 func (x *FinishUpgradeResponse) Reset() {
 	*x = FinishUpgradeResponse{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2050,7 @@ func (x *FinishUpgradeResponse) String() string {
 func (*FinishUpgradeResponse) ProtoMessage() {}
 
 func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2063,7 @@ func (x *FinishUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FinishUpgradeResponse) GetLevel() uint32 {
@@ -2265,7 +2086,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2098,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[32]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2111,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{32}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -2326,7 +2147,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2159,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[33]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2172,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{33}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OverrideRequest) GetMovedTo() string {
@@ -2392,7 +2213,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[34]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2225,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[34]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2238,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{34}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -2467,7 +2288,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[35]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2300,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[35]
+	mi := &file_proto_tamp_v1_tamp_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2313,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{35}
+	return file_proto_tamp_v1_tamp_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OverviewRequest) GetTable() string {
@@ -2513,7 +2334,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2601,7 +2422,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xbd\x04\n" +
+	"\v_dropped_id\"\xa0\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2615,12 +2436,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
-	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12!\n" +
-	"\fcluster_gone\x18\r \x01(\bR\vclusterGone\x12\x1a\n" +
+	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestoredB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\v\n" +
-	"\t_exported\"p\n" +
+	"\t_exportedJ\x04\b\r\x10\x0e\"p\n" +
 	"\vFileRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
@@ -2655,14 +2475,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\":\n" +
 	"\x10CancelJobRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x04R\x03job\"/\n" +
-	"\x13CreateBackupRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\x06R\arequest\"\x18\n" +
-	"\x06Backup\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x18\n" +
-	"\x16ListHeldBackupsRequest\"\x1f\n" +
-	"\vHeldBackups\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"=\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\"=\n" +
 	"\x11FindObjectRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"*\n" +
@@ -2701,7 +2514,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xc4\x13\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\x8c\x14\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2732,8 +2545,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x10RevokeCredential\x12 .tamp.v1.RevokeCredentialRequest\x1a\x13.tamp.v1.Credential\x12K\n" +
 	"\x0fListCredentials\x12\x1f.tamp.v1.ListCredentialsRequest\x1a\x17.tamp.v1.CredentialList\x12=\n" +
 	"\fCreateBackup\x12\x1c.tamp.v1.CreateBackupRequest\x1a\x0f.tamp.v1.Backup\x12H\n" +
-	"\x0fListHeldBackups\x12\x1f.tamp.v1.ListHeldBackupsRequest\x1a\x14.tamp.v1.HeldBackups\x120\n" +
-	"\fGiveUpBackup\x12\x0f.tamp.v1.Backup\x1a\x0f.tamp.v1.Backup\x121\n" +
+	"\x0fListHeldBackups\x12\x1f.tamp.v1.ListHeldBackupsRequest\x1a\x14.tamp.v1.HeldBackups\x129\n" +
+	"\n" +
+	"KeepBackup\x12\x1a.tamp.v1.KeepBackupRequest\x1a\x0f.tamp.v1.Backup\x12=\n" +
+	"\fDeleteBackup\x12\x1c.tamp.v1.DeleteBackupRequest\x1a\x0f.tamp.v1.Backup\x121\n" +
 	"\x04Init\x12\x14.tamp.v1.InitRequest\x1a\x13.tamp.v1.NodeStatus\x129\n" +
 	"\tConfigure\x12\x19.tamp.v1.ConfigureRequest\x1a\x11.tamp.v1.Settings\x12N\n" +
 	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
@@ -2761,7 +2576,7 @@ func file_proto_tamp_v1_tamp_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_tamp_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_proto_tamp_v1_tamp_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(JobState)(0),                   // 0: tamp.v1.JobState
 	(*SessionRequest)(nil),          // 1: tamp.v1.SessionRequest
@@ -2785,51 +2600,51 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*JobStatus)(nil),               // 19: tamp.v1.JobStatus
 	(*ListJobsResponse)(nil),        // 20: tamp.v1.ListJobsResponse
 	(*CancelJobRequest)(nil),        // 21: tamp.v1.CancelJobRequest
-	(*CreateBackupRequest)(nil),     // 22: tamp.v1.CreateBackupRequest
-	(*Backup)(nil),                  // 23: tamp.v1.Backup
-	(*ListHeldBackupsRequest)(nil),  // 24: tamp.v1.ListHeldBackupsRequest
-	(*HeldBackups)(nil),             // 25: tamp.v1.HeldBackups
-	(*FindObjectRequest)(nil),       // 26: tamp.v1.FindObjectRequest
-	(*FindObjectResponse)(nil),      // 27: tamp.v1.FindObjectResponse
-	(*FindUnknownRequest)(nil),      // 28: tamp.v1.FindUnknownRequest
-	(*FindUnknownResponse)(nil),     // 29: tamp.v1.FindUnknownResponse
-	(*InitRequest)(nil),             // 30: tamp.v1.InitRequest
-	(*FinishUpgradeRequest)(nil),    // 31: tamp.v1.FinishUpgradeRequest
-	(*FinishUpgradeResponse)(nil),   // 32: tamp.v1.FinishUpgradeResponse
-	(*ConfigureRequest)(nil),        // 33: tamp.v1.ConfigureRequest
-	(*OverrideRequest)(nil),         // 34: tamp.v1.OverrideRequest
-	(*StatusRequest)(nil),           // 35: tamp.v1.StatusRequest
-	(*OverviewRequest)(nil),         // 36: tamp.v1.OverviewRequest
-	(*BeginIngestRequest)(nil),      // 37: tamp.v1.BeginIngestRequest
-	(*PinRequest)(nil),              // 38: tamp.v1.PinRequest
-	(*PollRequest)(nil),             // 39: tamp.v1.PollRequest
-	(*RenewRequest)(nil),            // 40: tamp.v1.RenewRequest
-	(*CommitRequest)(nil),           // 41: tamp.v1.CommitRequest
-	(*ReleaseRequest)(nil),          // 42: tamp.v1.ReleaseRequest
-	(*DeclineRequest)(nil),          // 43: tamp.v1.DeclineRequest
-	(*TakeBlockRequest)(nil),        // 44: tamp.v1.TakeBlockRequest
-	(*Lease)(nil),                   // 45: tamp.v1.Lease
-	(*Verdict)(nil),                 // 46: tamp.v1.Verdict
-	(*Refusal)(nil),                 // 47: tamp.v1.Refusal
-	(*Table)(nil),                   // 48: tamp.v1.Table
-	(*Run)(nil),                     // 49: tamp.v1.Run
-	(*Sequence)(nil),                // 50: tamp.v1.Sequence
-	(*Store)(nil),                   // 51: tamp.v1.Store
-	(*Sketch)(nil),                  // 52: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 53: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 54: tamp.v1.Policy
-	(*Retention)(nil),               // 55: tamp.v1.Retention
-	(*Cells)(nil),                   // 56: tamp.v1.Cells
-	(*Job)(nil),                     // 57: tamp.v1.Job
-	(*Genesis)(nil),                 // 58: tamp.v1.Genesis
-	(*Settings)(nil),                // 59: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 60: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 61: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 62: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 63: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
+	(*FindObjectRequest)(nil),       // 22: tamp.v1.FindObjectRequest
+	(*FindObjectResponse)(nil),      // 23: tamp.v1.FindObjectResponse
+	(*FindUnknownRequest)(nil),      // 24: tamp.v1.FindUnknownRequest
+	(*FindUnknownResponse)(nil),     // 25: tamp.v1.FindUnknownResponse
+	(*InitRequest)(nil),             // 26: tamp.v1.InitRequest
+	(*FinishUpgradeRequest)(nil),    // 27: tamp.v1.FinishUpgradeRequest
+	(*FinishUpgradeResponse)(nil),   // 28: tamp.v1.FinishUpgradeResponse
+	(*ConfigureRequest)(nil),        // 29: tamp.v1.ConfigureRequest
+	(*OverrideRequest)(nil),         // 30: tamp.v1.OverrideRequest
+	(*StatusRequest)(nil),           // 31: tamp.v1.StatusRequest
+	(*OverviewRequest)(nil),         // 32: tamp.v1.OverviewRequest
+	(*BeginIngestRequest)(nil),      // 33: tamp.v1.BeginIngestRequest
+	(*PinRequest)(nil),              // 34: tamp.v1.PinRequest
+	(*PollRequest)(nil),             // 35: tamp.v1.PollRequest
+	(*RenewRequest)(nil),            // 36: tamp.v1.RenewRequest
+	(*CommitRequest)(nil),           // 37: tamp.v1.CommitRequest
+	(*ReleaseRequest)(nil),          // 38: tamp.v1.ReleaseRequest
+	(*DeclineRequest)(nil),          // 39: tamp.v1.DeclineRequest
+	(*TakeBlockRequest)(nil),        // 40: tamp.v1.TakeBlockRequest
+	(*Lease)(nil),                   // 41: tamp.v1.Lease
+	(*Verdict)(nil),                 // 42: tamp.v1.Verdict
+	(*Refusal)(nil),                 // 43: tamp.v1.Refusal
+	(*Table)(nil),                   // 44: tamp.v1.Table
+	(*Run)(nil),                     // 45: tamp.v1.Run
+	(*Sequence)(nil),                // 46: tamp.v1.Sequence
+	(*Store)(nil),                   // 47: tamp.v1.Store
+	(*Sketch)(nil),                  // 48: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 49: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 50: tamp.v1.Policy
+	(*Retention)(nil),               // 51: tamp.v1.Retention
+	(*Cells)(nil),                   // 52: tamp.v1.Cells
+	(*Job)(nil),                     // 53: tamp.v1.Job
+	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
+	(*Settings)(nil),                // 55: tamp.v1.Settings
+	(*ImportRequest)(nil),           // 56: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 57: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 58: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 59: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 60: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 61: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 62: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 63: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 64: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 65: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 66: tamp.v1.DeleteBackupRequest
 	(*TakeoverRequest)(nil),         // 67: tamp.v1.TakeoverRequest
 	(*CheckRestoreRequest)(nil),     // 68: tamp.v1.CheckRestoreRequest
 	(*CheckStoreRequest)(nil),       // 69: tamp.v1.CheckStoreRequest
@@ -2841,57 +2656,59 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*SubmitJobResponse)(nil),       // 75: tamp.v1.SubmitJobResponse
 	(*Credential)(nil),              // 76: tamp.v1.Credential
 	(*CredentialList)(nil),          // 77: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 78: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 79: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 80: tamp.v1.RestorePlan
-	(*StoreCheck)(nil),              // 81: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 82: tamp.v1.Placement
-	(*AddressList)(nil),             // 83: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 84: tamp.v1.ClusterStatus
+	(*Backup)(nil),                  // 78: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 79: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 80: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 81: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 82: tamp.v1.RestorePlan
+	(*StoreCheck)(nil),              // 83: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 84: tamp.v1.Placement
+	(*AddressList)(nil),             // 85: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 86: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
 	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	37, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	38, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	39, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	40, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	41, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	42, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	43, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	44, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	45, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	46, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	47, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	33, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	34, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	35, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	36, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	37, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	38, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	39, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	40, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	41, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	42, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	43, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
 	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
 	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
-	48, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	49, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	44, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	45, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
 	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	50, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	51, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
-	48, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	52, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	53, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	54, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	55, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	56, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	46, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	47, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	44, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	48, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	49, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	50, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	51, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	52, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	56, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	56, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	48, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	57, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	52, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	52, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	44, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	53, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
 	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
 	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	58, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	59, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	54, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	55, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
 	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	37, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	38, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	39, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	40, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	41, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	42, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	33, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	38, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
 	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
@@ -2901,72 +2718,74 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
 	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	28, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	26, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	60, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	61, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	62, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	63, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	64, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	65, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	66, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	22, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 61: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	23, // 62: tamp.v1.Tamp.GiveUpBackup:input_type -> tamp.v1.Backup
-	30, // 63: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	33, // 64: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	31, // 65: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	34, // 66: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	67, // 67: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	68, // 68: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	69, // 69: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	70, // 70: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	71, // 71: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	72, // 72: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	35, // 73: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	36, // 74: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 75: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45, // 76: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45, // 77: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45, // 78: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46, // 79: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46, // 80: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46, // 81: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 82: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 83: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 84: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	48, // 85: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	48, // 86: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	48, // 87: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 88: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 89: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	48, // 90: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29, // 91: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	27, // 92: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	73, // 93: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	74, // 94: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	48, // 95: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	75, // 96: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	76, // 97: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	76, // 98: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	77, // 99: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 100: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	25, // 101: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	23, // 102: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
-	78, // 103: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	59, // 104: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32, // 105: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	78, // 106: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	79, // 107: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	80, // 108: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	81, // 109: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	82, // 110: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	82, // 111: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	83, // 112: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	78, // 113: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	84, // 114: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	75, // [75:115] is the sub-list for method output_type
-	35, // [35:75] is the sub-list for method input_type
+	24, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	56, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	57, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	58, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	59, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	60, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	61, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	62, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	63, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	64, // 61: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	65, // 62: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	66, // 63: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26, // 64: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29, // 65: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27, // 66: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30, // 67: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	67, // 68: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	68, // 69: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	69, // 70: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	70, // 71: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	71, // 72: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	72, // 73: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 74: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 75: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 76: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 77: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 78: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 79: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 80: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 81: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 82: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 83: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 84: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 85: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 86: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 87: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	44, // 88: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 89: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 90: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 91: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 92: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 93: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	73, // 94: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	74, // 95: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 96: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	75, // 97: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	76, // 98: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	76, // 99: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	77, // 100: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	78, // 101: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	79, // 102: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	78, // 103: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	78, // 104: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	80, // 105: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 106: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 107: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	80, // 108: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	81, // 109: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	82, // 110: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	83, // 111: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	84, // 112: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	84, // 113: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	85, // 114: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	80, // 115: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	86, // 116: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	76, // [76:117] is the sub-list for method output_type
+	35, // [35:76] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2979,6 +2798,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	}
 	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_adopt_proto_init()
+	file_proto_tamp_v1_backup_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
@@ -2998,14 +2818,14 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_tamp_proto_msgTypes[9].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[11].OneofWrappers = []any{}
 	file_proto_tamp_v1_tamp_proto_msgTypes[12].OneofWrappers = []any{}
-	file_proto_tamp_v1_tamp_proto_msgTypes[35].OneofWrappers = []any{}
+	file_proto_tamp_v1_tamp_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_tamp_proto_rawDesc), len(file_proto_tamp_v1_tamp_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,8 @@ const (
 	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
 	Tamp_CreateBackup_FullMethodName     = "/tamp.v1.Tamp/CreateBackup"
 	Tamp_ListHeldBackups_FullMethodName  = "/tamp.v1.Tamp/ListHeldBackups"
-	Tamp_GiveUpBackup_FullMethodName     = "/tamp.v1.Tamp/GiveUpBackup"
+	Tamp_KeepBackup_FullMethodName       = "/tamp.v1.Tamp/KeepBackup"
+	Tamp_DeleteBackup_FullMethodName     = "/tamp.v1.Tamp/DeleteBackup"
 	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
 	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
 	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
@@ -106,10 +107,11 @@ type TampClient interface {
 	ListCredentials(ctx context.Context, in *ListCredentialsRequest, opts ...grpc.CallOption) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (*Backup, error)
-	// The backups whose files the cluster holds until their deletion is recorded, whether or not the store has them.
 	ListHeldBackups(ctx context.Context, in *ListHeldBackupsRequest, opts ...grpc.CallOption) (*HeldBackups, error)
-	// Frees the files of a backup that was deleted from a store with no room to record that. It is refused while the store has the backup.
-	GiveUpBackup(ctx context.Context, in *Backup, opts ...grpc.CallOption) (*Backup, error)
+	// Adds uses to a complete backup, and returns once no takeover can undo that. Or it ends them.
+	KeepBackup(ctx context.Context, in *KeepBackupRequest, opts ...grpc.CallOption) (*Backup, error)
+	// Ends a backup, so that the files which only it names can go. One that has ended already is no error.
+	DeleteBackup(ctx context.Context, in *DeleteBackupRequest, opts ...grpc.CallOption) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	Configure(ctx context.Context, in *ConfigureRequest, opts ...grpc.CallOption) (*Settings, error)
@@ -445,10 +447,20 @@ func (c *tampClient) ListHeldBackups(ctx context.Context, in *ListHeldBackupsReq
 	return out, nil
 }
 
-func (c *tampClient) GiveUpBackup(ctx context.Context, in *Backup, opts ...grpc.CallOption) (*Backup, error) {
+func (c *tampClient) KeepBackup(ctx context.Context, in *KeepBackupRequest, opts ...grpc.CallOption) (*Backup, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Backup)
-	err := c.cc.Invoke(ctx, Tamp_GiveUpBackup_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Tamp_KeepBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) DeleteBackup(ctx context.Context, in *DeleteBackupRequest, opts ...grpc.CallOption) (*Backup, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Backup)
+	err := c.cc.Invoke(ctx, Tamp_DeleteBackup_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -620,10 +632,11 @@ type TampServer interface {
 	ListCredentials(context.Context, *ListCredentialsRequest) (*CredentialList, error)
 	// Returns once a backup that includes everything acknowledged before the call is complete in the store.
 	CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error)
-	// The backups whose files the cluster holds until their deletion is recorded, whether or not the store has them.
 	ListHeldBackups(context.Context, *ListHeldBackupsRequest) (*HeldBackups, error)
-	// Frees the files of a backup that was deleted from a store with no room to record that. It is refused while the store has the backup.
-	GiveUpBackup(context.Context, *Backup) (*Backup, error)
+	// Adds uses to a complete backup, and returns once no takeover can undo that. Or it ends them.
+	KeepBackup(context.Context, *KeepBackupRequest) (*Backup, error)
+	// Ends a backup, so that the files which only it names can go. One that has ended already is no error.
+	DeleteBackup(context.Context, *DeleteBackupRequest) (*Backup, error)
 	// Makes an empty node a member. Repeating it with the same genesis is safe.
 	Init(context.Context, *InitRequest) (*NodeStatus, error)
 	Configure(context.Context, *ConfigureRequest) (*Settings, error)
@@ -740,8 +753,11 @@ func (UnimplementedTampServer) CreateBackup(context.Context, *CreateBackupReques
 func (UnimplementedTampServer) ListHeldBackups(context.Context, *ListHeldBackupsRequest) (*HeldBackups, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListHeldBackups not implemented")
 }
-func (UnimplementedTampServer) GiveUpBackup(context.Context, *Backup) (*Backup, error) {
-	return nil, status.Error(codes.Unimplemented, "method GiveUpBackup not implemented")
+func (UnimplementedTampServer) KeepBackup(context.Context, *KeepBackupRequest) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepBackup not implemented")
+}
+func (UnimplementedTampServer) DeleteBackup(context.Context, *DeleteBackupRequest) (*Backup, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteBackup not implemented")
 }
 func (UnimplementedTampServer) Init(context.Context, *InitRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Init not implemented")
@@ -1254,20 +1270,38 @@ func _Tamp_ListHeldBackups_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Tamp_GiveUpBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Backup)
+func _Tamp_KeepBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepBackupRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(TampServer).GiveUpBackup(ctx, in)
+		return srv.(TampServer).KeepBackup(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Tamp_GiveUpBackup_FullMethodName,
+		FullMethod: Tamp_KeepBackup_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(TampServer).GiveUpBackup(ctx, req.(*Backup))
+		return srv.(TampServer).KeepBackup(ctx, req.(*KeepBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_DeleteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).DeleteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_DeleteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).DeleteBackup(ctx, req.(*DeleteBackupRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1588,8 +1622,12 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Tamp_ListHeldBackups_Handler,
 		},
 		{
-			MethodName: "GiveUpBackup",
-			Handler:    _Tamp_GiveUpBackup_Handler,
+			MethodName: "KeepBackup",
+			Handler:    _Tamp_KeepBackup_Handler,
+		},
+		{
+			MethodName: "DeleteBackup",
+			Handler:    _Tamp_DeleteBackup_Handler,
 		},
 		{
 			MethodName: "Init",

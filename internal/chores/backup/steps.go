@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// ChainOf returns the id of a cluster's chain, by the state of any of its shards.
+func ChainOf(genesis *tampv1.Genesis, c *catalog.Catalog) uint64 {
+	return cmp.Or(c.Chain().GetId(), genesis.GetClusterId())
+}
+
+// Held describes the register of a chain's first shard.
+func Held(chain uint64, b *wire.Backups) *tampv1.HeldBackups {
+	held := &tampv1.HeldBackups{Chain: chain}
+	for _, h := range catalog.Register(b) {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+			held.Ids = append(held.Ids, IDOf(h).String())
+		}
+		if h.State <= wire.BackupState_BACKUP_STATE_COMPLETE {
+			held.Backups = append(held.Backups, Describe(h))
+		}
+	}
+	return held
+}
+
+// Describe returns what the API says of an entry of the register.
+func Describe(h *wire.BackupHold) *tampv1.Backup {
+	record, _ := (&wire.BackupHold{Parts: h.GetParts(), OldLayout: h.GetOldLayout()}).MarshalVT() // It came out of an entry.
+	return &tampv1.Backup{Id: IDOf(h).String(), Complete: h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE, Epoch: h.GetEpoch(), Uses: h.GetUses(), Record: record}
+}
+
+// NewRequest returns a number for a new request.
+func NewRequest() uint64 { return rand.Uint64() | 1 }
+
+// Begin returns the step that begins a request's backup, or asks after it. The time is that of Vault.Now.
+func Begin(chain, request uint64, now time.Time) *wire.BackupStep {
+	return &wire.BackupStep{Kind: wire.BackupStep_KIND_BEGIN, Cluster: chain, Request: request, WallMs: now.UnixMilli()}
+}
+
+func stepOn(id ID, kind wire.BackupStep_Kind) *wire.BackupStep {
+	return &wire.BackupStep{Kind: kind, Cluster: id.Cluster, Id: id.Number}
+}
+
+// Keep returns the step that adds uses to a backup.
+func Keep(id ID, uses *tampv1.BackupUses) *wire.BackupStep {
+	step := stepOn(id, wire.BackupStep_KIND_KEEP)
+	step.Uses = uses
+	return step
+}
+
+// Unkeep returns the step that ends uses of a backup, or with the zero ID, of all.
+func Unkeep(id ID, uses *tampv1.BackupUses) *wire.BackupStep {
+	step := stepOn(id, wire.BackupStep_KIND_UNKEEP)
+	step.Uses = uses
+	return step
+}
+
+// Delete returns the step that ends a backup, unless it has a use that the request does not allow for.
+func Delete(id ID, req *tampv1.DeleteBackupRequest) *wire.BackupStep {
+	step := stepOn(id, wire.BackupStep_KIND_DELETE)
+	step.Delete = req
+	return step
+}
+
+func commandOf(step *wire.BackupStep) *wire.Command {
+	return &wire.Command{Op: &wire.Command_Backup{Backup: step}}
+}
+
+// Log logs a step in the register, and returns the backup that it concerns.
+func Log(ctx context.Context, to chores.Logger, step *wire.BackupStep) (*wire.BackupHold, error) {
+	outcome, err := to.Log(ctx, catalog.BackupShard, commandOf(step))
+	return outcome.GetBackup(), err
+}
+
+// Promise is Log, but returns only once no takeover can undo the step.
+func Promise(ctx context.Context, to chores.Logger, step *wire.BackupStep) (*wire.BackupHold, error) {
+	for {
+		outcome, err := to.Log(ctx, catalog.BackupShard, commandOf(step))
+		if err != nil {
+			return nil, err
+		}
+		if same, err := settle(ctx, to, outcome.GetChain().GetTenure()); same || err != nil {
+			return outcome.GetBackup(), err
+		}
+	}
+}
+
+// settle waits until the register is settled. It reports whether that was in a tenure, and so in the same history.
+func settle(ctx context.Context, to chores.Logger, tenure uint64) (same bool, err error) {
+	after, err := chores.LogChain(ctx, to, catalog.BackupShard, &wire.ChainStep{Step: &wire.ChainStep_Want{Want: true}})
+	return err == nil && after.GetTenure() == tenure, err
+}
+
+// Create begins a request's backup, or finds the one that it began, and returns once that is complete and promised.
+func Create(ctx context.Context, env chores.Env, to chores.Logger, begin *wire.BackupStep) (*wire.BackupHold, error) {
+	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, time.Second) {
+		hold, err := Log(ctx, to, begin)
+		if hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
+			hold, err = Promise(ctx, to, begin)
+		}
+		if err != nil || hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
+			return hold, err
+		}
+		if !env.Sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+}

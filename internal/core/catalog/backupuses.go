@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func withUses(had, more *tampv1.BackupUses) *tampv1.BackupUses {
+	return &tampv1.BackupUses{
+		Exported: had.GetExported() || more.GetExported(),
+		Clones:   union(had.GetClones(), more.GetClones()),
+		Copies:   union(had.GetCopies(), more.GetCopies()),
+	}
+}
+
+// withoutUses returns nil if none is left.
+func withoutUses(had, ended *tampv1.BackupUses) *tampv1.BackupUses {
+	left := &tampv1.BackupUses{
+		Exported: had.GetExported() && !ended.GetExported(),
+		Clones:   without(had.GetClones(), ended.GetClones()),
+		Copies:   without(had.GetCopies(), ended.GetCopies()),
+	}
+	if left.SizeVT() == 0 {
+		return nil
+	}
+	return left
+}
+
+func union[T cmp.Ordered](a, b []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+func without[T comparable](a, b []T) []T {
+	return slices.DeleteFunc(slices.Clone(a), func(item T) bool { return slices.Contains(b, item) })
+}
+
+// WhyKept says, of a backup, which of its uses a request to delete it does not allow for. It is empty if there is none.
+func WhyKept(uses *tampv1.BackupUses, req *tampv1.DeleteBackupRequest) string {
+	switch {
+	case uses.GetExported() && !req.GetExported():
+		return "was exported, and keeps the cluster from deleting the manifest's files; keep it until nothing reads them, and then add --exported"
+	case len(uses.GetClones()) > 0 && !req.GetCloned():
+		return fmt.Sprintf("was cloned, and keeps the files that cluster %016x shares with this one; once that is gone for good, add --cloned", uses.GetClones()[0])
+	case len(uses.GetCopies()) > 0 && !req.GetCopying():
+		return fmt.Sprintf(`is being copied to table %q; finish that, end it with "tamp table restore --cancel", or add --copying`, uses.GetCopies()[0])
+	}
+	return ""
+}
