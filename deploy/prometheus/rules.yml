@@ -83,9 +83,13 @@ groups:
 
       - alert: TampStoreIsNotItsOwn
         expr: max by (job) (tamp_store_is_foreign) > 0
-        for: 1m
         labels: {severity: page}
-        annotations: {summary: "The store is empty, rolled back or shared with a copy of the cluster.", runbook: "runbook.md#the-store-is-not-the-clusters-own"}
+        annotations: {summary: "Another copy of the cluster has its store, or its folders are copies.", runbook: "runbook.md#the-store-is-not-the-clusters-own"}
+
+      - alert: TampChangesAreNotSaved
+        expr: max by (job) (tamp_unsaved_seconds and tamp_saving_is_late > 0)
+        labels: {severity: page}
+        annotations: {summary: "Changes are not reaching the store. The last {{ $value | humanizeDuration }} of them are only on the coordinators' disks.", runbook: "runbook.md#changes-are-not-reaching-the-store"}
 
       - alert: TampBackupIsOverdue
         expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800

@@ -44,6 +44,8 @@ tests:
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x120}
       - {series: 'tamp_replica_differs{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_stalled_retentions{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_unsaved_seconds{job="tamp",instance="n1",shard="0"}', values: 9+60x120}
+      - {series: 'tamp_saving_is_late{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_store_is_foreign{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
@@ -60,6 +62,7 @@ tests:
           - {labels: '{alertname="TampBacklogGrows"}', value: 1}
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
+          - {labels: '{alertname="TampChangesAreNotSaved"}', value: 1}
           - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}

@@ -29,6 +29,8 @@ const (
 	poll = 100 * time.Millisecond
 	// The longest rest after a failure, and so about how soon a store that is back is used again.
 	maxRetryRest = 2 * time.Second
+	// Any change of leader brings a failure or two. Those that last this long are reported.
+	failurePatience = 3 * time.Second
 	// Shard 0 writes a link at least this often, even when idle, so that a copy of the cluster soon finds itself out.
 	beat = 5 * time.Second
 )
@@ -97,6 +99,7 @@ type Shipper struct {
 	cutAt, lookedAt   time.Time
 	askedAt, warnedAt time.Time
 	failures          int
+	failedAt          time.Time
 	// The store has been seen to lack part of the chain, so the next turn starts with a checkpoint.
 	broken bool
 	faults []string
@@ -126,11 +129,15 @@ type view struct {
 	store            *tampv1.Store
 	term             uint64
 	changed, crowded bool
+	// What status says.
+	trouble string
+	stuck   bool
+	faults  []string
 }
 
 func (s *Shipper) view(ctx context.Context) (v view, err error) {
 	err = s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
-		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded()}
+		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded(), o.Trouble, o.Stuck, o.Faults}
 	})
 	return v, err
 }
@@ -173,25 +180,35 @@ func (s *Shipper) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	failed, faults := s.failures > 0, s.faults
-	rest, trouble := poll, ""
 	if err = s.ship(ctx, v); errors.Is(err, s3store.ErrFull) {
 		err = errors.Join(err, s.makeRoom(ctx, v))
 	}
-	if wait, waits := errors.AsType[waiting](err); waits {
-		rest, trouble, s.failures = wait.rest, wait.reason, 1
-	} else if err != nil {
-		rest, trouble, s.failures = min(poll<<min(s.failures, 8), maxRetryRest), err.Error(), s.failures+1
-		s.warn(ctx, err)
-	} else if s.failures = 0; !failed && slices.Equal(faults, s.faults) {
+	rest, trouble, stuck := poll, "", false
+	if err == nil {
+		s.failures = 0
+	} else {
+		if s.failures++; s.failures == 1 {
+			s.failedAt = s.env.Now()
+		}
+		patience := failurePatience
+		rest, trouble = min(poll<<min(s.failures-1, 8), maxRetryRest), err.Error()
+		if wait, waits := errors.AsType[waiting](err); waits {
+			if rest = wait.rest; rest < stuckRest {
+				patience = s.cfg.WaitForFirst + s.cfg.Watch + failurePatience
+			}
+		}
+		if stuck = trouble != "" && s.since(s.failedAt) >= patience; stuck {
+			s.warn(ctx, err)
+		}
+	}
+	if trouble == v.trouble && stuck == v.stuck && slices.Equal(s.faults, v.faults) {
 		return rest, nil
 	}
-	return rest, s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.Trouble, o.Faults = trouble, s.faults })
+	return rest, s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.Trouble, o.Stuck, o.Faults = trouble, stuck, s.faults })
 }
 
-// warn passes over the first failures, which any change of leader brings.
 func (s *Shipper) warn(ctx context.Context, err error) {
-	if s.failures > 2 && ctx.Err() == nil && s.shard.Leads() && s.since(s.warnedAt) >= chores.WarningInterval {
+	if ctx.Err() == nil && s.shard.Leads() && s.since(s.warnedAt) >= chores.WarningInterval {
 		s.warnedAt = s.env.Now()
 		s.log.Warn("the shard's log is not reaching the store; commits go on, and nothing is deleted", "error", err)
 	}

@@ -99,7 +99,7 @@ func TestCommitsGoOnWhileTheStoreIsDownAndStatusSaysHowMuchIsNotThere(t *testing
 		c.Store.Before(down)
 		output := c.Merge()
 		time.Sleep(10 * time.Second)
-		if got := chainOf(c); got.UnsettledMs < 9900 || got.UnsettledMs > 10_100 || got.UnsettledBytes == 0 {
+		if got := chainOf(c); got.UnsettledMs < 9900 || got.UnsettledMs > 10_100 || got.UnsettledBytes == 0 || !got.Late {
 			t.Errorf("10 s after a commit, the shard says %v", got)
 		}
 		wantTrouble(c, "down")
@@ -114,7 +114,7 @@ func TestCommitsGoOnWhileTheStoreIsDownAndStatusSaysHowMuchIsNotThere(t *testing
 		c.Store.Before(nil)
 		time.Sleep(10 * time.Second)
 		wantRestorable(c, output)
-		if got := chainOf(c); got.Trouble != "" || got.UnsettledMs > 5000 {
+		if got := chainOf(c); got.Trouble != "" || got.Late {
 			t.Errorf("with the store back, the shard says %v", got)
 		}
 		time.Sleep(aWhile)
@@ -239,8 +239,6 @@ func TestAFullStoreIsEmptiedByDeletingAndThenTakesLeasesAgain(t *testing.T) {
 		// Only the first backup could still hold the inputs, and it came after the merge.
 		time.Sleep(10 * time.Minute)
 		c.WantFiles(deleted, inputs...)
-		for p, d := range c.Store.Copy() {
-			t.Log(p, len(d))
 		c.Ingest(1)
 	})
 }

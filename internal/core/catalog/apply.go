@@ -73,7 +73,7 @@ func (c *Catalog) readBatch(e *wire.EntryReader, b *batch) error {
 }
 
 func (c *Catalog) applyStep(s *step) *wire.Outcome {
-	if s.Other.GetChain() == nil && s.Other.GetBackup() == nil {
+	if s.Other.GetChain() == nil && s.Other.GetRecordLives() == nil && s.Other.GetBackup() == nil {
 		c.activity++
 	}
 	switch {

@@ -47,6 +47,7 @@ func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	c.do(dropOf(c, &tampv1.Cells{}))
 	c.finishTidying()
+	condemnAll(c.Catalog)
 	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, files)}})
 	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Table("t").unneeded.Last()}
 	commands := 1

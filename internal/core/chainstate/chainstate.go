@@ -49,6 +49,9 @@ func (s State) Phase() tampv1.ChainPhase {
 
 func (s State) in(phases ...tampv1.ChainPhase) bool { return slices.Contains(phases, s.Phase()) }
 
+// HasLost reports whether another history has continued the chain of this shard, or of another.
+func (s State) HasLost() bool { return s.in(Lost, Halted) }
+
 // MayWrite reports whether tables may change.
 func (s State) MayWrite() bool { return s.in(Open, Copy, Migrating) }
 

@@ -21,6 +21,8 @@ const (
 	nodeBytes, leastBytes = 512 << 20, 32 << 20
 	// This is roughly what an entry costs in memory beyond its data.
 	entryOverhead = 48
+	// A link is late if it is not settled this long after it fell due.
+	graceMs = 3000
 )
 
 // An Outbox belongs to its shard's goroutine.
@@ -38,8 +40,9 @@ type Outbox struct {
 	frozen io.WriterTo
 	// Term is the last in which this replica led.
 	Term uint64
-	// For status: why the shipper's last step failed, and some objects that it passes over.
+	// For status: why the shipper's last step failed, whether that has lasted, and some objects that it passes over.
 	Trouble string
+	Stuck   bool
 	Faults  []string
 }
 
@@ -172,7 +175,7 @@ func (o *Outbox) Changed() bool { return o.open.changed }
 func (o *Outbox) Crowded() bool { return o.kept > o.limit/4 }
 
 // Describe adds to a status how much is not yet in the store.
-func (o *Outbox) Describe(now time.Duration, status *tampv1.ChainStatus) {
+func (o *Outbox) Describe(now time.Duration, shipEveryMs uint64, status *tampv1.ChainStatus) {
 	status.Trouble, status.Faults = o.Trouble, o.Faults
 	for _, s := range append(slices.Clip(o.cut), o.open) {
 		if s.changed && status.UnsettledMs == 0 {
@@ -182,4 +185,5 @@ func (o *Outbox) Describe(now time.Duration, status *tampv1.ChainStatus) {
 			status.UnsettledBytes += s.bytes
 		}
 	}
+	status.Late = o.Stuck || status.UnsettledMs > shipEveryMs+graceMs
 }

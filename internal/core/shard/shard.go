@@ -183,7 +183,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	}
 	s.catalog.Describe(status)
 	if status.Chain != nil {
-		s.outbox.Describe(s.now, status.Chain)
+		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
 	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
@@ -259,7 +259,7 @@ func (m machine) Lead(term uint64) {
 func (m machine) Follow() {
 	m.dispatcher.Follow()
 	m.leader.resign()
-	m.leader, m.outbox.Trouble, m.outbox.Faults = nil, "", nil
+	m.leader, m.outbox.Trouble, m.outbox.Stuck, m.outbox.Faults = nil, "", false, nil
 }
 
 func (machine) OverrideEntry(random uint32) []byte {

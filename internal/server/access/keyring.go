@@ -41,6 +41,8 @@ var (
 	// Unavailable sends a client to another node. It has not been refused.
 	errUnconfirmed = status.Error(codes.Unavailable,
 		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")
+	errLost = status.Error(codes.Unavailable,
+		`this cluster has lost its store to another copy of it, so only the root credential works: see "tamp status"`)
 	// A worker exits when it is refused, and most suspensions end, so this is no refusal either.
 	errSuspended = status.Error(codes.Unavailable,
 		`an override has suspended that credential, in case its revocation was lost; an operator ends that with "tamp credential resume"`)
@@ -69,6 +71,8 @@ type Keyring struct {
 	holders map[digest]*holder
 	// copied is true if the holders came from copies, and so stamp says nothing of them.
 	copied bool
+	// lost is that of the latest list, which then confirms nothing.
+	lost bool
 	// unfinished is a credential that this node has seen revoked, and the latest list has not.
 	unfinished *tampv1.Credential
 	// confirmedAt is when the last read that succeeded began.
@@ -156,6 +160,10 @@ func (k *Keyring) refresh(ctx context.Context) (began time.Time, confirmed bool)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.confirmedAt = began
+	if k.lost = list.GetLost(); k.lost {
+		k.confirmed.end(errLost)
+		return began, false
+	}
 	if k.confirmed.over() {
 		k.confirmed = newLifetime()
 	}
@@ -246,17 +254,17 @@ func (k *Keyring) expire() {
 
 // view is what the keyring knows of one secret.
 type view struct {
-	holder      *holder // Nil if it is not in the list.
-	confirmed   *lifetime
-	confirmedAt time.Time
-	copied      bool
-	nextRead    <-chan struct{}
+	holder       *holder // Nil if it is not in the list.
+	confirmed    *lifetime
+	confirmedAt  time.Time
+	copied, lost bool
+	nextRead     <-chan struct{}
 }
 
 func (k *Keyring) view(sum digest) view {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.copied, k.nextRead}
+	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.copied, k.lost, k.nextRead}
 }
 
 // fresh also reads the clock, because a process that was paused may get here before its timer fires.
@@ -289,6 +297,8 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 		return v, errUnknownSecret
 	case v.holder != nil && v.holder.over():
 		return v, context.Cause(v.holder.ctx)
+	case needsFresh && v.lost:
+		return v, errLost
 	case v.holder == nil || needsFresh && !v.fresh():
 		return v, errUnconfirmed
 	}

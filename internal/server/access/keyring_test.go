@@ -233,3 +233,23 @@ func TestOnlySoManyStrangersWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAClusterThatHasLostAcceptsOnlyTheRootCredential(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		writing := methodRules[tampv1.Tamp_CreateTable_FullMethodName]
+		open, lost := enter("a", writing, nil), listOf(1, false)
+		lost.Lost = true
+		c.set(false, lost)
+		if time.Sleep(2 * refreshEvery); open.Err() == nil {
+			t.Error("a call that was open goes on")
+		}
+		enter("a", writing, errLost)
+		enter("root", writing, nil)
+		// As in an outage, so that monitoring can raise the alarm.
+		enter("a", methodRules[tampv1.Tamp_Status_FullMethodName], nil)
+		c.set(false, listOf(1, false))
+		time.Sleep(2 * refreshEvery)
+		enter("a", writing, nil)
+	})
+}

@@ -176,7 +176,7 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, warning)
 		}
 	}
-	c.Warnings = append(c.Warnings, c.clockWarnings()...)
+	c.Warnings = slices.Concat(c.Warnings, c.clockWarnings(), chainWarnings(c.Shards))
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
@@ -212,7 +212,7 @@ func (c *cluster) warn() {
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {
-		warn(`Kept because the outputs that replaced them are missing, the store refuses to delete them, or another cluster or a forgotten backup needs them: %s. See "Garbage is held" in the runbook.`,
+		warn(`Kept because the outputs that replaced them are missing, or the store refuses to delete them: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
 }

@@ -353,8 +353,10 @@ type CredentialList struct {
 	Incarnation uint32 `protobuf:"fixed32,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For the members' own use: the member has had the list from shard 0 since its process started.
 	HeardSinceStart bool `protobuf:"varint,6,opt,name=heard_since_start,json=heardSinceStart,proto3" json:"heard_since_start,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Another copy of the cluster has continued its history, and may have revoked any of these. So none is accepted.
+	Lost          bool `protobuf:"varint,200,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CredentialList) Reset() {
@@ -429,6 +431,13 @@ func (x *CredentialList) GetHeardSinceStart() bool {
 	return false
 }
 
+func (x *CredentialList) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
@@ -452,7 +461,7 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +
 	"\vknown_stamp\x18\x01 \x01(\x06R\n" +
-	"knownStamp\"\xfb\x01\n" +
+	"knownStamp\"\x90\x02\n" +
 	"\x0eCredentialList\x125\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x13.tamp.v1.CredentialR\vcredentials\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x1f\n" +
@@ -460,7 +469,8 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"fromCopies\x12-\n" +
 	"\x12ended_incarnations\x18\x04 \x03(\aR\x11endedIncarnations\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\x12*\n" +
-	"\x11heard_since_start\x18\x06 \x01(\bR\x0fheardSinceStart*_\n" +
+	"\x11heard_since_start\x18\x06 \x01(\bR\x0fheardSinceStart\x12\x13\n" +
+	"\x04lost\x18\xc8\x01 \x01(\bR\x04lost*_\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0f\n" +

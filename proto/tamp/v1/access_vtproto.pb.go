@@ -276,6 +276,18 @@ func (m *CredentialList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HeardSinceStart {
 		i--
 		if m.HeardSinceStart {
@@ -444,6 +456,9 @@ func (m *CredentialList) SizeVT() (n int) {
 	}
 	if m.HeardSinceStart {
 		n += 2
+	}
+	if m.Lost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1154,6 +1169,26 @@ func (m *CredentialList) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeardSinceStart = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -173,7 +173,9 @@ type ChainStatus struct {
 	// The store has no room for a link, so new leases are held back.
 	StoreFull bool `protobuf:"varint,9,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
 	// A few of the stray or damaged objects in the chain's folder. Only the leader knows.
-	Faults        []string `protobuf:"bytes,10,rep,name=faults,proto3" json:"faults,omitempty"`
+	Faults []string `protobuf:"bytes,10,rep,name=faults,proto3" json:"faults,omitempty"`
+	// A link is overdue by some seconds, or the trouble has lasted. An operator should look.
+	Late          bool `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *ChainStatus) GetFaults() []string {
 	return nil
 }
 
+func (x *ChainStatus) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
 var File_proto_tamp_v1_chain_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_chain_proto_rawDesc = "" +
@@ -286,7 +295,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xd5\x02\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xe9\x02\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -300,7 +309,8 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\n" +
 	"store_full\x18\t \x01(\bR\tstoreFull\x12\x16\n" +
 	"\x06faults\x18\n" +
-	" \x03(\tR\x06faults*\xd6\x01\n" +
+	" \x03(\tR\x06faults\x12\x12\n" +
+	"\x04late\x18\v \x01(\bR\x04late*\xd6\x01\n" +
 	"\n" +
 	"ChainPhase\x12\x14\n" +
 	"\x10CHAIN_PHASE_OPEN\x10\x00\x12\x14\n" +

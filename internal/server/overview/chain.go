@@ -1,0 +1,51 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// chainWarnings says once, for all shards, what keeps the cluster's history from the store.
+func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
+	var late []uint32
+	var worst *tampv1.ChainStatus
+	var unsettledBytes uint64
+	phases := map[tampv1.ChainPhase]bool{}
+	lost := slices.ContainsFunc(all, func(s *tampv1.ShardStatus) bool { return s.GetChain().GetPhase() == chainstate.Lost })
+	for _, s := range all {
+		chain := s.GetChain()
+		if phase := chain.GetPhase(); phase != chainstate.Open && !phases[phase] && (phase != chainstate.Halted || !lost) {
+			text := catalog.DescribePhase(s.Shard, chain)
+			phases[phase], warnings = true, append(warnings, strings.ToUpper(text[:1])+text[1:]+".")
+		}
+		for _, fault := range chain.GetFaults() {
+			warnings = append(warnings, fmt.Sprintf("Shard %d passes over an object in its chain's folder. %s.", s.Shard, fault))
+		}
+		if chain.GetLate() {
+			late, unsettledBytes = append(late, s.Shard), unsettledBytes+chain.GetUnsettledBytes()
+			if worst == nil || chain.GetUnsettledMs() > worst.GetUnsettledMs() {
+				worst = chain
+			}
+		}
+	}
+	if worst == nil || lost {
+		return warnings
+	}
+	text := fmt.Sprintf("Nothing is saved to the store or deleted from it in %s.", shards(late))
+	if worst.GetUnsettledMs() > 0 {
+		age := (time.Duration(worst.GetUnsettledMs()) * time.Millisecond).Round(time.Second)
+		text += fmt.Sprintf(" The last %v of changes, %s of log, are only on the coordinators' disks.", age, humanize.IBytes(unsettledBytes))
+	}
+	if worst.GetTrouble() != "" {
+		text += fmt.Sprintf(" The cause: %s.", worst.GetTrouble())
+	}
+	return append(warnings, text+` See "Changes are not reaching the store" in the runbook.`)
+}
