@@ -63,16 +63,7 @@ func (o *operator) reserve(request *tampv1.ImportRequest, done func(granted bool
 }
 
 func (o *operator) sendImport(request *tampv1.ImportRequest, done func(*wire.Outcome)) {
-	sent, g := o.now, o.groups[rules.ShardOf(request.GetTable(), o.plan.genesis.GetShards())]
-	o.ask(&check.Admin{Request: &check.Admin_Import{Import: request}}, &wire.Command{Op: &wire.Command_Import{Import: request}}, func(outcome *wire.Outcome) {
-		// An override holds imports back until the shard has read the store. The client tries again, and settling waits for it.
-		if refusal := outcome.GetRefusal(); g.forgetfulAt >= sent && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
-			o.reach("import held back after an override")
-			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.sendImport(request, done) })
-			return
-		}
-		done(outcome)
-	})
+	o.ask(&check.Admin{Request: &check.Admin_Import{Import: request}}, &wire.Command{Op: &wire.Command_Import{Import: request}}, done)
 }
 
 // misuse later repeats an import, which must change nothing, or offers its runs to another table.

@@ -240,6 +240,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 			b.w.noteChainObject(shard, object, data)
 			b.written[b.links[path]] = true
 			b.reviewChain(shard)
+			b.copyToMirror(path)
 		}
 	})
 	return cmp.Or(err, refusal)

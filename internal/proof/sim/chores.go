@@ -11,26 +11,36 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-var (
-	choreEpoch  = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	errNoAnswer = errors.New("no answer came in time")
-)
+// A choreHost is what the shipped chores get from a simulated replica.
+type choreHost struct {
+	agent
+	h *host
+}
 
-// A choreHost is what the shipped collector and keeper of backups get from a simulated node. It is their
-// chores.Env, and their shard.
-type choreHost struct{ h *host }
+func hostAgent(h *host) choreHost { return choreHost{agent{h.server}, h} }
 
 func startChores(h *host) {
-	c, log := choreHost{h}, h.logger()
+	c, log := hostAgent(h), h.logger()
 	config := h.plan.shipping
-	config.Writer = h.String()
+	config.Writer, config.MayClaim = h.String(), c.refuseCopy
 	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.openBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
+}
+
+// refuseCopy stands in for the server's look at its data folder.
+func (c choreHost) refuseCopy(ctx context.Context) error {
+	if !c.h.copied || c.h.takenOver {
+		return nil
+	}
+	step := &wire.ChainStep{Tenure: c.h.shard.Catalog().Chain().GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.Copy}}
+	_, err := chores.LogChain(ctx, c, c.h.group.id, step)
+	return cmp.Or(err, errors.New("the data folders are copies"))
 }
 
 // logger writes to the trace, if there is one.
@@ -45,30 +55,6 @@ func (h *host) logger() *slog.Logger {
 		return a
 	}}))
 }
-
-// Now implements chores.Env.
-func (c choreHost) Now() time.Time { return c.h.wallClock(c.h.node) }
-
-func (w *world) wallClock(n *node) time.Time {
-	return choreEpoch.Add(w.now*w.plan.choreSpeed + n.wallSkew)
-}
-
-// Sleep implements chores.Env. It leaves short rests as they are, or a run would do little else.
-func (c choreHost) Sleep(_ context.Context, d time.Duration) bool {
-	h := c.h
-	d = max(d/h.plan.choreSpeed, min(d, h.plan.collectGap), 100*us)
-	if h.sleep(h.between(d, 3*d/2)) != nil {
-		return false
-	}
-	h.running.wokeAt = h.now
-	return true
-}
-
-// Uint64 implements chores.Env.
-func (c choreHost) Uint64() uint64 { return c.h.Uint64() }
-
-// Parallel implements chores.Env.
-func (choreHost) Parallel(int) int { return 1 }
 
 // Leads implements chores.Shard.
 func (c choreHost) Leads() bool { return c.h.leads() && !c.h.running.stopped }
@@ -86,7 +72,7 @@ func (c choreHost) Inspect(ctx context.Context, f func(*catalog.Catalog)) error 
 func (c choreHost) Read(_ context.Context, f func(*catalog.Catalog)) error {
 	waiting, cause := true, errNoAnswer
 	err := c.h.block(func(done func()) {
-		readCatalog(c.h.process, c.h, func(cat *catalog.Catalog) func() *bool {
+		readCatalog(c.h.running.process, c.h, func(cat *catalog.Catalog) func() *bool {
 			if waiting {
 				f(cat)
 			}
@@ -102,47 +88,20 @@ func (c choreHost) Read(_ context.Context, f func(*catalog.Catalog)) error {
 	return errors.Join(err, cause)
 }
 
-// perform logs a command on a shard, through this node's door.
-func (c choreHost) perform(shard uint32, cmd *wire.Command) (outcome *wire.Outcome, err error) {
-	err = c.h.block(func(done func()) {
-		commandTo(c.h.process, c.h.server, &shard, cmd, func(o *wire.Outcome) {
-			outcome = o
-			done()
-		})
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case outcome == nil:
-		return nil, errNoAnswer
-	case outcome.GetRefusal() != nil:
-		return nil, errors.New(outcome.GetRefusal().GetReason())
-	}
-	return outcome, nil
-}
-
 // Outbox implements shipper.Shard.
 func (c choreHost) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
 	return c.Inspect(ctx, func(cat *catalog.Catalog) { f(cat, c.h.shard.Outbox()) })
 }
 
-// Log implements chores.Logger.
-func (c choreHost) Log(_ context.Context, shard uint32, commands ...*wire.Command) (first *wire.Outcome, err error) {
-	for _, cmd := range commands {
-		if len(cmd.GetCollected().GetHold()) > 0 {
-			c.h.reach("garbage held for a missing output")
-		}
-		outcome, err := c.perform(shard, cmd)
-		if err != nil {
-			return nil, err
-		}
-		first = cmp.Or(first, outcome)
-	}
-	return first, nil
+// Step implements backup.Shard.
+func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
+	c.h.reach("backup step: " + step.GetKind().String())
+	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
+	return outcome.GetBackup(), err
 }
 
 // Now gives the store's clock, which no node's skew moves.
 func (b bucket) Now(context.Context, string) (now time.Time, err error) {
-	err = b.request(func() { now = choreEpoch.Add(b.w.now * b.w.plan.choreSpeed) })
+	err = b.request(func() { now = b.w.storeClock() })
 	return now, err
 }

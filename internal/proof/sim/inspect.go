@@ -28,8 +28,8 @@ type group struct {
 	outageSince time.Duration
 	// slowSince is the same for a majority with quick disks.
 	slowSince time.Duration
-	// forgetfulAt is when a leader last had lost history that it had yet to read from the store, or 0.
-	forgetfulAt time.Duration
+	// closedAt is when a leader last took no writes for the phase of its chain, and closedSince when that began, or 0.
+	closedAt, closedSince time.Duration
 	// epoch is the latest that a replica has begun, and epochAt when.
 	epoch   uint64
 	epochAt time.Duration
@@ -78,11 +78,7 @@ func (h *host) inspect() {
 	h.status = h.shard.Replica().Status()
 	now := h.status
 	h.inspectMove(before)
-	forgetful := h.leads() && !h.shard.Catalog().Chain().MayWrite()
-	if forgetful || h.forgetful {
-		h.group.forgetfulAt = h.now
-	}
-	h.forgetful = forgetful
+	h.inspectClosure()
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {

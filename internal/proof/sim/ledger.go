@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -36,12 +37,18 @@ type ledger struct {
 	holders map[uint64][]string
 	// givenUp holds the tables whose rows an operator has asked to remove.
 	givenUp map[uint64]bool
+	rewinds []rewind
+
+	// revocations holds all that were acknowledged. They bind every store, until forked says that one has been
+	// rolled back, or that a history has gone on in another without a seal.
+	revocations map[string]bool
+	forked      bool
 }
 
 func newLedger(u *universe) ledger {
 	return ledger{
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
-		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{},
+		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
 	}
 }
 
@@ -70,7 +77,38 @@ type owedRow struct {
 	table  uint64
 	upload string
 	by     *world
-	at     time.Duration
+	// When it was acknowledged, and when it was first in a settled link, or 0.
+	at, settledAt time.Duration
+}
+
+// A rewind is a restore to an earlier time.
+type rewind struct {
+	to time.Duration
+	by *world
+}
+
+// mayBeGone reports whether an operator has given a row up: with its table, or by going back to before it was settled.
+// Only the restored history's own rows are surely later than that.
+func (u *universe) mayBeGone(row *owedRow) bool {
+	return u.givenUp[row.table] || slices.ContainsFunc(u.rewinds, func(r rewind) bool {
+		return row.by != r.by && (row.settledAt == 0 || row.settledAt > r.to-rewindSlack)
+	})
+}
+
+// A store's clock is read with some delay.
+const rewindSlack = 200 * ms
+
+// noteRevoked follows the acknowledgement of a revocation that was asked for at some time.
+func (w *world) noteRevoked(name string, in *store, asked time.Duration) {
+	w.reach("revocation acknowledged")
+	w.revocations[name] = true
+	// In a move, either store may have settled it.
+	if head := in.heads[catalog.CredentialShard]; in.rolledBackAt < asked && (!w.forked || len(w.stores) == 1) {
+		in.revoked[name] = true
+		if len(w.stores) == 1 && (head == nil || slices.Contains(usableCredentials(w.stateAt(head).Catalog), name)) {
+			w.fail("Revocation: that of %q is acknowledged, and the head, %v, lacks it", name, head)
+		}
+	}
 }
 
 // noteUpload follows a client's put. Two histories must never give out one name.
@@ -78,7 +116,8 @@ func (s *store) noteUpload(path string, o *object) {
 	if s.uploaded[path] != nil {
 		s.fail("Row: %s is uploaded twice", path)
 	}
-	s.uploaded[path] = o
+	s.uploaded[path], s.had[path] = o, true
+	s.copyToMirror(path)
 	if s.followsRows {
 		for _, row := range o.rows {
 			s.holders[row.GetValue()] = append(s.holders[row.GetValue()], path)
@@ -94,7 +133,7 @@ func (u *upload) noteSaved() {
 	for i, path := range u.paths {
 		name, _ := rules.ParsePath(root, path)
 		for _, row := range u.objects[i].rows {
-			u.owed[row.GetValue()] = &owedRow{uint64(name.Table), path, u.world, u.now}
+			u.owed[row.GetValue()] = &owedRow{table: uint64(name.Table), upload: path, by: u.world, at: u.now}
 		}
 	}
 }
@@ -125,7 +164,7 @@ func (s *store) checkHead(shard uint32) {
 	}
 	s.reach("checked: heads")
 	for _, path := range slices.Sorted(maps.Keys(s.stateAt(head).live)) {
-		if s.objects[path] == nil && s.lost[path] == nil && !s.excused[path] {
+		if s.objects[path] == nil && !s.mayLack(path) {
 			s.fail("File: the head in %v is %v, which needs the absent %s", s, head, path)
 		}
 	}
@@ -155,14 +194,19 @@ func (u *universe) noteSettled(l *link) {
 		if u.err != nil {
 			return
 		}
-		state := u.stateAt(l)
-		if before != nil {
-			s.checkRowsKept(before, l)
-		}
-		for _, c := range state.Credentials().GetCredentials() {
-			if s.revoked[c.GetName()] && !c.GetRevoked() && l.shard == 0 && !l.sealed {
-				u.fail("Revocation: %v is settled in %v, and lacks that of %q", l, s, c.GetName())
-			}
+		s.checkRowsKept(before, l)
+		s.checkRevocations(l)
+	}
+}
+
+// checkRevocations demands that a link which is the head, and is settled, has every acknowledged revocation.
+func (s *store) checkRevocations(l *link) {
+	if l.shard != catalog.CredentialShard || l != s.heads[l.shard] || l.sealed {
+		return
+	}
+	for _, name := range usableCredentials(s.stateAt(l).Catalog) {
+		if s.reach("checked: credentials"); s.revoked[name] || s.revocations[name] && !s.forked {
+			s.fail("Revocation: %v is settled in %v, and lacks that of %q", l, s, name)
 		}
 	}
 }
@@ -184,8 +228,16 @@ func (s *store) checkRowsKept(before, after *link) {
 		return
 	}
 	kept := s.rowsOf(s.stateAt(after).live)
+	for value := range kept {
+		if row := s.owed[value]; row != nil && row.settledAt == 0 {
+			row.settledAt = s.now
+		}
+	}
+	if before == nil {
+		return
+	}
 	for _, value := range slices.Sorted(maps.Keys(s.rowsOf(s.stateAt(before).live))) {
-		if row := s.owed[value]; row != nil && kept[value] == 0 && !s.givenUp[row.table] {
+		if row := s.owed[value]; row != nil && kept[value] == 0 && !s.mayBeGone(row) {
 			s.fail("Catalog: %v lacks a row of %s, which the settled %v had", after, row.upload, before)
 		}
 	}
@@ -213,13 +265,13 @@ func (s *store) checkNotNeeded(path string, by *world) {
 // that has lost files by other means any object will do, but Tamp must not delete the last.
 func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	owed := s.owed[row.GetValue()]
-	if owed == nil || s.givenUp[owed.table] {
+	if owed == nil || s.mayBeGone(owed) {
 		return
 	}
 	s.reach("checked: rows beside a delete")
 	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.table))]
 	usable := func(path string) bool {
-		return path != going && s.objects[path] != nil && (path == owed.upload || len(s.excused) > 0 || head != nil && s.stateAt(head).live[path] != 0)
+		return path != going && s.objects[path] != nil && (path == owed.upload || len(s.excused) > 0 || s.incomplete || head != nil && s.stateAt(head).live[path] != 0)
 	}
 	if !slices.ContainsFunc(s.holders[row.GetValue()], usable) {
 		s.fail("Row: history %d deletes %s, the last usable copy in %v of a row that history %d acknowledged at %v in %s",

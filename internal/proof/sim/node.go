@@ -76,8 +76,8 @@ type host struct {
 	// chain and appliedBefore are as of the advance before the last.
 	chain         chainstate.State
 	appliedBefore uint64
-	// forgetful says that it led, and had lost history, after its last advance.
-	forgetful bool
+	// adoptions counts the states that it has taken from a store.
+	adoptions uint64
 	// electedAt is when it last began to lead.
 	electedAt time.Duration
 	// compared is the index through which its stored entries have been held against the others'.

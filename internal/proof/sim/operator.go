@@ -26,7 +26,9 @@ func startOperator(c *client) {
 	for _, spec := range c.plan.tables {
 		o.create(spec)
 	}
-	o.rest()
+	if c.plan.disasters == nil {
+		o.rest()
+	}
 }
 
 // ask repeats a call until it has an outcome.
@@ -36,6 +38,13 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 	command(o.process, o.anyMember().server, cmd, func(outcome *wire.Outcome) {
 		if outcome == nil {
 			o.ask(record, cmd, done)
+			return
+		}
+		// A shard takes no write from an override until its takeover. A client tries again.
+		closed := slices.ContainsFunc(o.groups, func(g *group) bool { return g.closedAt >= sent })
+		if refusal := outcome.GetRefusal(); closed && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+			o.reach("call held back after an override")
+			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.ask(record, cmd, done) })
 			return
 		}
 		answered := &check.Admin{Request: record.GetRequest(), Table: outcome.GetTable(), Present: outcome.GetPresent()}
@@ -58,7 +67,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 			o.create(spec)
 			return
 		}
-		if outcome.GetTable() == nil {
+		if outcome.GetTable() == nil && o.plan.disasters == nil {
 			o.fail("creating a table: %v", outcome)
 		}
 		o.ids[spec.GetName()] = outcome.GetTable().GetId()
@@ -72,7 +81,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 
 func (o *operator) rest() {
 	o.after(o.between(0, 300*ms), func() {
-		o.acceptOverrides()
+		o.finishOverride()
 		switch spec := o.anyTable(); {
 		case o.weather.operating > 0 || o.plan.idleOperator:
 		case o.plan.overrides && o.pausedByOverride() != nil:
@@ -96,10 +105,6 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 		return h.shard.Catalog()
 	}
 	return nil
-}
-
-// acceptOverrides leaves the record that package api does, for each shard whose status asks for it.
-func (o *operator) acceptOverrides() {
 }
 
 func (w *world) pausedByOverride() *tampv1.TableSpec {

@@ -50,6 +50,8 @@ type plan struct {
 
 	faultsFor, faultGap time.Duration
 	faults              []faultKind
+	// disasters is nil in a run of one history.
+	disasters []disaster
 	// An override keeps the promises only on intact disks, so a run has either overrides or lost disks.
 	overrides bool
 }

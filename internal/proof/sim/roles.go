@@ -70,7 +70,7 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 			u := h.newUpload()
 			// Most writers of a producer's step send the same rows, as a replay does.
 			random := w.Rand
-			if producer != "" && !w.oneIn(4) {
+			if producer != "" && !w.oneIn(4) && !w.followsRows {
 				random = rand.New(rand.NewPCG(w.plan.genesis.GetClusterId(), request.GetSequence()))
 			}
 			for range 1 + random.IntN([]int{2, 2, 2, max(8, int(spec.GetPolicy().GetFanIn()))}[random.IntN(4)]) {
@@ -83,7 +83,11 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 				request.Runs = append(request.Runs, run)
 			}
 			u.put(func() {
-				h.commit(request, func(kind tampv1.VerdictKind) { w.note(name, request, kind) })
+				h.commit(request, func(kind tampv1.VerdictKind) {
+					if w.note(name, request, kind); isCommitted(kind) {
+						u.noteSaved()
+					}
+				})
 			})
 		})
 	})
@@ -213,7 +217,7 @@ func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 		h.reach("job without outputs")
 	} else {
 		request.Runs = []*tampv1.Run{u.run(rows)}
-		u.lost = h.misbehaves() && h.oneIn(6) || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
+		u.lost = h.misbehaves() && h.oneIn(6) && !h.followsRows || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
 		// A mender may replace a damaged file, and its job's inputs may then go.
 		if u.lost && !h.plan.curated && h.oneIn(3) {
 			u.lost, u.damaged = false, true

@@ -218,6 +218,9 @@ func (w *world) unfinished() string {
 	if w.weather.operating > 0 {
 		return "the operator's call has no answer"
 	}
+	if spec := w.untended(); spec != nil && w.plan.disasters != nil {
+		return fmt.Sprintf("table %s is absent or paused, or lacks a file", spec.GetName())
+	}
 	if w.store.inFlight > 0 {
 		return "a request has yet to reach the store"
 	}

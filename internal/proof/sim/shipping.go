@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -44,9 +47,35 @@ func (h *host) inspectChain() {
 	if phase := state.Phase(); phase != before.Phase() && h.leads() {
 		h.logf("%v is in %v", h, phase)
 		h.reach("phase: " + phase.String())
-		if (phase == chainstate.Lost || phase == chainstate.Halted) && len(h.worlds) == 1 {
+	}
+	if phase := state.Phase(); phase == chainstate.Lost || phase == chainstate.Halted {
+		if h.judge(); len(h.worlds) == 1 {
 			h.fail("%v has lost its store, and there is no other history: %v", h, state)
 		}
+	}
+	if c := h.shard.Catalog(); h.leads() {
+		if h.group.id == catalog.ClusterShard {
+			h.store = h.storeAt(c.Settings().GetStore())
+		}
+		if c.Adoptions() != h.adoptions {
+			h.adoptedAt = h.now
+		}
+	}
+	h.adoptions = h.shard.Catalog().Adoptions()
+}
+
+// inspectClosure records the time from an override until its takeover is settled, in which a shard takes no write.
+func (h *host) inspectClosure() {
+	switch g := h.group; {
+	case h != h.leaderOf(g):
+	case !h.shard.Catalog().Chain().MayWrite():
+		if !h.plan.overrides && h.plan.disasters == nil {
+			h.fail("%v takes no writes: %v", h, h.shard.Catalog().Chain())
+		}
+		g.closedAt, g.closedSince = h.now, cmp.Or(g.closedSince, h.now)
+	case g.closedSince != 0:
+		h.recordFault(&check.Fault{Kind: "takeover", Effect: check.Effect_EFFECT_OUTAGE, Shard: &g.id}, g.closedSince, 0)
+		g.closedAt, g.closedSince = h.now, 0
 	}
 }
 

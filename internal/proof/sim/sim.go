@@ -37,10 +37,21 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	w.plan.moving = seed%4 == 1 && wire.Level == wire.ReleaseLevel
+	return w.result(seed, "TestSeeds")
+}
+
+// RunDisasters is Run with several histories of the cluster: images, overrides, restores, takeovers, moves and rollbacks.
+func RunDisasters(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	w.planDisasters()
+	return w.result(seed, "TestDisasters")
+}
+
+func (w *world) result(seed uint64, test string) Result {
 	w.play()
 	result := Result{Seed: seed, Digest: w.digest.Sum64(), Reached: w.reached, Simulated: w.now}
 	if w.err != nil {
-		result.Err = fmt.Errorf("seed %d (%v): %w\nreplay: go test ./internal/proof/sim -run TestSeeds -v -seeds %d -steps", seed, w.plan, w.err, seed)
+		result.Err = fmt.Errorf("seed %d (%v): %w\nreplay: go test ./internal/proof/sim -run %s -v -seeds %d -steps", seed, w.plan, w.err, test, seed)
 	}
 	return result
 }
@@ -52,11 +63,15 @@ func (w *world) play() {
 			w.fail("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	w.start()
-	w.runUntil(w.plan.faultsFor)
-	w.heal()
-	w.runUntil(w.weather.deathsEndAt)
-	w.settle()
+	if w.plan.disasters != nil {
+		w.playDisasters()
+	} else {
+		w.start()
+		w.runUntil(w.plan.faultsFor)
+		w.heal()
+		w.runUntil(w.weather.deathsEndAt)
+		w.settle()
+	}
 	for _, each := range w.worlds {
 		each.judge()
 	}
@@ -74,7 +89,7 @@ type Summary struct {
 }
 
 // RunRange simulates the seeds from first to last on every processor, until ctx ends.
-func RunRange(ctx context.Context, first, last uint64) *Summary {
+func RunRange(ctx context.Context, first, last uint64, run func(uint64, io.Writer) Result) *Summary {
 	s := &Summary{Reached: map[string]int{}, ReachedIn: map[string]int{}}
 	var (
 		taken   atomic.Uint64
@@ -84,7 +99,7 @@ func RunRange(ctx context.Context, first, last uint64) *Summary {
 	for range runtime.GOMAXPROCS(0) {
 		runners.Go(func() {
 			for n := taken.Add(1) - 1; first <= last && n <= last-first && ctx.Err() == nil; n = taken.Add(1) - 1 {
-				result := Run(first+n, nil)
+				result := run(first+n, nil)
 				mu.Lock()
 				s.add(result)
 				mu.Unlock()

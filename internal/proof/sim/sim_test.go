@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -13,31 +15,48 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const fixedSeeds = "1-200"
-
 var (
-	seeds = flag.String("seeds", fixedSeeds, "the seed, or range of seeds, to simulate")
+	seeds = flag.String("seeds", "", "the seed, or range of seeds, to simulate in the place of the fixed ones")
 	steps = flag.Bool("steps", false, "print the faults, changes of state and events of the first seed")
 )
 
-func TestSeeds(t *testing.T) {
-	first, last, err := ParseSeeds(*seeds)
+// runSeeds runs those of the flag, or else the fixed ones. It returns their summary only in that case.
+func runSeeds(t *testing.T, fixed string, run func(uint64, io.Writer) Result) *Summary {
+	t.Helper()
+	first, last, err := ParseSeeds(cmp.Or(*seeds, fixed))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if *steps {
-		if err := Run(first, os.Stdout).Err; err != nil {
+		if err := run(first, os.Stdout).Err; err != nil {
 			t.Fatal(err)
 		}
-		return
+		return nil
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	summary := RunRange(t.Context(), first, last)
+	summary := RunRange(t.Context(), first, last, run)
 	for _, failure := range summary.Failures {
 		t.Error(failure.Err)
 	}
 	t.Log("\n", summary)
-	if *seeds != fixedSeeds {
+	if *seeds != "" {
+		return nil
+	}
+	return summary
+}
+
+func demandStates(t *testing.T, summary *Summary, states []string) {
+	t.Helper()
+	for _, state := range states {
+		if summary.Reached[state] == 0 {
+			t.Errorf("no seed reached %q, so the faults no longer bite", state)
+		}
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	summary := runSeeds(t, "1-200", Run)
+	if summary == nil {
 		return
 	}
 	states := []string{
@@ -60,11 +79,7 @@ func TestSeeds(t *testing.T) {
 	if timed, all := summary.Reached["checked: timely job starts"], summary.Reached["checked: first attempts"]; 2*timed < all {
 		t.Errorf("only %d of %d jobs had their start timed", timed, all)
 	}
-	for _, state := range states {
-		if summary.Reached[state] == 0 {
-			t.Errorf("no seed reached %q, so the faults no longer bite", state)
-		}
-	}
+	demandStates(t, summary, states)
 }
 
 // Some promises can be broken only narrowly, in conditions that few seeds draw.
@@ -181,12 +196,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 // deleted a listed file early, so after a change to the lease clock give this thousands with -seeds.
 func TestStallsOfQuickDisksShortenNoDeleteDelay(t *testing.T) {
 	t.Parallel()
-	first, last, err := ParseSeeds(*seeds)
+	first, last, err := ParseSeeds(cmp.Or(*seeds, "1-40"))
 	if err != nil {
 		t.Fatal(err)
-	}
-	if *seeds == fixedSeeds {
-		last = 40
 	}
 	for seed := first; seed <= last; seed++ {
 		w := newWorld(seed, nil)

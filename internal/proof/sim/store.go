@@ -27,8 +27,12 @@ type store struct {
 	// heads is by shard. written holds the links that a history has put here, and not those that were copied in.
 	heads   map[uint32]*link
 	written map[*link]bool
-	objects map[string]*object
-	newest  string
+	// had holds the files that have ever been here. If incomplete is set, an operator has given up the others.
+	had        map[string]bool
+	incomplete bool
+	mirror     *mirror
+	objects    map[string]*object
+	newest     string
 	// These count the faults that fail every request, and those that fail or delay some.
 	outages, flaky int
 	// inFlight counts the failed requests that have yet to land.
@@ -66,7 +70,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
-		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{},
+		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, backups: map[backup.ID]*savedBackup{},
 	}

@@ -28,7 +28,7 @@ type upgrader struct {
 }
 
 func (w *world) startUpgrade() {
-	if wire.Level == wire.ReleaseLevel {
+	if wire.Level == wire.ReleaseLevel || w.plan.disasters != nil {
 		return
 	}
 	u := &upgrader{process: &process{world: w}, known: map[uint64]uint32{}, stored: map[uint64]uint32{}, acknowledged: map[uint32]uint64{}}

@@ -32,8 +32,12 @@ type world struct {
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
 	pausedSince map[uint64]time.Duration
 
-	// takenOver is set once an operator has asked for a takeover.
-	takenOver bool
+	// copied says that its data folders know that they are copies. takenOver is set once an operator has asked for a takeover.
+	copied, takenOver bool
+	// adoptedAt is when a shard last gave up its log for a store's.
+	adoptedAt time.Duration
+	// task is the operator's latest takeover or move.
+	task *task
 
 	// checker is nil once the history is no longer judged by itself.
 	checker *check.Checker
@@ -58,14 +62,11 @@ func (w *world) start() {
 	w.record(&check.Event{What: &check.Event_Settings{Settings: w.plan.genesis.GetSettings()}})
 	w.startStore()
 	w.layOutNodes()
-	for i := range w.plan.writers {
-		w.startClient(fmt.Sprint("writer", i), startWriter)
-	}
-	for i := range w.plan.workers {
-		w.startClient(fmt.Sprint("worker", i), startWorker)
-	}
-	w.startClient("reader", startReader)
+	w.startLoad()
 	w.startClient("operator", startOperator)
+	if w.plan.disasters != nil {
+		w.startClient("steward", startSteward)
+	}
 	if w.plan.curated {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
@@ -73,10 +74,22 @@ func (w *world) start() {
 	if w.plan.replacing {
 		w.startClient("replacer", startReplacer)
 	}
-	w.startClient("archivist", startArchivist)
+	if w.plan.disasters == nil {
+		w.startClient("archivist", startArchivist)
+	}
 	w.startFaults()
 	w.startChangingMembers()
 	w.startUpgrade()
+}
+
+func (w *world) startLoad() {
+	for i := range w.plan.writers {
+		w.startClient(fmt.Sprint("writer", i), startWriter)
+	}
+	for i := range w.plan.workers {
+		w.startClient(fmt.Sprint("worker", i), startWorker)
+	}
+	w.startClient("reader", startReader)
 }
 
 func (w *world) after(d time.Duration, do func()) {

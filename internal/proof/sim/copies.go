@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// This file has what happens to whole stores: copies of a bucket, and rollbacks that are never mended.
+
+// otherStore returns the one to which a cluster can move.
+func (u *universe) otherStore(s *store) *store {
+	if len(u.stores) == 1 {
+		address := proto.CloneOf(s.address)
+		address.Endpoint = "http://second.invalid"
+		u.addStore(address)
+	}
+	if s == u.stores[0] {
+		return u.stores[1]
+	}
+	return u.stores[0]
+}
+
+// A mirror copies a bucket to the other store, and then each new object.
+type mirror struct {
+	to *store
+	// It misses one object in so many, unless that is 0.
+	missOneIn int
+	// It may bring the chain too, but no more once a history has written there, since that might be a rival's.
+	withChain bool
+}
+
+func (s *store) startMirror(m *mirror) {
+	s.logf("%v is copied to %v: %+v", s, m.to, *m)
+	s.mirror = m
+	for _, path := range slices.Concat(s.paths(), slices.Sorted(maps.Keys(s.own))) {
+		s.copyToMirror(path)
+	}
+}
+
+func (s *store) copyToMirror(path string) {
+	m := s.mirror
+	if m == nil || m.missOneIn > 0 && s.oneIn(m.missOneIn) {
+		return
+	}
+	if o := s.objects[path]; o != nil {
+		m.to.objects[path], m.to.had[path] = o, true
+	} else if shard, _, found := s.shardOfChainObject(path); found && m.withChain && len(m.to.written) == 0 {
+		m.to.own[path] = s.own[path]
+		m.to.reviewChain(shard)
+	}
+}
+
+// lacksFiles reports whether a store may lack a needed file through no fault of Tamp's.
+func (s *store) lacksFiles() bool {
+	for path := range s.uploaded {
+		if s.objects[path] == nil && (s.excused[path] || !s.had[path]) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayLack reports whether a file's absence breaks no promise: a rollback took it, or it never came and was given up.
+func (s *store) mayLack(path string) bool {
+	return s.lost[path] != nil || s.excused[path] || s.incomplete && !s.had[path]
+}
+
+// A storeSnapshot is a store as it once was. The zero one is an empty store.
+type storeSnapshot struct {
+	objects map[string]*object
+	own     map[string][]byte
+	written map[*link]bool
+	promises
+}
+
+func (s *store) snapshot() storeSnapshot {
+	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.promises.clone()}
+}
+
+// rollBack takes back the objects and the promises since a snapshot, for good.
+func (s *store) rollBack(to storeSnapshot) {
+	s.logf("%v is rolled back", s)
+	for _, w := range s.worlds {
+		w.judge()
+	}
+	excused := s.excused
+	s.objects, s.own, s.written, s.promises = maps.Clone(to.objects), maps.Clone(to.own), maps.Clone(to.written), to.promises.clone()
+	maps.Copy(s.excused, excused)
+	for path := range s.uploaded {
+		if s.objects[path] == nil {
+			s.excused[path] = true
+		}
+	}
+	s.rolledBackAt, s.forked = s.now, true
+	for shard := range s.worlds[0].plan.genesis.GetShards() {
+		s.reviewChain(shard)
+	}
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores/takeover"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/check"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This file is the operator who follows docs/recovery.md: takeovers, overrides, restores and moves.
+
+// inPhase reports whether a leader of some shard is in one of these phases.
+func (w *world) inPhase(phases ...tampv1.ChainPhase) bool {
+	return slices.ContainsFunc(w.groups, func(g *group) bool {
+		h := w.leaderOf(g)
+		return h != nil && slices.Contains(phases, h.chain.Phase())
+	})
+}
+
+// finishOverride runs the takeover that follows an override on intact disks. No shard may adopt another state.
+func (w *world) finishOverride() {
+	if w.task.underWay() || !w.inPhase(chainstate.AwaitingTakeover) {
+		return
+	}
+	if !w.plan.overrides {
+		w.fail("a shard waits for a takeover, and there was no override")
+	}
+	w.takenOver = true
+	w.task = w.operate("a takeover", func(ctx context.Context, a agent) error {
+		report, err := a.procedures().Takeover(ctx, &tampv1.TakeoverRequest{AcceptDataLoss: true})
+		for _, shard := range report.GetShards() {
+			if w.reach("takeover after an override"); shard.GetAdopts() {
+				w.fail("shard %d gives up its log after an override on intact disks", shard.GetShard())
+			}
+		}
+		return err
+	})
+}
+
+// heed adds to a request what a refusal advises, and reports whether it has. An operator gives up files only if the
+// store has lost some, and goes on without the other store only if that will not do.
+func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
+	refusal, refused := errors.AsType[takeover.Refusal](err)
+	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
+	case !refused:
+		return false
+	case advises("--allow-missing") && !req.GetAllowMissing() && at.lacksFiles():
+		w.reach("files given up")
+		req.AllowMissing, at.incomplete = true, true
+	case advises("--moved-to") && req.GetMovedTo() == "" && w.followSeal(req, at):
+	case advises("--old-store-gone") && !req.GetOldStoreGone() && w.weather.healed:
+		req.OldStoreGone, w.forked = true, true
+	default:
+		return false
+	}
+	return true
+}
+
+// followSeal names the other store. Unless every shard has sealed this one, the two may then go separate ways.
+func (w *world) followSeal(req *tampv1.TakeoverRequest, from *store) bool {
+	w.reach("takeover follows a seal")
+	req.MovedTo = w.otherStore(from).address.GetEndpoint()
+	for _, g := range w.groups {
+		if head := from.heads[g.id]; head == nil || !head.sealed {
+			w.forked = true
+		}
+	}
+	return true
+}
+
+// takeOver asks for a takeover, whether or not the history needs one.
+func (w *world) takeOver(req *tampv1.TakeoverRequest) {
+	w.judge()
+	w.takenOver, req.AcceptDataLoss = true, true
+	w.task = w.operate("a takeover", func(ctx context.Context, a agent) error {
+		for {
+			at := cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetMovedTo()}), w.store)
+			report, err := a.procedures().Takeover(ctx, proto.CloneOf(req))
+			for _, shard := range report.GetShards() {
+				w.reach(map[bool]string{true: "takeover adopts the head", false: "takeover keeps its log"}[shard.GetAdopts()])
+			}
+			if err == nil && report.GetWaiting() != "" {
+				err = takeover.Refusal(report.GetWaiting())
+			}
+			if !w.heed(req, at, err) {
+				return err
+			}
+			w.logf("history %d heeds %q: %v", w.id, err, req)
+		}
+	})
+}
+
+// overrideAll keeps telling the members that wait to go on with the disks that have replied.
+func (w *world) overrideAll() {
+	w.takenOver = true
+	w.after(w.between(300*ms, time.Second), func() {
+		waiting := false
+		for _, n := range w.nodes {
+			s := n.server
+			if s == nil {
+				waiting = true
+				continue
+			}
+			for _, h := range s.hosts {
+				if h == nil || h.recovered {
+					continue
+				}
+				if waiting = true; !h.disk.forgetful && s.pauses == 0 && h.shard.Replica().Override(s.clock(), 0) == nil {
+					s.wake(&h.loop)
+				}
+			}
+		}
+		if waiting {
+			w.overrideAll()
+		} else if !w.task.underWay() {
+			w.takeOver(&tampv1.TakeoverRequest{})
+		}
+	})
+}
+
+// restore checks a restore on a node that is in no cluster, and then starts a new cluster on empty disks.
+func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started func(*world)) *task {
+	spare := &server{process: &process{world: w.outside()}, node: &node{}}
+	t := &task{on: spare}
+	spare.spawn(func(ctx context.Context) {
+		defer func() { t.ended = true }()
+		procedures := agent{spare}.procedures()
+		procedures.Genesis, procedures.Cluster = nil, nil
+		req.Settings, req.Takeover = &tampv1.Settings{Root: root, Store: from.address}, &tampv1.TakeoverRequest{AcceptDataLoss: true}
+		plan, err := procedures.CheckRestore(ctx, req)
+		for ; spare.heed(req.GetTakeover(), from, err); plan, err = procedures.CheckRestore(ctx, req) {
+			from = cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetTakeover().GetMovedTo()}), from)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if w.logf("a restore of %v: %v, %v", req, plan, err); err != nil {
+			w.reach("restore refused")
+			return
+		}
+		genesis := proto.CloneOf(w.plan.genesis)
+		genesis.ClusterId, genesis.Incarnation, genesis.Settings.Store = w.Uint64(), w.Uint32()|1, req.GetSettings().GetStore()
+		genesis.RestoredFrom, genesis.AcceptDataLoss, genesis.KeepCredentials = plan.GetRestoredFrom(), true, true
+		restored := w.branch(genesis)
+		restored.store, restored.takenOver = w.storeAt(genesis.GetSettings().GetStore()), true
+		w.logf("history %d is restored from %s", restored.id, plan.GetRestoredFrom())
+		started(restored)
+		restored.after(restored.between(500*ms, time.Second), func() { restored.takeOver(req.GetTakeover()) })
+	})
+	return t
+}
+
+// outside returns a place for what runs on no machine of any history.
+func (w *world) outside() *world {
+	return &world{universe: w.universe, id: -1, plan: w.plan, groups: w.groups, weather: weather{healed: w.weather.healed}}
+}
+
+// move asks for a move to the other store.
+func (w *world) move(req *tampv1.ConfigureRequest) {
+	to := w.otherStore(w.store)
+	req.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: to.address.GetEndpoint()}}
+	w.forked, to.incomplete = w.forked || req.GetOldStoreGone(), to.incomplete || req.GetAllowMissing()
+	w.recordFault(&check.Fault{Kind: "move", Effect: check.Effect_EFFECT_STORE_MOVE}, w.now, time.Hour)
+	w.task = w.operate(fmt.Sprint("a move to ", to), func(ctx context.Context, a agent) error {
+		_, err := a.procedures().Move(ctx, req)
+		if _, refused := errors.AsType[takeover.Refusal](err); refused {
+			w.reach("move refused")
+		} else if err == nil {
+			w.reach("store moved")
+		}
+		return err
+	})
+}
