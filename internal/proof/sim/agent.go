@@ -73,7 +73,7 @@ func (a agent) Log(_ context.Context, shard uint32, commands ...*wire.Command) (
 		}
 		outcome, err := a.perform(shard, cmd)
 		if err != nil {
-			return nil, err
+			return outcome, err
 		}
 		first = cmp.Or(first, outcome)
 	}

@@ -2,171 +2,81 @@ package sim
 
 import (
 	"context"
-	"fmt"
-	"strings"
-	"time"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // An archivist is an operator who asks for backups, exports some and deletes some. The shipped keepers do the rest.
-// Once the faults have ended it deletes them all, so that the store can end with just the live files.
+// Once its work is done it deletes them all, so that the store can end with just the live files.
 type archivist struct {
 	*client
-	vault *backup.Vault
+	making *task
 }
 
-// A savedBackup is one that has been complete in the store.
-type savedBackup struct {
-	paths map[string]bool
-	// What it names must stay while it is complete, and from an export until an operator begins to delete it.
-	complete, exported bool
-	// confirmed is set once the export has succeeded. From then on nothing is excused.
-	confirmed bool
-	// unmarkedUntil is when the store last lacked the mark of an export that had not succeeded, with no stamp to show that.
-	unmarkedUntil time.Duration
-}
+func startArchivist(c *client) { (&archivist{client: c}).rest() }
 
-func (w *world) vault() *backup.Vault {
-	return backup.NewVault(operatorEnv{w: w}, bucket{w.store, w, true}, w.plan.genesis.GetSettings())
-}
-
-func startArchivist(c *client) {
-	a := archivist{c, c.vault()}
-	c.spawn(func(ctx context.Context) {
-		for a.sleep(a.between(50*ms, 600*ms)) == nil {
-			if a.plan.archiving || a.weather.healed {
-				a.act(ctx)
+func (a *archivist) rest() {
+	a.after(a.between(50*ms, 600*ms), func() {
+		a.rest()
+		if a.plan.archiving && !a.weather.healed && a.oneIn(2) && (!a.making.underWay() || a.oneIn(4)) {
+			a.making = a.operate("a backup", a.create)
+		}
+		h := a.leaderOf(a.groups[catalog.BackupShard])
+		if h == nil || !a.plan.archiving && !a.weather.tidying {
+			return
+		}
+		for _, hold := range catalog.BackupsIn(h.shard.Catalog().Backups(), wire.BackupState_BACKUP_STATE_COMPLETE) {
+			switch id := backup.IDOf(hold); {
+			case a.weather.tidying || a.oneIn(20):
+				a.delete(id)
+			case a.oneIn(10) && !a.weather.healed:
+				a.export(id)
 			}
 		}
 	})
 }
 
-// act ignores errors, since what counts is what the store then holds.
-func (a archivist) act(ctx context.Context) {
-	if !a.weather.healed && a.oneIn(2) {
-		now, err := a.vault.Now(ctx)
-		if err != nil {
-			return
-		}
-		begin, n := backup.Begin(a.plan.genesis.GetClusterId(), a.Uint64()|1, now), pick(a.world, a.nodes...)
-		commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: begin}}, func(*wire.Outcome) {})
+// create has the checker judge the backup's tables as answers to its call, so each must be a version from that time.
+func (a *archivist) create(ctx context.Context, by agent) error {
+	sent := a.now
+	hold, err := backup.Create(ctx, by, by, backup.Begin(a.chainID(), a.Uint64()|1, a.storeClock()))
+	if err != nil {
+		return err
 	}
-	stored, _ := a.vault.List(ctx)
-	for _, in := range stored {
-		if a.weather.healed || a.oneIn(20) {
-			step, n := backup.Delete(in.ID, nil), pick(a.world, a.nodes...)
-			commandTo(a.process, n.server, new(uint32(catalog.BackupShard)), &wire.Command{Op: &wire.Command_Backup{Backup: step}}, func(*wire.Outcome) {})
+	a.reach("backup acknowledged")
+	for _, spec := range a.plan.tables {
+		shard := rules.ShardOf(spec.GetName(), a.plan.genesis.GetShards())
+		list := &tampv1.ListFilesRequest{Table: spec.GetName()}
+		read := &check.Read{Request: &check.Read_List{List: list}}
+		if t := a.stateOfTag(shard, hold.GetParts()[shard]).Table(spec.GetName()); t != nil {
+			read.Table, read.Runs, read.Scanned = t.Info(), runsOf(t), true
 		}
+		a.record(&check.Event{Client: a.name, SentNs: int64(sent), ReceivedNs: int64(a.now), What: &check.Event_Read{Read: read}})
 	}
+	return nil
 }
 
-// Parallel implements chores.Env.
-func (operatorEnv) Parallel(int) int { return 1 }
-
-// An operatorEnv is the chores.Env of a command.
-type operatorEnv struct {
-	chores.Machine
-	w *world
+func (a *archivist) export(id backup.ID) {
+	a.operate("an export of "+id.String(), func(ctx context.Context, by agent) error {
+		in, asked := a.store, a.now
+		_, err := backup.Promise(ctx, by, backup.Keep(id, &tampv1.BackupUses{Exported: true}))
+		if err == nil {
+			a.noteExported(id, in, asked)
+		}
+		return err
+	})
 }
 
-func (e operatorEnv) Now() time.Time { return choreEpoch.Add(e.w.now) }
-
-func (e operatorEnv) Sleep(_ context.Context, d time.Duration) bool { return e.w.sleep(d) == nil }
-
-// reviewBackups follows a change to one of the coordinators' own objects.
-func (w *world) reviewBackups(changed string) {
-	if !strings.HasPrefix(changed, root+"/backups/") {
-		return
-	}
-	stored, _ := w.vault().List(context.Background())
-	was := map[backup.ID]bool{}
-	for id, saved := range w.store.backups {
-		was[id], saved.complete = saved.complete, false
-	}
-	defer w.excuseUnmarked(was)
-	for _, in := range stored {
-		if !in.Complete() {
-			continue
-		}
-		if w.store.backups[in.ID] == nil {
-			w.reach("backup complete")
-			w.store.backups[in.ID] = &savedBackup{paths: w.pathsIn(in)}
-		}
-		saved := w.store.backups[in.ID]
-		saved.complete = true
-		if was[in.ID] {
-			continue
-		}
-		for path := range saved.paths {
-			if w.store.objects[path] == nil && w.store.lost[path] == nil {
-				w.fail("backup %v is complete, although it names files that have been deleted", in.ID)
-			}
-		}
-	}
-}
-
-func (w *world) pathsIn(in backup.Info) map[string]bool {
-	paths := map[string]bool{}
-	for shard := range in.Shards {
-		saved, err := w.vault().Load(context.Background(), in, shard)
-		if err != nil {
-			w.fail("backup %v is complete, and does not load: %w", in.ID, err)
-			break
-		}
-		for t := range saved.TablesAfter(0) {
-			t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-				for _, f := range run.GetFiles() {
-					paths[f.GetPath()] = true
-				}
-				return true
-			})
-		}
-	}
-	return paths
-}
-
-// excuseUnmarked lets a backup expire in a round that began while the store had lost the mark of an unfinished export.
-func (w *world) excuseUnmarked(wasComplete map[backup.ID]bool) {
-	for id, saved := range w.store.backups {
-		if wasComplete[id] && !saved.complete && saved.exported && !saved.confirmed && w.store.roundBegan <= saved.unmarkedUntil {
-			w.reach("export lost with its mark")
-			saved.exported = false
-		}
-	}
-}
-
-// unmarkedExports returns the backups of which a rollback takes the mark of an unfinished export, and no stamp.
-func (w *world) unmarkedExports() (unmarked []*savedBackup) {
-	hidden := w.store.loss.hidden
-	for path := range hidden {
-		name, isAmongStamps := strings.CutPrefix(path, fmt.Sprintf("%s/stamps/%016x/0/", root, w.plan.genesis.GetClusterId()))
-		// The export leaves its own note there, whose loss shows the cluster nothing.
-		if _, stored := w.store.own[path]; stored && isAmongStamps && !strings.HasPrefix(name, "watched-") {
-			return nil
-		}
-	}
-	for id, saved := range w.store.backups {
-		if !saved.confirmed && hidden[fmt.Sprintf("%s/backups/%v/exported", root, id)] {
-			unmarked = append(unmarked, saved)
-		}
-	}
-	return unmarked
-}
-
-// checkNotBackedUp precedes a deletion.
-func (w *world) checkNotBackedUp(path string) {
-	for id, saved := range w.store.backups {
-		if !saved.complete && !saved.exported {
-			continue
-		}
-		w.reach("checked: deletes beside a backup")
-		if saved.paths[path] {
-			w.fail("%s is deleted, although backup %v names it", path, id)
-		}
-	}
+func (a *archivist) delete(id backup.ID) {
+	a.letGo[id] = true
+	a.endLoans()
+	a.operate("the deletion of "+id.String(), func(ctx context.Context, by agent) error {
+		_, err := backup.Log(ctx, by, backup.Delete(id, &tampv1.DeleteBackupRequest{Exported: true}))
+		return err
+	})
 }

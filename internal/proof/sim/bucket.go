@@ -235,7 +235,6 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 		b.w.logf("%v gets %s, by history %d", b.store, path, b.w.id)
 		b.own[path] = data
 		b.noteChange(path, nil)
-		b.w.reviewBackups(path)
 		if shard, object, found := b.shardOfChainObject(path); found {
 			b.w.noteChainObject(shard, object, data)
 			b.written[b.links[path]] = true
@@ -267,10 +266,10 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 				b.noteChange(path, append([]byte{}, data...))
 			}
 			delete(b.own, path)
-			b.w.reviewBackups(path)
 			if shard, _, found := b.shardOfChainObject(path); found {
 				b.reach("chain trimmed")
 				b.reviewChain(shard)
+				b.checkTagsAreWhole()
 			}
 		}
 	})

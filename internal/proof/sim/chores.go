@@ -93,13 +93,6 @@ func (c choreHost) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.
 	return c.Inspect(ctx, func(cat *catalog.Catalog) { f(cat, c.h.shard.Outbox()) })
 }
 
-// Step implements backup.Shard.
-func (c choreHost) Step(_ context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	c.h.reach("backup step: " + step.GetKind().String())
-	outcome, err := c.perform(shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
-	return outcome.GetBackup(), err
-}
-
 // Now gives the store's clock, which no node's skew moves.
 func (b bucket) Now(context.Context, string) (now time.Time, err error) {
 	err = b.request(func() { now = b.w.storeClock() })

@@ -19,6 +19,7 @@ func (h *host) inspectEpoch(number uint64) {
 	g.epoch = number
 	since := g.epochAt
 	g.epochAt = h.now
+	h.takeLoan()
 	if h.takenOver {
 		return
 	}

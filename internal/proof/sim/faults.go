@@ -28,6 +28,8 @@ type weather struct {
 	changedAt time.Duration
 	// The faults end, then an ingest commits, then writers and readers stop.
 	healed, ingested, drained bool
+	// tidying says that the operator deletes every backup.
+	tidying bool
 }
 
 type faultKind struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
@@ -39,8 +40,14 @@ type ledger struct {
 	givenUp map[uint64]bool
 	rewinds []rewind
 
-	// revocations holds all that were acknowledged. They bind every store, until forked says that one has been
+	// tagStates holds those that have been loaded. begun holds the backups that any history has begun, but for those
+	// of epochs, and letGo those whose deletion has been asked for.
+	tagStates    map[string]*catalog.Catalog
+	begun, letGo map[backup.ID]bool
+
+	// These hold all that were acknowledged. They bind every store, until forked says that one has been
 	// rolled back, or that a history has gone on in another without a seal.
+	exports     map[backup.ID]bool
 	revocations map[string]bool
 	forked      bool
 }
@@ -49,6 +56,7 @@ func newLedger(u *universe) ledger {
 	return ledger{
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
 		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
+		tagStates: map[string]*catalog.Catalog{}, begun: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
 	}
 }
 
@@ -56,8 +64,7 @@ func newLedger(u *universe) ledger {
 type promises struct {
 	// settled holds, by shard, the highest link that a history has taken for settled.
 	settled map[uint32]*link
-	// tags holds the acknowledged ones, until their deletion is asked for.
-	tags map[tagID]*promisedTag
+	tags    map[backup.ID]promisedTag
 	// revoked holds the names of credentials whose revocation was acknowledged.
 	revoked map[string]bool
 	// excused holds the files that the store lacks through no fault of Tamp's.
@@ -65,7 +72,7 @@ type promises struct {
 }
 
 func newPromises() promises {
-	return promises{map[uint32]*link{}, map[tagID]*promisedTag{}, map[string]bool{}, map[string]bool{}}
+	return promises{map[uint32]*link{}, map[backup.ID]promisedTag{}, map[string]bool{}, map[string]bool{}}
 }
 
 func (p promises) clone() promises {
@@ -142,7 +149,6 @@ func (u *upload) noteSaved() {
 func (s *store) reviewChain(shard uint32) {
 	before, head := s.heads[shard], s.findHead(shard)
 	s.heads[shard] = head
-	s.checkTagsAreWhole(shard)
 	if head == before {
 		return
 	}
@@ -162,7 +168,9 @@ func (s *store) checkHead(shard uint32) {
 	if head == nil || settled == nil {
 		return
 	}
-	s.reach("checked: heads")
+	if s.reach("checked: heads"); shard == catalog.BackupShard {
+		s.reviewTags()
+	}
 	for _, path := range slices.Sorted(maps.Keys(s.stateAt(head).live)) {
 		if s.objects[path] == nil && !s.mayLack(path) {
 			s.fail("File: the head in %v is %v, which needs the absent %s", s, head, path)
@@ -265,13 +273,17 @@ func (s *store) checkNotNeeded(path string, by *world) {
 // that has lost files by other means any object will do, but Tamp must not delete the last.
 func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	owed := s.owed[row.GetValue()]
-	if owed == nil || s.mayBeGone(owed) {
+	if owed == nil {
+		return
+	}
+	onLoan := s.mayBeGone(owed)
+	if onLoan && !by.hasOnLoan(row.GetValue()) {
 		return
 	}
 	s.reach("checked: rows beside a delete")
 	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.table))]
 	usable := func(path string) bool {
-		return path != going && s.objects[path] != nil && (path == owed.upload || len(s.excused) > 0 || s.incomplete || head != nil && s.stateAt(head).live[path] != 0)
+		return path != going && s.objects[path] != nil && (onLoan || path == owed.upload || len(s.excused) > 0 || s.incomplete || head != nil && s.stateAt(head).live[path] != 0)
 	}
 	if !slices.ContainsFunc(s.holders[row.GetValue()], usable) {
 		s.fail("Row: history %d deletes %s, the last usable copy in %v of a row that history %d acknowledged at %v in %s",

@@ -9,7 +9,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // This file follows the chains in the stores by the design's words, and not by the shipped code: which links are
@@ -137,13 +136,13 @@ func (u *universe) stateAt(l *link) *linkState {
 	if l.state != nil {
 		return l.state
 	}
-	running := u.running
-	u.running = nil
-	c, _, err := u.archived(l.shard).Load(context.Background(), chain.Name(l.name), catalog.Load)
-	u.running = running
-	if err != nil {
-		panic(fmt.Sprintf("%v is whole, and does not load: %v", l, err))
-	}
+	var c *catalog.Catalog
+	u.atOnce(func() {
+		var err error
+		if c, _, err = u.archived(l.shard).Load(context.Background(), chain.Name(l.name), catalog.Load); err != nil {
+			panic(fmt.Sprintf("%v is whole, and does not load: %v", l, err))
+		}
+	})
 	l.state = &linkState{Catalog: c, live: liveFiles(c)}
 	u.checkReplay(l)
 	return l.state
@@ -152,13 +151,11 @@ func (u *universe) stateAt(l *link) *linkState {
 func liveFiles(c *catalog.Catalog) map[string]uint64 {
 	live := map[string]uint64{}
 	for t := range c.TablesAfter(0) {
-		id := t.Info().GetId()
-		t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		for _, run := range runsOf(t) {
 			for _, f := range run.GetFiles() {
-				live[f.GetPath()] = id
+				live[f.GetPath()] = uint64(t.Image().ID())
 			}
-			return true
-		})
+		}
 	}
 	return live
 }

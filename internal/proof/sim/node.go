@@ -73,7 +73,8 @@ type host struct {
 	// recovered is true while the latest write says that Raft runs.
 	recovered bool
 	status    replica.Status
-	// chain and appliedBefore are as of the advance before the last.
+	// These are as of its last inspection, and appliedBefore as of the one before.
+	tags          *wire.Backups
 	chain         chainstate.State
 	appliedBefore uint64
 	// adoptions counts the states that it has taken from a store.

@@ -46,13 +46,18 @@ func (o *operator) curate(spec *tampv1.TableSpec) {
 	o.alter(request, done)
 }
 
-func (w *world) peekRuns(spec *tampv1.TableSpec) (runs []*tampv1.Run) {
+func (w *world) peekRuns(spec *tampv1.TableSpec) []*tampv1.Run {
 	if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil {
-		c.Table(spec.GetName()).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-			runs = append(runs, run)
-			return true
-		})
+		return runsOf(c.Table(spec.GetName()))
 	}
+	return nil
+}
+
+func runsOf(t *catalog.Table) (runs []*tampv1.Run) {
+	t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		runs = append(runs, run)
+		return true
+	})
 	return runs
 }
 

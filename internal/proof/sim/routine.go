@@ -63,6 +63,14 @@ func (w *world) block(start func(done func())) error {
 	return nil
 }
 
+// atOnce runs the simulator's own code, whose requests take no time even if a routine has the turn.
+func (u *universe) atOnce(do func()) {
+	running := u.running
+	u.running = nil
+	do()
+	u.running = running
+}
+
 // sleep parks the running routine for a time.
 func (w *world) sleep(d time.Duration) error {
 	return w.block(func(done func()) { w.running.after(d, done) })

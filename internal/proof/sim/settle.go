@@ -52,6 +52,7 @@ func (w *world) describe() string {
 
 // settle demands progress, and then a cluster with nothing left over.
 func (w *world) settle() {
+	w.weather.tidying = true
 	w.await(resumeWithin, func() string {
 		if !w.weather.ingested {
 			return "no ingest has committed"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -28,6 +29,14 @@ func (w *world) drawShipping() shipper.Config {
 
 // inspectChain follows each apply.
 func (h *host) inspectChain() {
+	if tags := h.shard.Catalog().Backups(); tags != h.tags && h.group.id == catalog.BackupShard {
+		h.tags = tags
+		for _, hold := range tags.GetHolds() {
+			if !hold.GetEpoch() {
+				h.begun[backup.IDOf(hold)] = true
+			}
+		}
+	}
 	state, before := h.shard.Catalog().Chain(), h.chain
 	if h.chain = state; state == before {
 		return

@@ -65,7 +65,7 @@ func TestSeeds(t *testing.T) {
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "outputs damaged", "table dropped",
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
-		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup step: KIND_FAIL", "backup exported", "export confirmed",
+		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup acknowledged", "checked: expiries", "export confirmed",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -49,9 +48,8 @@ type store struct {
 	// imported holds the table of each object that was offered for import, and released those that may go.
 	imported map[string]uint64
 	released map[string]bool
-	// own holds the objects that coordinators put, such as the parts of backups.
+	// own holds the objects that coordinators put, which are those of chains.
 	own     map[string][]byte
-	backups map[backup.ID]*savedBackup
 	changes []change
 	loss    *storeLoss
 	// roundBegan is when the sender of the latest request had last rested.
@@ -72,7 +70,7 @@ func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
 		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
-		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, backups: map[backup.ID]*savedBackup{},
+		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{},
 	}
 	u.stores = append(u.stores, s)
 	return s
@@ -174,7 +172,6 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 }
 
 func (w *world) remove(s *store, path string) {
-	w.checkNotBackedUp(path)
 	s.checkNotNeeded(path, w)
 	name, _ := rules.ParsePath(root, path)
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/check"
@@ -41,16 +40,9 @@ func (w *world) loseStore(age time.Duration) func() {
 		}
 	}
 	start := w.now
-	unmarked := w.unmarkedExports()
-	for _, saved := range unmarked {
-		saved.unmarkedUntil = math.MaxInt64
-	}
 	return func() {
 		s.loss = nil
 		w.recordFault(&check.Fault{Kind: "store lost", Effect: check.Effect_EFFECT_STORE_LOSS}, start, 0)
-		for _, saved := range unmarked {
-			saved.unmarkedUntil = w.now
-		}
 	}
 }
 

@@ -1,9 +1,180 @@
 package sim
 
-type tagID string
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
 
-type promisedTag struct{}
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
-func (s *store) checkTagsAreWhole(uint32) {}
+// This file has the ledger's promises of tags: backups, exports, and the state in which an epoch began.
 
-func (s *store) checkNotTagged(string) {}
+// A promisedTag is a complete backup in the register of a store's head. Its files and its links must stay.
+type promisedTag struct {
+	*wire.BackupHold
+	files map[string]uint64
+	// whole says that the store has had all its links, and firm that a settled link has had it.
+	whole, firm, exported bool
+}
+
+// stateOfTag loads one shard of a backup from the archive.
+func (u *universe) stateOfTag(shard uint32, at *wire.TagLink) *catalog.Catalog {
+	key := fmt.Sprint(shard, at.GetLink(), at.GetFirst(), at.GetNumber())
+	if u.tagStates[key] == nil {
+		u.atOnce(func() {
+			var err error
+			if u.tagStates[key], err = u.archived(shard).LoadTag(context.Background(), at, catalog.Load); err != nil {
+				panic(fmt.Sprintf("a backup is complete, and its part %v of shard %d does not load: %v", at, shard, err))
+			}
+		})
+	}
+	return u.tagStates[key]
+}
+
+// reviewTags follows a change of shard 0's head, or of its settled link.
+func (s *store) reviewTags() {
+	head := s.heads[catalog.BackupShard]
+	register := catalog.BackupsIn(s.stateAt(head).Backups(), wire.BackupState_BACKUP_STATE_COMPLETE)
+	before := s.tags
+	s.tags = map[backup.ID]promisedTag{}
+	for _, hold := range register {
+		id := backup.IDOf(hold)
+		tag, known := before[id]
+		if !known {
+			tag = s.promise(hold)
+		}
+		tag.firm = tag.firm || head == s.settled[catalog.BackupShard]
+		s.tags[id] = tag
+	}
+	for _, id := range sortedIDs(before) {
+		if _, stays := s.tags[id]; !stays && !s.letGo[id] {
+			s.checkExpiry(before[id], head)
+		}
+	}
+	for _, id := range sortedIDs(s.exports) {
+		if _, stays := s.tags[id]; !stays && !s.letGo[id] && !s.forked && head == s.settled[catalog.BackupShard] && !head.sealed {
+			s.fail("Export: %v is settled in %v, and lacks that of %v", head, s, id)
+		}
+	}
+}
+
+func sortedIDs[T any](m map[backup.ID]T) []backup.ID {
+	return slices.SortedFunc(maps.Keys(m), func(a, b backup.ID) int { return cmp.Compare(a.Number, b.Number) })
+}
+
+// promise demands that a backup which has just become complete has its links and its files.
+func (s *store) promise(hold *wire.BackupHold) promisedTag {
+	s.reach(map[bool]string{false: "backup complete", true: "epoch's backup complete"}[hold.GetEpoch()])
+	id, tag := backup.IDOf(hold), promisedTag{BackupHold: hold, files: map[string]uint64{}}
+	for shard, at := range hold.GetParts() {
+		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
+	}
+	if tag.whole = s.hasLinksOf(tag); !tag.whole && s.rolledBackAt == 0 && !s.incomplete {
+		s.fail("Export: backup %v is complete in %v, which lacks some of its links", id, s)
+	}
+	for _, path := range slices.Sorted(maps.Keys(tag.files)) {
+		if s.objects[path] == nil && !s.mayLack(path) {
+			s.fail("Export: backup %v is complete in %v, which lacks its file %s", id, s, path)
+		}
+	}
+	return tag
+}
+
+// checkExpiry lets a backup that nobody has deleted go only by the count.
+func (s *store) checkExpiry(tag promisedTag, head *link) {
+	id, newer := backup.IDOf(tag.BackupHold), uint32(0)
+	// One may have come and gone within a link.
+	for other := range s.begun {
+		if other.Number > id.Number {
+			newer++
+		}
+	}
+	s.reach("checked: expiries")
+	if tag.exported {
+		s.fail("Export: the head in %v is %v, which lacks that of %v", s, head, id)
+	} else if tag.firm && newer < s.worlds[0].plan.genesis.GetSettings().GetBackupsKept() {
+		s.fail("Export: the head in %v is %v, which lacks backup %v, though only %d are newer", s, head, id, newer)
+	}
+}
+
+func (s *store) hasLinksOf(tag promisedTag) bool {
+	for shard, at := range tag.GetParts() {
+		l := s.links[s.chainFolder(uint32(shard))+at.GetLink()]
+		// An epoch's state lies inside a link, so it takes all from before that.
+		for ; l != nil && at.GetFirst() != "" && l.name >= at.GetFirst(); l = l.parent {
+			if len(s.own[l.path()]) == 0 {
+				return false
+			}
+		}
+		if !s.isWhole(l) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkTagsAreWhole follows a trim.
+func (s *store) checkTagsAreWhole() {
+	for _, id := range sortedIDs(s.tags) {
+		if s.reach("checked: trims beside a backup"); s.tags[id].whole && !s.hasLinksOf(s.tags[id]) {
+			s.fail("Export: backup %v has lost a link in %v", id, s)
+		}
+	}
+}
+
+// checkNotTagged precedes a deletion.
+func (s *store) checkNotTagged(path string) {
+	for _, id := range sortedIDs(s.tags) {
+		if s.reach("checked: deletes beside a backup"); s.tags[id].files[path] != 0 {
+			s.fail("Export: %s is deleted, although backup %v names it", path, id)
+		}
+	}
+}
+
+// noteExported follows the acknowledgement of an export that was asked for at some time.
+func (w *world) noteExported(id backup.ID, in *store, asked time.Duration) {
+	w.reach("export confirmed")
+	w.exports[id] = true
+	if in.rolledBackAt >= asked || len(w.stores) > 1 || w.letGo[id] {
+		return
+	}
+	tag, found := in.tags[id]
+	if !found {
+		w.fail("Export: that of %v is acknowledged, and the head, %v, lacks it", id, in.heads[catalog.BackupShard])
+		return
+	}
+	tag.exported = true
+	in.tags[id] = tag
+}
+
+// A loan is the settled rows that a shard had when it began an epoch. It may be a rehearsal, so even if it drops them it
+// must keep them, until its epoch's backup can have expired or been deleted.
+type loan struct {
+	rows map[uint64]int
+	// begun is how many backups there had been.
+	begun int
+}
+
+func (h *host) takeLoan() {
+	l := h.links[h.chainFolder(h.group.id)+h.chain.GetSettledName()]
+	if !h.followsRows || l == nil {
+		return
+	}
+	rows := h.rowsOf(h.stateAt(l).live)
+	maps.DeleteFunc(rows, func(value uint64, _ int) bool { return h.owed[value] == nil || h.mayBeGone(h.owed[value]) })
+	h.loans = append(h.loans, loan{rows, len(h.begun)})
+}
+
+func (w *world) endLoans() { w.loans = nil }
+
+func (w *world) hasOnLoan(value uint64) bool {
+	return slices.ContainsFunc(w.loans, func(l loan) bool {
+		return l.rows[value] > 0 && uint32(len(w.begun)-l.begun) < w.plan.genesis.GetSettings().GetBackupsKept()
+	})
+}

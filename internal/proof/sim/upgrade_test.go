@@ -6,7 +6,7 @@ import "testing"
 
 // TestSeeds, with -seeds and this tag, runs any number of them.
 func TestRollingUpgrades(t *testing.T) {
-	summary := RunRange(t.Context(), 1, 60)
+	summary := RunRange(t.Context(), 1, 60, Run)
 	for _, failure := range summary.Failures {
 		t.Error(failure.Err, " -tags nextlevel")
 	}

@@ -36,6 +36,7 @@ type world struct {
 	copied, takenOver bool
 	// adoptedAt is when a shard last gave up its log for a store's.
 	adoptedAt time.Duration
+	loans     []loan
 	// task is the operator's latest takeover or move.
 	task *task
 
@@ -74,9 +75,6 @@ func (w *world) start() {
 	if w.plan.replacing {
 		w.startClient("replacer", startReplacer)
 	}
-	if w.plan.disasters == nil {
-		w.startClient("archivist", startArchivist)
-	}
 	w.startFaults()
 	w.startChangingMembers()
 	w.startUpgrade()
@@ -90,6 +88,7 @@ func (w *world) startLoad() {
 		w.startClient(fmt.Sprint("worker", i), startWorker)
 	}
 	w.startClient("reader", startReader)
+	w.startClient("archivist", startArchivist)
 }
 
 func (w *world) after(d time.Duration, do func()) {
