@@ -80,8 +80,8 @@ func (a agent) Log(_ context.Context, shard uint32, commands ...*wire.Command) (
 	return first, nil
 }
 
-// CheckStore implements takeover.Cluster.
-func (a agent) CheckStore(ctx context.Context, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
+// checkStore asks any replica of a shard.
+func (a agent) checkStore(ctx context.Context, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
 	hosts := a.s.hostsOf(a.s.groups[req.GetShard()])
 	if len(hosts) == 0 {
 		return nil, errNoAnswer
@@ -92,7 +92,7 @@ func (a agent) CheckStore(ctx context.Context, req *tampv1.CheckStoreRequest) (*
 // procedures returns the shipped takeover, restore and move.
 func (a agent) procedures() takeover.Operator {
 	open := func(address *tampv1.Store) (takeover.Store, error) { return a.s.openBucket(address) }
-	return takeover.Operator{Env: a, Genesis: a.s.plan.genesis, Cluster: a, Open: open, Unwatched: a.s.plan.shipping.Watch == 0}
+	return takeover.Operator{Env: a, Genesis: a.s.plan.genesis, Cluster: a, CheckStore: a.checkStore, Open: open, Unwatched: a.s.plan.shipping.Watch == 0}
 }
 
 // A task is an operator's call that a node carries out. It ends with that node.
