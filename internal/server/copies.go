@@ -30,10 +30,12 @@ const (
 // mayBeCopy reports whether a shard has had a cold start, and has yet to find out whether that was from copies.
 func mayBeCopy(c *catalog.Catalog) bool {
 	chain := c.Chain()
-	return !chain.IsSettled(chain.GetEpoch().GetLink()) && chain.GetEpoch().GetNumber() != c.Recovery().GetTakenEpoch() && chain.GetStage() != chainstate.Copy
+	// In the other stages it claims nothing in any case.
+	claims := slices.Contains([]tampv1.ChainPhase{chainstate.Open, chainstate.Sealed, chainstate.Arriving}, chain.GetStage())
+	return claims && !chain.IsSettled(chain.GetEpoch().GetLink()) && chain.GetEpoch().GetNumber() != c.Recovery().GetTakenEpoch()
 }
 
-// A copyWatch is the shipper's check before each claim of one shard.
+// A copyWatch is the shipper's check before each claim of one shard. A member on a copy makes it too, since the store may be down.
 type copyWatch struct {
 	hosted
 	log *slog.Logger
@@ -91,12 +93,15 @@ func settleHome(ctx context.Context, n *node.Node, service *api.Service, dir str
 		if err := home.Remember(dir); err != nil {
 			log.Warn("cannot note that the data folder is a copy", "error", err)
 		}
+		var watches []*copyWatch
 		for id := range n.Genesis().GetShards() {
-			for !hasDecided(ctx, hosted{n, service, id}) {
-				if !(chores.Machine{}).Sleep(ctx, settleHomeEvery) {
-					return
-				}
+			watches = append(watches, &copyWatch{hosted: hosted{n, service, id}, log: log.With("shard", id)})
+		}
+		for len(watches) > 0 {
+			if !(chores.Machine{}).Sleep(ctx, settleHomeEvery) {
+				return
 			}
+			watches = slices.DeleteFunc(watches, func(w *copyWatch) bool { return w.hasDecided(ctx) })
 		}
 	}
 	service.CopiedFolder.Store(false)
@@ -105,14 +110,12 @@ func settleHome(ctx context.Context, n *node.Node, service *api.Service, dir str
 	}
 }
 
-func hasDecided(ctx context.Context, shard hosted) (decided bool) {
-	if !shard.node.Hosts(shard.id) {
+// hasDecided reports whether the shard has logged that it is a copy, or is known to be none.
+func (w *copyWatch) hasDecided(ctx context.Context) bool {
+	if !w.node.Hosts(w.id) {
 		return true
 	}
-	// A leader logs its cold start only with its first command.
-	if _, err := chores.AskChain(ctx, shard, shard.id); err != nil {
-		return false
-	}
-	_ = shard.Read(ctx, func(c *catalog.Catalog) { decided = !mayBeCopy(c) && c.Chain().GetStage() != chainstate.Migrating }) // It is asked again.
-	return decided
+	// A leader logs its cold start only with its first command, and a read shows that here.
+	chain, err := chores.AskChain(ctx, w, w.id)
+	return err == nil && chain.GetStage() != chainstate.Migrating && w.Read(ctx, func(*catalog.Catalog) {}) == nil && w.mayClaim(ctx) == nil
 }

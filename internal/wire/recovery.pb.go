@@ -415,9 +415,7 @@ type Takeover struct {
 	Credentials  Takeover_Credentials `protobuf:"varint,5,opt,name=credentials,proto3,enum=tamp.wire.Takeover_Credentials" json:"credentials,omitempty"`
 	AllowMissing bool                 `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	// A link that passes for the head but cannot be replayed, so that the shard goes on from an earlier one.
-	PassedOver string `protobuf:"bytes,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	// The state is an earlier release's, which left records in the store that must be read.
-	Migrate       bool `protobuf:"varint,8,opt,name=migrate,proto3" json:"migrate,omitempty"`
+	PassedOver    string `protobuf:"bytes,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,13 +499,6 @@ func (x *Takeover) GetPassedOver() string {
 	return ""
 }
 
-func (x *Takeover) GetMigrate() bool {
-	if x != nil {
-		return x.Migrate
-	}
-	return false
-}
-
 var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
@@ -534,7 +525,7 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x04step\"8\n" +
 	"\fAdoptedPiece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x92\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf8\x02\n" +
 	"\bTakeover\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x120\n" +
@@ -543,8 +534,7 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\vcredentials\x18\x05 \x01(\x0e2\x1f.tamp.wire.Takeover.CredentialsR\vcredentials\x12#\n" +
 	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x12\x1f\n" +
 	"\vpassed_over\x18\a \x01(\tR\n" +
-	"passedOver\x12\x18\n" +
-	"\amigrate\x18\b \x01(\bR\amigrate\"T\n" +
+	"passedOver\"T\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x10CREDENTIALS_KEEP\x10\x00\x12\x17\n" +
 	"\x13CREDENTIALS_SUSPEND\x10\x01\x12\x16\n" +

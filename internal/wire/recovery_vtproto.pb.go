@@ -372,16 +372,6 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Migrate {
-		i--
-		if m.Migrate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if len(m.PassedOver) > 0 {
 		i -= len(m.PassedOver)
 		copy(dAtA[i:], m.PassedOver)
@@ -624,9 +614,6 @@ func (m *Takeover) SizeVT() (n int) {
 	l = len(m.PassedOver)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Migrate {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1466,26 +1453,6 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PassedOver = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Migrate", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Migrate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

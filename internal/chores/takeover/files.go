@@ -7,13 +7,18 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A check names this many of the files that are missing.
 const namedMissing = 10
+
+func firstFew[T any](all []T) []T { return all[:min(len(all), namedMissing)] }
 
 func imagesOf(c *catalog.Catalog) (images []*catalog.Image) {
 	for t := range c.TablesAfter(0) {
@@ -47,11 +52,12 @@ func (p place) lack(check *tampv1.StoreCheck) string {
 // CheckShard looks in a store for the files that a shard needs, as one of its replicas has it.
 func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
 	var images []*catalog.Image
-	take := func(c *catalog.Catalog) { images = imagesOf(c) }
+	var h here
+	take := func(c *catalog.Catalog) { h.take(c); images = imagesOf(c) }
 	if err := shard.Read(ctx, take); err != nil {
 		return nil, err
 	}
-	at, err := o.open(req.GetStore(), "", 0)
+	at, err := o.open(req.GetStore(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
 	if err != nil {
 		return nil, err
 	}
@@ -66,30 +72,112 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 	if err != nil {
 		return nil, err
 	}
-	if check.MissingFiles > 0 {
-		// The store may be the one in use, from which garbage goes.
+	absent, err := at.absentBackups(ctx, h.shard, h.tags.GetHolds())
+	if err != nil {
+		return nil, at.cannotRead(err)
+	}
+	check.BackupRunning = h.shard == catalog.BackupShard && slices.ContainsFunc(h.tags.GetHolds(), isRunning)
+	if check.MissingFiles > 0 || len(absent) > 0 {
+		// The store may be the one in use, from which garbage and old backups go.
 		if err := shard.Read(ctx, take); err != nil {
 			return nil, err
 		}
 		still := neededBy(images)
 		check.Missing = slices.DeleteFunc(check.Missing, func(path string) bool { _, needed := still[path]; return !needed })
 	}
-	check.Checked, check.MissingFiles = versions, uint64(len(check.Missing))
-	check.Missing = check.Missing[:min(len(check.Missing), namedMissing)]
+	check.Checked, check.MissingFiles, check.Missing = versions, uint64(len(check.Missing)), firstFew(check.Missing)
+	for _, tag := range o.withoutLost(ctx, &h, at, absent) {
+		if slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
+			check.MissingBackups = append(check.MissingBackups, backup.IDOf(tag).String())
+		}
+	}
 	return check, nil
+}
+
+func isRunning(h *wire.BackupHold) bool {
+	return h.Id != 0 && h.State == wire.BackupState_BACKUP_STATE_RUNNING
+}
+
+// isKept reports whether a tag is part of a backup that the store was known to have.
+func isKept(h *wire.BackupHold) bool {
+	return h.Id != 0 && (h.Settled || h.OldLayout) && h.State <= wire.BackupState_BACKUP_STATE_COMPLETE
+}
+
+// absentBackups returns those of a shard's tags whose states the store lacks.
+func (p place) absentBackups(ctx context.Context, shard uint32, holds []*wire.BackupHold) (absent []*wire.BackupHold, err error) {
+	var linked []*wire.BackupHold
+	var links []*wire.TagLink
+	var old []backup.Old
+	for _, h := range holds {
+		switch {
+		case !isKept(h) || h.OldLayout && shard != catalog.BackupShard:
+		case !h.OldLayout:
+			linked, links = append(linked, h), append(links, h.At)
+		default:
+			if old == nil {
+				if old, err = backup.NewVault(p.Env, p.store, &tampv1.Settings{Root: p.Root}).ListOld(ctx); err != nil {
+					return nil, err
+				}
+			}
+			if !slices.ContainsFunc(old, func(b backup.Old) bool { return b.ID == backup.IDOf(h) && b.Complete() }) {
+				absent = append(absent, h)
+			}
+		}
+	}
+	if len(links) == 0 {
+		return absent, nil
+	}
+	sizes, err := p.OfShard(shard).TagSizes(ctx, links)
+	for i, size := range sizes {
+		if size == 0 {
+			absent = append(absent, linked[i])
+		}
+	}
+	return absent, err
+}
+
+// withoutLost leaves out the backups that the shard's present store lacks too, if that is another and answers.
+func (o Operator) withoutLost(ctx context.Context, h *here, target place, absent []*wire.BackupHold) []*wire.BackupHold {
+	if len(absent) == 0 || h.store.SameObjects(target.location) {
+		return absent
+	}
+	present, err := o.open(h.store, target.Root, target.ID)
+	if err != nil {
+		return absent
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	// An empty store says nothing of single backups.
+	if head, err := present.OfShard(h.shard).Head(brief); err != nil || head.Link.Name == "" {
+		return absent
+	}
+	lost, _ := present.absentBackups(brief, h.shard, absent)
+	return slices.DeleteFunc(absent, func(tag *wire.BackupHold) bool { return slices.Contains(lost, tag) })
 }
 
 // FilesAreThere is the shipper's check before a link that does not follow the last one settled in its store.
 func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
-	var store *tampv1.Store
-	var allowed bool
-	if err := shard.Read(ctx, func(c *catalog.Catalog) { store, allowed = c.ChainStore(), c.Recovery().GetMissingAllowed() }); err != nil || allowed {
+	var h here
+	if err := shard.Read(ctx, h.take); err != nil || h.recovery.GetMissingAllowed() {
 		return err
 	}
-	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: store})
-	if err != nil || check.MissingFiles == 0 {
+	at, err := o.open(h.store, h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf(`%s. It may be empty, rolled back, partly copied or the wrong one. Put them back, or to give them up run "tamp takeover --allow-missing"`,
-		place{location: store}.lack(check))
+	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: h.store})
+	const advice = `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
+	switch {
+	case err != nil:
+		return err
+	case check.MissingFiles > 0:
+		return fmt.Errorf(advice, at.lack(check))
+	case len(check.MissingBackups) == 0 || h.chain.GetStage() == chainstate.Arriving:
+		return nil
+	}
+	// A rollback takes the later backups with it, but a store with none of the chain may only be a disk that is not mounted.
+	if head, err := at.OfShard(h.shard).Head(ctx); err != nil || head.Link.Name != "" {
+		return err
+	}
+	return fmt.Errorf(advice, h.store.GetEndpoint()+" lacks the cluster's history and its backups")
 }

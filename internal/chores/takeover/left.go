@@ -65,10 +65,11 @@ func (p place) noteAfter(ctx context.Context, shard uint32, link chain.Name) (st
 type here struct {
 	view
 	store *tampv1.Store
+	tags  *wire.Backups
 }
 
 func (h *here) take(c *catalog.Catalog) {
-	*h = here{view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()}, c.ChainStore()}
+	*h = here{view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()}, c.ChainStore(), c.Backups()}
 }
 
 // NoteLeftStore returns the chore that gives such a store its note.

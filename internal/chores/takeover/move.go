@@ -135,12 +135,12 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if m.req.GetAllowMissing() {
 		return 0, nil
 	}
-	if err := m.vetFiles(ctx); err != nil {
+	if err := m.vetFiles(ctx, false); err != nil {
 		return 0, err
 	}
 	fence = cluster.RaisedFence(m.settings)
 	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
-		err = m.vetFiles(ctx)
+		err = m.vetFiles(ctx, true)
 	}
 	if err != nil {
 		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
@@ -194,9 +194,11 @@ func (m *move) vetArriving(ctx context.Context, v *view) error {
 	return refusef("a copy of this cluster (%s) has used %s, and would lose its history there: choose another store", head.Link.Header.GetWriter(), m.to.location.GetEndpoint())
 }
 
-func (m *move) vetFiles(ctx context.Context) error {
+// vetFiles refuses a store that lacks a file or a backup. Behind the fence no backup begins, and it waits for those that have.
+func (m *move) vetFiles(ctx context.Context, fenced bool) error {
 	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
-	return m.each(len(m.checked), parallelLoads, func(i int) error {
+	var running bool
+	look := func(i int) error {
 		check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(i), Store: m.to.location, Checked: m.checked[i]})
 		switch {
 		case err != nil:
@@ -205,8 +207,22 @@ func (m *move) vetFiles(ctx context.Context) error {
 			return refusef(advice, m.to.lack(check))
 		case len(check.GetMissingBackups()) > 0:
 			return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
+		case i == catalog.BackupShard:
+			running = check.GetBackupRunning()
 		}
 		m.checked[i] = check.GetChecked()
 		return nil
-	})
+	}
+	// The register comes first, so that the other shards have their parts of every backup that it has finished.
+	for {
+		if err := look(catalog.BackupShard); err != nil {
+			return err
+		}
+		if !running || !fenced || m.req.GetOldStoreGone() {
+			return m.each(len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
+		}
+		if !m.Env.Sleep(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
 }

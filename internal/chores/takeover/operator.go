@@ -24,8 +24,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// So many shards' states are in memory at once.
-const parallelLoads = 2
+const (
+	// So many shards' states are in memory at once.
+	parallelLoads = 2
+	// So many shards look for their files at once.
+	parallelChecks = 16
+)
 
 // Store is what the procedures need of an object store. The methods are those of s3store.Store.
 type Store interface {

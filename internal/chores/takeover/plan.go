@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -32,8 +33,9 @@ type plan struct {
 	// The newest record, with the store in which the cluster goes on.
 	record *wire.ClusterRecord
 	target place
-	// For a restore: the state that it goes back to.
-	point point
+	// For a restore: the state that it goes back to, and its backup, if it has one.
+	point  point
+	backup backup.Info
 	// Those that need the takeover.
 	shards    []*shardPlan
 	unreached []uint32
@@ -46,9 +48,10 @@ type shardPlan struct {
 	// The store that the shard is leaving, if that is another.
 	old    *tampv1.Store
 	report *tampv1.ShardTakeover
-	// These two are as in wire.Takeover, and are set by load.
+	// As in wire.Takeover. It is set by load.
 	passedOver string
-	migrate    bool
+	// The store lacks a link that the shard has settled there.
+	rolledBack bool
 }
 
 func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views []*view) (p *plan, err error) {
@@ -65,9 +68,6 @@ func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views [
 	if p.target, err = o.open(settings.GetStore(), settings.GetRoot(), o.chainID(views[first])); err != nil {
 		return nil, err
 	}
-	if p.point, err = parsePoint(o.Genesis.GetRestoredFrom()); err != nil {
-		return nil, err
-	}
 	found := make([]*shardPlan, len(views))
 	err = o.each(len(views), len(views), func(i int) (err error) {
 		if views[i] != nil {
@@ -81,6 +81,9 @@ func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views [
 		} else if s != nil {
 			p.shards = append(p.shards, s)
 		}
+	}
+	if err == nil && slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return s.recovery.GetRestoring() }) {
+		err = p.findBackup(ctx)
 	}
 	if err == nil && len(p.shards) > 0 && !slices.ContainsFunc(p.shards, (*shardPlan).isInTrouble) && p.shards[0].old != nil {
 		err = Refusal(`the cluster has its store, so it needs no takeover. To move it, run "tamp config set --store-endpoint"`)
@@ -103,14 +106,14 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 	if present := cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore()); !present.SameObjects(p.target.location) {
 		s.old = present
 	}
+	s.rolledBack = s.old == nil && v.chain.GetStage() != chainstate.Arriving && s.owns(head) && string(head.Link.Name) < v.chain.GetSettledName()
 	if stage := v.chain.GetStage(); s.old == nil && v.chain.GetRival() == nil && (stage == chainstate.Open || stage == chainstate.Arriving) {
 		// The shard may have written the head since it was asked.
 		if s.view, err = p.ask(ctx, v.shard); err != nil {
 			return nil, err
 		}
 		stuck := stage == chainstate.Arriving && p.req.GetAllowMissing() && !v.recovery.GetMissingAllowed()
-		rolledBack := stage == chainstate.Open && string(head.Link.Name) < v.chain.GetSettledName()
-		if s.owns(head) && !stuck && !rolledBack {
+		if s.owns(head) && !stuck && !s.rolledBack {
 			return nil, nil
 		}
 	}
@@ -193,6 +196,9 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 		if head.Link.Name < s.head.Link.Name {
 			s.passedOver = string(s.head.Link.Name)
 		}
+	}
+	if state != nil {
+		state.TagHead(string(head.Link.Name))
 	}
 	// The cluster may have stopped between its seal and its arrival. The new store then has at most a copy of earlier links.
 	if sealed, seal := p.loadSeal(ctx, s); sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {

@@ -1,9 +1,9 @@
 package takeover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,8 +29,10 @@ type point struct {
 
 func (p point) String() string {
 	switch {
-	case p.backup != nil:
+	case p.backup != nil && p.backup.Cluster == p.chain:
 		return p.backup.String()
+	case p.backup != nil: // An earlier release made it, in a cluster that the chain's was restored from.
+		return fmt.Sprintf("%016x-%s", p.chain, p.backup)
 	case p.atMs != 0:
 		return fmt.Sprintf("%016x-at-%d", p.chain, p.atMs)
 	}
@@ -44,6 +46,9 @@ func parsePoint(text string) (p point, err error) {
 	p.atMs, _ = strconv.ParseInt(strings.TrimPrefix(rest, "at-"), 10, 64)
 	if text == "" || p.String() == text {
 		return p, nil
+	}
+	if id, err := backup.ParseID(rest); err == nil {
+		return point{chain: p.chain, backup: &id}, nil
 	}
 	id, err := backup.ParseID(text)
 	if err != nil {
@@ -138,6 +143,7 @@ func (o Operator) findPoint(ctx context.Context, req *tampv1.CheckRestoreRequest
 		if err != nil {
 			return from, 0, Refusal(err.Error())
 		}
+		from.chain = cmp.Or(in.Chain, from.chain)
 		return from, in.Shards, nil
 	case req.GetAtUnixMs() != 0:
 		from.atMs = req.GetAtUnixMs()
@@ -163,7 +169,7 @@ func (p place) onlyChain(ctx context.Context, vault *backup.Vault) (point, error
 		return point{chain: ids[0]}, nil
 	case len(ids) > 1:
 		var choices []string
-		for _, id := range slices.Clip(ids[:min(len(ids), 10)]) {
+		for _, id := range firstFew(ids) {
 			choices = append(choices, point{chain: id}.String())
 		}
 		return point{}, refusef("several clusters have used the root %q, so say which: %s", p.Root, strings.Join(choices, ", "))
@@ -180,18 +186,30 @@ func (p place) noHistory(shard uint32) error {
 		p.location.GetEndpoint(), shard, p.OfShard(shard).Prefix())
 }
 
+// findBackup reads the point of a restore that is under way.
+func (p *plan) findBackup(ctx context.Context) (err error) {
+	if p.point, err = parsePoint(p.Genesis.GetRestoredFrom()); err != nil || p.point.backup == nil {
+		return err
+	}
+	if p.backup, err = p.vault().FindComplete(ctx, *p.point.backup); err != nil {
+		return Refusal(err.Error())
+	}
+	return nil
+}
+
+func (p *plan) vault() *backup.Vault {
+	return backup.NewVault(p.Env, p.target.store, p.record.GetSettings())
+}
+
 // goBack returns the state from which a restored shard starts, given the head's.
 func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) (*catalog.Catalog, error) {
 	var past *catalog.Catalog
 	var err error
-	switch vault := backup.NewVault(p.target.Env, p.target.store, p.record.GetSettings()); {
-	case p.point.backup != nil:
-		var in backup.Info
-		if in, err = vault.FindComplete(ctx, *p.point.backup); err == nil {
-			past, err = vault.Load(ctx, in, s.shard)
-		}
-	case head == nil:
+	switch {
+	case head == nil && !p.backup.OldLayout:
 		return nil, p.target.noHistory(s.shard)
+	case p.point.backup != nil:
+		past, err = p.vault().Load(ctx, p.backup, s.shard)
 	case p.point.atMs != 0:
 		past, err = p.target.OfShard(s.shard).LoadAt(ctx, p.point.atMs, catalog.Load)
 	default:
@@ -200,7 +218,6 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 	switch {
 	case err != nil:
 	case head == nil: // The backup is an earlier release's, and starts the chain.
-		s.migrate = true
 		return past, nil
 	default:
 		err = head.Rewind(past)

@@ -123,9 +123,14 @@ func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
 		if err != nil {
 			return err
 		}
-		s.report.Files.Checked = nil
-		if files := s.report.Files; files.MissingFiles > 0 && !p.req.GetAllowMissing() {
+		s.report.Files.Checked, s.report.Files.Missing = nil, firstFew(s.report.Files.Missing)
+		switch files := s.report.Files; {
+		case p.req.GetAllowMissing():
+		case files.MissingFiles > 0:
 			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
+		case s.rolledBack:
+			return refusef("%s lacks links that shard %d has saved there, so it is empty, rolled back or the wrong store, and may lack later revocations and exports too. "+
+				"Bring the right one back, or to give those up add --allow-missing", p.target.location.GetEndpoint(), s.shard)
 		}
 		return nil
 	})
@@ -145,7 +150,7 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		return err
 	}
 	pieces := &pieceWriter{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
-	take := &wire.Takeover{Chain: p.target.ID, Record: p.record, AllowMissing: p.req.GetAllowMissing(), PassedOver: s.passedOver, Migrate: s.migrate}
+	take := &wire.Takeover{Chain: p.target.ID, Record: p.record, AllowMissing: p.req.GetAllowMissing(), PassedOver: s.passedOver}
 	if state != nil {
 		if _, err := state.Freeze().WriteTo(pieces); err != nil {
 			return err

@@ -127,7 +127,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 
 // createCredential answers with what the other shards are to copy.
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
-	outcome := c.credentials.Create(req, false)
+	outcome := c.credentials.Create(req)
 	if outcome.Credential != nil {
 		outcome.Credential = clone(outcome.Credential)
 		outcome.Credential.Incarnation = c.Incarnation()

@@ -134,6 +134,8 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, ForgottenFailure))
 	case i >= 0:
 		return &wire.Outcome{Backup: WithoutCounters(b.Holds[i])}
+	case c.Fenced() || c.chain.GetStore() != nil:
+		return wire.Throttle(phaseRetryMs, "the store is being moved, and the new one would lack this backup")
 	case len(b.Holds) >= maxBackupHolds:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
 	case step.Epoch:

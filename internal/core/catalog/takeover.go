@@ -109,8 +109,9 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
 	c.beginEpoch(id)
-	recovery.set(c, &wire.Recovery{Restoring: restoring && !req.GetMigrate(), MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber()})
-	if req.GetMigrate() {
+	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
+	recovery.set(c, &wire.Recovery{Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber()})
+	if migrating {
 		c.enterPhase(chainstate.Migrating)
 	} else {
 		c.enterPhase(chainstate.Arriving)

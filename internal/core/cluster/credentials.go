@@ -20,17 +20,14 @@ type Credentials struct {
 	List *tampv1.CredentialList
 }
 
-// Create adds a credential. A suspended one comes back only once the shard is no longer in doubt about revocations.
-func (c *Credentials) Create(req *tampv1.CreateCredentialRequest, inDoubt bool) *wire.Outcome {
+// Create adds a credential, or brings back one that is suspended.
+func (c *Credentials) Create(req *tampv1.CreateCredentialRequest) *wire.Outcome {
 	made := &tampv1.Credential{Name: req.GetName(), Role: req.GetRole(), Digest: req.GetDigest(), Tables: req.GetTables()}
 	for _, old := range c.List.GetCredentials() {
 		sameName, sameSecret := old.Name == req.GetName(), bytes.Equal(old.Digest, req.GetDigest())
 		repeat := sameName && sameSecret && old.Role == req.GetRole() && old.Tables == req.GetTables()
 		switch {
 		case repeat && old.Suspended:
-			if inDoubt {
-				return wire.Throttle(200, `the store has yet to say whether %q was revoked; see "tamp status"`, old.Name)
-			}
 			return c.Copy(made)
 		case repeat && !old.Revoked:
 			return &wire.Outcome{Credential: old}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,18 +29,25 @@ const (
 	// Shard 0 has this long a start on the copies, which outlasts an election. Once one copy has answered,
 	// the others, and the members' memories of shard 0, have as long again.
 	shardPatience = time.Second
+	// A new credential waits this long to be settled. After that, shard 0's leader copies it when it is.
+	copyPatience = 2 * time.Second
 	// copyLimit bounds the writing of copies, which goes on without its caller.
 	copyLimit = 10 * time.Second
 )
 
-// CreateCredential implements tampv1.TampServer. It needs only shard 0. A shard that misses its copy cannot
-// vouch for the credential later, and that is safe.
+// CreateCredential implements tampv1.TampServer. It needs only shard 0. The other shards get copies only of what is settled,
+// so that no takeover loses a credential and leaves them. One that misses its copy cannot vouch for the credential, and that is safe.
 func (s *Service) CreateCredential(ctx context.Context, req *tampv1.CreateCredentialRequest) (*tampv1.Credential, error) {
 	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: req}})
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	if s.Settle(brief, catalog.CredentialShard) == nil {
 		s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
 	}
-	return outcome.GetCredential(), err
+	return outcome.Credential, nil
 }
 
 // RevokeCredential implements tampv1.TampServer. It takes effect in the shards that it reaches, even if it then fails.
@@ -54,7 +62,7 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 	if err == nil {
 		// With the digest, a shard that has yet to get the credential keeps it out for good.
 		missed = s.tellCopies(ctx, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: outcome.Credential}})
-		if err := s.promise(ctx, catalog.CredentialShard, "the revocation"); err != nil {
+		if err := s.promiseRevocation(ctx, missed); err != nil {
 			return nil, err
 		}
 	} else {
@@ -69,6 +77,17 @@ func (s *Service) RevokeCredential(ctx context.Context, req *tampv1.RevokeCreden
 			"repeat it until it succeeds, and see tamp status", nameShards(missed))
 	}
 	return outcome.Credential, nil
+}
+
+// promiseRevocation settles it in every shard that has it, since each may come to stand in for shard 0 after a restore.
+func (s *Service) promiseRevocation(ctx context.Context, missed []uint32) error {
+	var settling errgroup.Group
+	for id := range s.node.Genesis().GetShards() {
+		if !slices.Contains(missed, id) {
+			settling.Go(func() error { return s.promise(ctx, id, "the revocation") })
+		}
+	}
+	return settling.Wait()
 }
 
 // FinishRevocation repeats the revocation of one credential, for the shards that missed it. Its name alone will not do:

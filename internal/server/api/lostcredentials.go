@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -25,10 +26,12 @@ const (
 )
 
 // EndLostCredentials suspends such copies while this node leads shard 0, until ctx ends. A revocation would outlast
-// the making of the same credential again.
+// the making of the same credential again. It also makes the copies that had to wait for the store.
 func (s *Service) EndLostCredentials(ctx context.Context) {
 	// By shard, the incarnation of shard 0 with which its copy has been compared.
 	compared := map[uint32]uint32{}
+	// The stamp of the last list that every shard has copies of.
+	var copied uint64
 	ticker := time.NewTicker(lostCredentialsEvery)
 	defer ticker.Stop()
 	for {
@@ -38,8 +41,9 @@ func (s *Service) EndLostCredentials(ctx context.Context) {
 		case <-ticker.C:
 		}
 		var incarnation uint32
+		var stamp uint64
 		if !s.node.Leads(catalog.CredentialShard) ||
-			s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) { incarnation = c.Incarnation() }) != nil {
+			s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) { incarnation, stamp = c.Incarnation(), c.Credentials().GetStamp() }) != nil {
 			continue
 		}
 		for id := uint32(1); id < s.node.Genesis().GetShards(); id++ {
@@ -47,7 +51,35 @@ func (s *Service) EndLostCredentials(ctx context.Context) {
 				compared[id] = incarnation
 			}
 		}
+		if stamp != copied && s.node.Genesis().GetSettings().GetStore().GetEndpoint() != "" && s.copySettled(ctx) {
+			copied = stamp
+		}
 	}
+}
+
+// copySettled reports whether every shard now has a copy of each credential that works.
+func (s *Service) copySettled(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, copyLimit)
+	defer cancel()
+	originals, all := s.credentialsOf(ctx, catalog.CredentialShard, &tampv1.ListCredentialsRequest{}), true
+	settled := sync.OnceValue(func() bool { return s.Settle(ctx, catalog.CredentialShard) == nil })
+	for id := uint32(1); id < s.node.Genesis().GetShards() && originals != nil; id++ {
+		copies := s.credentialsOf(ctx, id, &tampv1.ListCredentialsRequest{})
+		all = all && copies != nil
+		known := digestsIn(copies)
+		for _, c := range originals.Credentials {
+			if copies == nil || c.Revoked || c.Suspended || known[string(c.Digest)] {
+				continue
+			}
+			if !settled() {
+				return false
+			}
+			made := &tampv1.Credential{Name: c.Name, Role: c.Role, Digest: c.Digest, Tables: c.Tables, Incarnation: originals.Incarnation}
+			_, err := s.Log(ctx, id, &wire.Command{Op: &wire.Command_CopyCredential{CopyCredential: made}})
+			all = all && err == nil
+		}
+	}
+	return all && originals != nil
 }
 
 // endLostCopies reports whether one shard has none left.
