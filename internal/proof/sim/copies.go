@@ -85,12 +85,22 @@ func (s *store) rollBack(to storeSnapshot) {
 	for _, w := range s.worlds {
 		w.judge()
 	}
-	excused := s.excused
+	excused, tags := s.excused, s.tags
 	s.objects, s.own, s.written, s.promises = maps.Clone(to.objects), maps.Clone(to.own), maps.Clone(to.written), to.promises.clone()
 	maps.Copy(s.excused, excused)
 	for path := range s.uploaded {
 		if s.objects[path] == nil {
 			s.excused[path] = true
+		}
+	}
+	// The other shards may have heard of the end of a backup that comes back with shard 0's chain.
+	for id, tag := range s.tags {
+		if _, lasted := tags[id]; !lasted {
+			s.lapsed[id] = true
+			delete(s.tags, id)
+			for path := range tag.files {
+				s.excused[path] = true
+			}
 		}
 	}
 	s.rolledBackAt, s.forked = s.now, true

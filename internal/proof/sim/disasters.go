@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -171,7 +172,11 @@ func (s *story) overrideFromOneDisk(w *world) bool {
 		return false
 	}
 	im := pick(s.world, s.images[len(s.images)-1], pick(s.world, s.images...))
-	survivor := im.startSurvivor(s.IntN(len(im.disks)))
+	member := s.IntN(len(im.disks))
+	if slices.ContainsFunc(im.disks[member], func(d *disk) bool { return d != nil && (d.forgetful || !d.joined) }) {
+		return false
+	}
+	survivor := im.startSurvivor(member)
 	s.join(survivor)
 	survivor.overrideAll()
 	s.stopAWhile(w)
@@ -307,6 +312,12 @@ func (s *story) finish() {
 
 // chooseSurvivor restores the cluster if no history is left, or else starts the latest image.
 func (s *story) chooseSurvivor() *world {
+	// The time that a restore was to go back to may since have been trimmed away. An operator would start again.
+	for _, w := range s.alive() {
+		if strings.Contains(w.plan.genesis.GetRestoredFrom(), "-at-") && !w.opened {
+			w.end()
+		}
+	}
 	for _, from := range slices.Backward(s.worlds) {
 		if len(s.alive()) == 0 {
 			s.restoring = from.restore(from.store, &tampv1.CheckRestoreRequest{From: "latest"}, s.join)
@@ -336,11 +347,11 @@ func (w *world) unrecovered() string {
 			return fmt.Sprintf("shard %d lacks a leader", g.id)
 		}
 		status, head := h.shard.Status().GetChain(), w.store.heads[g.id]
-		if status.GetPhase() == chainstate.Open && head != nil && head.by == w && head == w.store.settled[g.id] && status.GetTrouble() == "" {
+		if status.GetPhase() == chainstate.Open && head != nil && head.by == w && head.name == status.GetSettledLink() && status.GetTrouble() == "" {
 			continue
 		}
-		if !w.task.underWay() && (w.needsTakeover() || strings.Contains(status.GetTrouble(), "--allow-missing")) {
-			w.takeOver(&tampv1.TakeoverRequest{})
+		if req := (&tampv1.TakeoverRequest{}); !w.task.underWay() && (w.heed(req, w.store, takeover.Refusal(status.GetTrouble())) || w.needsTakeover()) {
+			w.takeOver(req)
 		}
 		return fmt.Sprintf("%v is not recovered: %v", h, status)
 	}

@@ -124,7 +124,7 @@ func (w *world) inject(kind faultKind, n *node) {
 	if end == nil {
 		return
 	}
-	w.logf("fault: %s, node %d", kind.name, n.id)
+	w.logf("fault: %s, history %d, node %d", kind.name, w.id, n.id)
 	w.reach("fault: " + kind.name)
 	w.reviewOutage()
 	finish := func() {

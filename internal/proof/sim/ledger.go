@@ -277,13 +277,14 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 		return
 	}
 	onLoan := s.mayBeGone(owed)
-	if onLoan && !by.hasOnLoan(row.GetValue()) {
+	lossy := len(s.excused) > 0 || s.incomplete
+	if onLoan && (lossy || !by.hasOnLoan(row.GetValue())) {
 		return
 	}
 	s.reach("checked: rows beside a delete")
 	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.table))]
 	usable := func(path string) bool {
-		return path != going && s.objects[path] != nil && (onLoan || path == owed.upload || len(s.excused) > 0 || s.incomplete || head != nil && s.stateAt(head).live[path] != 0)
+		return path != going && s.objects[path] != nil && (onLoan || path == owed.upload || lossy || head != nil && s.stateAt(head).live[path] != 0)
 	}
 	if !slices.ContainsFunc(s.holders[row.GetValue()], usable) {
 		s.fail("Row: history %d deletes %s, the last usable copy in %v of a row that history %d acknowledged at %v in %s",

@@ -133,7 +133,7 @@ func (w *world) boot(n *node) {
 	if n.server != nil || n.placement.Member(n.id).IsRemoved() {
 		return
 	}
-	w.logf("node %d boots", n.id)
+	w.logf("history %d, node %d boots", w.id, n.id)
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
 	n.server = s
 	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
@@ -247,7 +247,7 @@ func (w *world) crash(n *node, losePower bool) {
 	if s == nil {
 		return
 	}
-	w.logf("node %d crashes; power lost: %v", n.id, losePower)
+	w.logf("history %d, node %d crashes; power lost: %v", w.id, n.id, losePower)
 	s.dead, n.server = true, nil
 	for _, h := range s.hosts {
 		if h != nil {

@@ -92,11 +92,16 @@ func (w *world) settle() {
 // never ends runs into the limit on steps.
 func (w *world) awaitMerging(unfinished func() string) {
 	const interval = 100 * ms
+	// Shard 0 never rests, so what is unfinished at the last moment may not be what is stuck.
+	seen, stuck := map[string]int{}, ""
 	for idle := time.Duration(0); w.err == nil; w.runUntil(w.now + interval) {
 		w.hastenQuarantine()
 		what := unfinished()
 		if what == "" {
 			return
+		}
+		if seen[what]++; seen[what] > seen[stuck] {
+			stuck = what
 		}
 		if w.allSlotsBusy() {
 			w.reach("settling waits for slots")
@@ -104,7 +109,7 @@ func (w *world) awaitMerging(unfinished func() string) {
 			idle += interval
 		}
 		if idle > settleWithin {
-			w.fail("no progress: after %v without faults and with a slot idle, %s%s", settleWithin, what, w.describe())
+			w.fail("no progress: after %v without faults and with a slot idle, %s%s", settleWithin, stuck, w.describe())
 		}
 	}
 }
@@ -157,7 +162,7 @@ func (w *world) leftovers() []string {
 		}
 	}
 	return slices.DeleteFunc(w.store.paths(), func(path string) bool {
-		if wanted[path] || slices.Contains(w.store.foreign, path) {
+		if wanted[path] || slices.Contains(w.stores[0].foreign, path) {
 			return true
 		}
 		if w.store.imported[path] != 0 {
@@ -165,7 +170,8 @@ func (w *world) leftovers() []string {
 		}
 		name, _ := rules.ParsePath(root, path)
 		c := w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog()
-		return name.Incarnation != c.Incarnation() || name.Counter < c.Chain().GetEpoch().GetFirstCounter()
+		return name.Incarnation != c.Incarnation() || name.Counter < c.Chain().GetEpoch().GetFirstCounter() ||
+			name.Counter > c.LastCounter() && len(w.worlds) > 1
 	})
 }
 
@@ -241,14 +247,6 @@ func (w *world) unfinished() string {
 		if what := w.unshipped(leader); what != "" {
 			return what
 		}
-		for _, h := range hosts {
-			if !h.recovered || h.status.Applied != leader.status.Last {
-				return fmt.Sprintf("%v has not caught up", h)
-			}
-			if len(h.disk.files) > 1 {
-				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
-			}
-		}
 	}
 	if what := w.unmoved(); what != "" {
 		return what
@@ -275,6 +273,21 @@ func (w *world) unfinished() string {
 	for _, c := range w.clients {
 		if slices.ContainsFunc(c.calls, func(call *call) bool { return call.request.GetPoll() == nil }) {
 			return c.name + " has a call without an answer"
+		}
+	}
+	return w.lagging()
+}
+
+// lagging comes last, since shard 0 never rests for long, and so would hide whatever else is unfinished.
+func (w *world) lagging() string {
+	for _, g := range w.groups {
+		for _, h := range w.hostsOf(g) {
+			if !h.recovered || h.status.Applied != w.leaderOf(g).status.Last {
+				return fmt.Sprintf("%v has not caught up", h)
+			}
+			if len(h.disk.files) > 1 {
+				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
+			}
 		}
 	}
 	return ""

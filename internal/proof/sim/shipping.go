@@ -66,6 +66,8 @@ func (h *host) inspectChain() {
 		if h.group.id == catalog.ClusterShard {
 			h.store = h.storeAt(c.Settings().GetStore())
 		}
+		h.group.opened = h.group.opened || state.Phase() == chainstate.Open
+		h.opened = !slices.ContainsFunc(h.groups, func(g *group) bool { return !g.opened })
 		if c.Adoptions() != h.adoptions {
 			h.adoptedAt = h.now
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -29,9 +30,11 @@ type store struct {
 	// had holds the files that have ever been here. If incomplete is set, an operator has given up the others.
 	had        map[string]bool
 	incomplete bool
-	mirror     *mirror
-	objects    map[string]*object
-	newest     string
+	// lapsed holds the backups that had ended, and that a rollback has brought back.
+	lapsed  map[backup.ID]bool
+	mirror  *mirror
+	objects map[string]*object
+	newest  string
 	// These count the faults that fail every request, and those that fail or delay some.
 	outages, flaky int
 	// inFlight counts the failed requests that have yet to land.
@@ -68,7 +71,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
-		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{},
+		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{},
 	}

@@ -45,6 +45,9 @@ func (s *store) reviewTags() {
 	s.tags = map[backup.ID]promisedTag{}
 	for _, hold := range register {
 		id := backup.IDOf(hold)
+		if s.lapsed[id] {
+			continue
+		}
 		tag, known := before[id]
 		if !known {
 			tag = s.promise(hold)
