@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"math"
 
 	"google.golang.org/grpc"
 
@@ -18,6 +19,8 @@ type Snapshot struct {
 	Runs []*tampv1.Run
 	// Backup is the id of the backup that the snapshot is of, if it was asked for one.
 	Backup string
+	// At is the time that it is of, if it was asked for a past one.
+	At string
 	// Sequences are the producers', if they were asked for.
 	Sequences []*tampv1.Sequence
 
@@ -32,17 +35,16 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 	if request.GetSince() != "" {
 		return nil, &RefusedError{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: "a snapshot is of a whole version, so its request takes no since"}
 	}
-	if request.GetBackup() != "" {
-		listing, err := c.List(ctx, request)
+	for {
+		asked, err := c.pinFor(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		open, end := context.WithCancel(c.ctx)
-		return snapshotOf(open, listing, end), nil
-	}
-	for {
+		if asked == nil {
+			return c.snapshotUnpinned(ctx, request)
+		}
 		pin := &Lease{}
-		if err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: request.GetTable()}}}, pin); err != nil {
+		if err := c.acquire(ctx, &tampv1.Call{Request: &tampv1.Call_Pin{Pin: asked}}, pin); err != nil {
 			return nil, err
 		}
 		listing, err := c.List(ctx, request)
@@ -57,8 +59,33 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 	}
 }
 
+// pinFor returns nil for a snapshot that needs no pin.
+func (c *Client) pinFor(ctx context.Context, request *tampv1.ListFilesRequest) (*tampv1.PinRequest, error) {
+	if request.GetBackup() != "" {
+		return nil, nil
+	}
+	if request.GetAt() == "" {
+		return &tampv1.PinRequest{Table: request.GetTable()}, nil
+	}
+	// The name may be another table's by now, or none's. A listing of next to no cells says which had it.
+	then, err := c.List(ctx, &tampv1.ListFilesRequest{Table: request.GetTable(), At: request.GetAt(), Unfinished: request.GetUnfinished(), MinWindow: new(int64(math.MaxInt64))})
+	if err != nil || then.GetTable().GetFiles() == 0 {
+		return nil, err
+	}
+	return &tampv1.PinRequest{Table: request.GetTable(), Id: then.GetTable().GetId()}, nil
+}
+
+func (c *Client) snapshotUnpinned(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
+	listing, err := c.List(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	open, end := context.WithCancel(c.ctx)
+	return snapshotOf(open, listing, end), nil
+}
+
 func snapshotOf(open context.Context, l *tampv1.Listing, end func()) *Snapshot {
-	return &Snapshot{Table: l.GetTable(), Runs: l.GetRuns(), Backup: l.GetBackup(), Sequences: l.GetSequences(), ctx: open, close: end}
+	return &Snapshot{Table: l.GetTable(), Runs: l.GetRuns(), Backup: l.GetBackup(), At: l.GetAt(), Sequences: l.GetSequences(), ctx: open, close: end}
 }
 
 // Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.

@@ -18,8 +18,8 @@ func (f *filterFlags) encodeKeys(ctx context.Context, conn *connection, name str
 	}
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
-	// A backup may have a table that is gone, so the spec comes from a listing, of next to no cells.
-	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Backup: f.Backup, MinWindow: new(int64(math.MaxInt64))})
+	// A past state may have a table that is gone, so the spec comes from a listing, of next to no cells.
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Backup: f.Backup, At: f.At, MinWindow: new(int64(math.MaxInt64))})
 	table := listing.GetTable()
 	if err != nil || table.GetSpec().GetFormat() != parquet.Name {
 		return err

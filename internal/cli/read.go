@@ -21,7 +21,8 @@ import (
 
 type filterFlags struct {
 	cellFlags
-	Backup string `placeholder:"ID" commandLineOnly:"" help:"The table as this backup has it: an id, or \"latest\"."`
+	Backup string `placeholder:"ID" xor:"past" commandLineOnly:"" help:"The table as this backup has it: an id, or \"latest\"."`
+	At     string `placeholder:"TIME" xor:"past" commandLineOnly:"" help:"The table as it was at this time, within the delete delay, such as 2026-01-02T15:04:05Z."`
 	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key. In a Parquet table, a key is a value of the first sort column."`
 	MinKey string `placeholder:"KEY" anyBytes:"" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
 	MaxKey string `placeholder:"KEY" anyBytes:"" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
@@ -39,6 +40,7 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 	return &tampv1.ListFilesRequest{
 		Table:     table,
 		Backup:    f.Backup,
+		At:        f.At,
 		Partition: cells.Partition,
 		MinWindow: cells.MinWindow,
 		MaxWindow: cells.MaxWindow,

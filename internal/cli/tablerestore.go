@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +23,7 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// A restore keeps no state of its own. It is a producer, whose name says which backup and table it copies, and whose
+// A restore keeps no state of its own. It is a producer, whose name says which backup or time, and which table, it copies, and whose
 // sequence counts the batches that are committed. So it can be killed anywhere, and two can even run at once.
 const restorerPrefix = "restore "
 
@@ -36,8 +38,9 @@ const (
 )
 
 type tableRestoreCmd struct {
-	Table  string `arg:"" help:"The table's name in the backup."`
-	Backup string `placeholder:"ID" required:"" commandLineOnly:"" help:"An id, or \"latest\"."`
+	Table  string `arg:"" help:"The name that the table had."`
+	Backup string `placeholder:"ID" xor:"past" commandLineOnly:"" help:"Copy it as this backup has it: an id, or \"latest\"."`
+	At     string `placeholder:"TIME" xor:"past" commandLineOnly:"" help:"Copy it as it was at this time, within the delete delay, such as 2026-01-02T15:04:05Z."`
 	As     string `placeholder:"NAME" commandLineOnly:"" help:"The new table's name, which must be free. Default: the same."`
 	Cancel bool   `commandLineOnly:"" help:"Give up an unfinished restore: drop what it has made, and let the backup expire."`
 	connectFlags
@@ -51,19 +54,27 @@ func (*tableRestoreCmd) Help() string {
 type tableRestore struct {
 	conn  *connection
 	vault backups
-	from  backup.Info
+	// It copies from a backup, unless at is set.
+	from backup.Info
+	at   time.Time
 	// name and table are the new table's. table is nil until that exists.
 	name  string
 	table *tampv1.Table
 }
 
 func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
+	at, err := backup.ParseTime(c.At)
+	if c.Backup == "" && c.At == "" {
+		return usagef("say which of the table's states to copy, with --backup or --at")
+	} else if c.At != "" && err != nil {
+		return usageError{err}
+	}
 	return c.stream(ctx, func(conn *connection) error {
 		vault, err := vaultFlags{}.openBeside(conn)
 		if err != nil {
 			return err
 		}
-		r := &tableRestore{conn: conn, vault: vault, name: cmp.Or(c.As, c.Table)}
+		r := &tableRestore{conn: conn, vault: vault, at: at, name: cmp.Or(c.As, c.Table)}
 		defer vault.Close()
 		if err := needAdmin(vault.caller); err != nil {
 			return err
@@ -74,9 +85,16 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 		if c.Cancel {
 			return r.cancel(ctx, out)
 		}
-		image, err := vault.LoadTable(ctx, r.from, c.Table)
+		if !at.IsZero() {
+			pin, err := r.pin(ctx, c.Table)
+			if err != nil {
+				return fmt.Errorf("nothing was changed: %w", err)
+			}
+			defer pin.Close()
+		}
+		image, err := r.load(ctx, c.Table)
 		if err == nil && (image.Info().GetImporting() || image.Spec().GetRestoring() != "") {
-			err = errors.New("the backup was made while the table was still being filled; use a later one")
+			err = errors.New("the table was still being filled then; use a later backup or time")
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
@@ -96,15 +114,51 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 		return err
 	}
-	if words := strings.Fields(r.table.GetSpec().GetRestoring()); len(words) > 1 && backupName == "latest" {
+	if !r.at.IsZero() {
+		return nil
+	}
+	if words := strings.Fields(r.table.GetSpec().GetRestoring()); len(words) > 1 && backupName == "latest" && isBackupID(words[1]) {
 		backupName = words[1]
 	}
 	r.from, err = r.vault.find(ctx, backupName)
 	return err
 }
 
+func isBackupID(text string) bool {
+	_, err := backup.ParseID(text)
+	return err == nil
+}
+
+// source names the state that is copied, in one word.
+func (r *tableRestore) source() string {
+	if r.at.IsZero() {
+		return r.from.ID.String()
+	}
+	return backup.ShowTime(r.at)
+}
+
+// pin keeps the files that a table had at a time, and is refused if any is condemned.
+func (r *tableRestore) pin(ctx context.Context, table string) (*client.Snapshot, error) {
+	ctx, cancel := r.conn.bound(ctx)
+	defer cancel()
+	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, MinWindow: new(int64(math.MaxInt64))})
+}
+
+func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, error) {
+	if r.at.IsZero() {
+		past, err := r.vault.LoadTable(ctx, r.from, table)
+		return past.Image, err
+	}
+	held, err := r.vault.Register(ctx)
+	if err != nil {
+		return nil, err
+	}
+	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.node.GetGenesis().GetShards(), table, r.at)
+	return past.Image, err
+}
+
 func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Image) error {
-	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.from.ID, image.ID())
+	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.source(), image.ID())
 	batches, split := batchesOf(image, r.conn.node.GetSettings().GetRoot())
 	if split {
 		producer += " split" // Its sequences are not those of a restore that keeps every run whole.
@@ -125,8 +179,10 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 			return r.nameTaken()
 		}
 	}
-	if err := r.use(ctx, &tampv1.KeepBackupRequest{Id: r.from.ID.String()}); err != nil {
-		return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
+	if r.at.IsZero() {
+		if err := r.use(ctx, &tampv1.KeepBackupRequest{Id: r.source()}); err != nil {
+			return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
+		}
 	}
 	var err error
 	if committed == 0 {
@@ -220,9 +276,9 @@ func isRestorer(s *tampv1.Sequence) bool {
 	if len(words) < 3 || !strings.HasPrefix(s.Producer, restorerPrefix) {
 		return false
 	}
-	_, notID := backup.ParseID(words[1])
+	_, notTime := backup.ParseTime(words[1])
 	_, notTable := strconv.ParseUint(words[2], 10, 64)
-	return notID == nil && notTable == nil
+	return (isBackupID(words[1]) || notTime == nil) && notTable == nil
 }
 
 func producersOf(image *catalog.Image) []*tampv1.Sequence {
@@ -339,8 +395,8 @@ func (r *tableRestore) release(ctx context.Context) error {
 }
 
 func (r *tableRestore) cancel(ctx context.Context, out *console) error {
-	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.from.ID.String()) {
-		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.from.ID)
+	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.source()+" ") {
+		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.source())
 	}
 	if r.table != nil {
 		ctx, cancel := r.conn.bound(ctx)
@@ -358,9 +414,12 @@ func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 }
 
 func (r *tableRestore) report(out *console, image *catalog.Image) error {
-	was := image.Info()
-	fmt.Fprintf(out.stdout, "Table %s has the %s in %s that %s had in backup %s.\n",
-		printable(r.name), plural(was.Rows, "row"), plural(was.Files, "file"), printable(was.Spec.Name), r.from.ID)
+	was, when := image.Info(), "at"
+	if r.at.IsZero() {
+		when = "in backup"
+	}
+	fmt.Fprintf(out.stdout, "Table %s has the %s in %s that %s had %s %s.\n",
+		printable(r.name), plural(was.Rows, "row"), plural(was.Files, "file"), printable(was.Spec.Name), when, r.source())
 	fmt.Fprintln(out.stdout, `Its merging is paused until "tamp resume".`)
 	if was.Retention != nil {
 		fmt.Fprintf(out.stdout, "It had a retention of %v, which is off. To drop what has expired, use \"tamp table retain\".\n", period(was.Retention.Seconds))

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"math"
-
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
@@ -59,9 +57,9 @@ type dueness struct {
 }
 
 func (c *Catalog) dueOf(t *Table) dueness {
-	due := dueness{c.dueBeforeMs(), math.MaxUint64}
+	due := dueness{c.dueBeforeMs(), c.oldestReprieve(t)}
 	if pin, ok := t.pins.Min(); ok {
-		due.oldestPin = pin
+		due.oldestPin = min(due.oldestPin, pin)
 	}
 	return due
 }

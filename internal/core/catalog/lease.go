@@ -53,6 +53,9 @@ func init() {
 		gate:  (*Catalog).RefuseRead,
 		check: rules.CheckNamed[*tampv1.PinRequest], table: (*tampv1.PinRequest).GetTable, frequent: true,
 		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.PinRequest) *wire.Outcome {
+			if req.GetId() != 0 {
+				return c.pinByID(cmd.GetOwner(), req.GetTable(), TableID(req.GetId()))
+			}
 			return c.leaseTable(cmd.GetOwner(), req.GetTable(), wire.LeaseKind_LEASE_KIND_PIN)
 		},
 	})

@@ -36,8 +36,8 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		*tampv1.AlterTableRequest, *tampv1.DropTableRequest, *tampv1.CancelJobRequest, *tampv1.SubmitJobRequest:
 		return c.refuseTable(r.(interface{ GetTable() string }).GetTable())
 	case *tampv1.ListFilesRequest:
-		if r.Backup != "" {
-			return c.refuseScope("reading a backup needs one that has no such limit")
+		if r.Backup != "" || r.At != "" {
+			return c.refuseScope("reading a backup or a past time needs one that has no such limit")
 		}
 		return c.refuseTable(r.Table)
 	case *tampv1.CreateTableRequest:

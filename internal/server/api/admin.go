@@ -116,6 +116,9 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 	if err := takeover.CheckGenesis(req.GetGenesis()); err != nil {
 		return nil, statusOfProcedure(ctx, err)
 	}
+	if err := s.checkContract(ctx, req.GetGenesis().GetSettings()); err != nil {
+		return nil, err
+	}
 	if err := s.node.Init(req.Genesis, req.Id); err != nil {
 		return nil, statusOfFault(err)
 	}

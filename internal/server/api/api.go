@@ -50,7 +50,7 @@ type Service struct {
 	leads        leadsHint
 	longListings listingShares
 	decoded      intake.Budget
-	backups      backupCache
+	pasts        pastCache
 	watch        watch
 	// originals is the last list of credentials that shard 0 gave.
 	originals atomic.Pointer[tampv1.CredentialList]

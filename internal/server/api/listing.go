@@ -26,8 +26,8 @@ const (
 // ListFiles implements tampv1.TampServer.
 func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
 	ctx := stream.Context()
-	if req.Backup != "" {
-		return s.listBackup(req, stream)
+	if req.Backup != "" || req.At != "" {
+		return s.listPast(req, stream)
 	}
 	return read[tampv1.Listing]{
 		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,

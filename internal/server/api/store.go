@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -43,6 +45,23 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 		return now, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: "+err.Error())
 	}
 	return now, statusOfFault(err)
+}
+
+// checkContract refuses a new cluster a store that gives wrong answers. One that gives none passes, since a cluster starts without its store.
+func (s *Service) checkContract(ctx context.Context, settings *tampv1.Settings) error {
+	if settings.GetStore().GetEndpoint() == "" || s.node.Genesis() != nil {
+		return nil
+	}
+	store, err := s.OpenStore(settings.GetStore())
+	if err != nil {
+		return badRequest(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
+	defer cancel()
+	if err := chain.CheckContract(ctx, chores.Machine{}, store, cmp.Or(settings.GetRoot(), "tamp")); errors.Is(err, chain.ErrContract) {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
+	}
+	return nil
 }
 
 // FindObject implements tampv1.TampServer.

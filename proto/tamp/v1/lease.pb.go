@@ -657,8 +657,10 @@ func (x *TakeBlockRequest) GetCount() uint32 {
 
 // A pin keeps every file of the listings that are asked for after its grant.
 type PinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, it is this table of that name, which may have been dropped. That is for a listing of a past time.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *PinRequest) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *PinRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // One free slot.
@@ -1474,10 +1483,11 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\">\n" +
 	"\x10TakeBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\"\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xbf\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xbf\x01\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +

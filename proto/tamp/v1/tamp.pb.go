@@ -571,7 +571,10 @@ type ListFilesRequest struct {
 	// The files stay until the backup expires, and then for the delete delay.
 	Backup string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Also list a table that is still being restored or imported.
-	Unfinished    bool `protobuf:"varint,121,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,121,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// List the table as it was at this time, by the store's clock, such as 2026-01-02T15:04:05Z. The table need not exist now,
+	// and it cannot be followed. It is refused if any of its files is past the delete delay. They then stay as any listing's do.
+	At            string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +693,13 @@ func (x *ListFilesRequest) GetUnfinished() bool {
 	return false
 }
 
+func (x *ListFilesRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -709,8 +719,10 @@ type Listing struct {
 	DeleteDelayMs uint64 `protobuf:"varint,90,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
 	// In the first part of a backup's listing: the backup's id.
 	Backup string `protobuf:"bytes,120,opt,name=backup,proto3" json:"backup,omitempty"`
-	// In the first part, for a follower or a backup: the store that the files are in.
-	Store         *Store `protobuf:"bytes,121,opt,name=store,proto3" json:"store,omitempty"`
+	// In the first part, for a follower, a backup or a past time: the store that the files are in.
+	Store *Store `protobuf:"bytes,121,opt,name=store,proto3" json:"store,omitempty"`
+	// In the first part of the listing of a past time: that time, in UTC.
+	At            string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +818,13 @@ func (x *Listing) GetStore() *Store {
 		return x.Store
 	}
 	return nil
+}
+
+func (x *Listing) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
 }
 
 // The runs of one cell from one position to another, both included.
@@ -2363,7 +2382,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\fBatchRequest\x12#\n" +
 	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\":\n" +
 	"\rBatchResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xb0\x03\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xc0\x03\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2381,7 +2400,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06backup\x18x \x01(\tR\x06backup\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18y \x01(\bR\n" +
-	"unfinishedB\f\n" +
+	"unfinished\x12\x0e\n" +
+	"\x02at\x18z \x01(\tR\x02atB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -2389,7 +2409,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\xce\x02\n" +
+	"\b_max_key\"\xde\x02\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
@@ -2399,7 +2419,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12&\n" +
 	"\x0fdelete_delay_ms\x18Z \x01(\x04R\rdeleteDelayMs\x12\x16\n" +
 	"\x06backup\x18x \x01(\tR\x06backup\x12$\n" +
-	"\x05store\x18y \x01(\v2\x0e.tamp.v1.StoreR\x05store\"f\n" +
+	"\x05store\x18y \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x0e\n" +
+	"\x02at\x18z \x01(\tR\x02at\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A listing of a past state is promised what any other is: its files stay for the delete delay, and for as long as
+// any pin from before it. Many of them are garbage by then. So the shard first logs a reprieve, which holds the table's
+// garbage as a pin taken in that state would have, and the listing is then refused if any file had been condemned already.
+
+// A shard has at most this many reprieves in force.
+const maxReprieves = 1024
+
+var reprieves = registerRecord[wire.Reprieves]("reprieves", nil)
+
+func init() {
+	register[*wire.Command_Reprieve]((*wire.Command).GetReprieve, command[*wire.Reprieve]{
+		check: unchecked[*wire.Reprieve], tableID: (*wire.Reprieve).GetTable, gate: (*Catalog).RefuseRead, apply: (*Catalog).reprieve,
+	})
+}
+
+func (c *Catalog) reprieve(req *wire.Reprieve) *wire.Outcome {
+	if c.tables.Get(TableID(req.GetTable())) == nil {
+		return &wire.Outcome{} // It has nothing left to keep.
+	}
+	// One that has ended goes, and so does one that the new one includes.
+	list := slices.DeleteFunc(slices.Clone(reprieves.get(c).GetList()), func(r *wire.Reprieve) bool {
+		t := c.tables.Get(TableID(r.Table))
+		return t == nil || !c.inForce(t, r) || r.Table == req.GetTable() && r.From >= req.GetFrom()
+	})
+	if len(list) >= maxReprieves {
+		return wire.Throttle(rules.MaxWaitMs, "%d past states have been listed within the delete delay, which is a shard's limit", maxReprieves)
+	}
+	i, _ := findReprieves(list, TableID(req.GetTable())+1)
+	added := &wire.Reprieve{Table: req.GetTable(), From: req.GetFrom(), TimeMs: c.timeMs, Stamp: c.lastCounter}
+	reprieves.set(c, &wire.Reprieves{List: slices.Insert(list, i, added)})
+	c.lastRemovalMs = c.timeMs // Shard time must go on until it ends.
+	return &wire.Outcome{}
+}
+
+func findReprieves(list []*wire.Reprieve, table TableID) (int, bool) {
+	return slices.BinarySearchFunc(list, table, func(r *wire.Reprieve, table TableID) int { return cmp.Compare(TableID(r.Table), table) })
+}
+
+func (c *Catalog) inForce(t *Table, r *wire.Reprieve) bool {
+	pin, pinned := t.pins.Min()
+	return r.TimeMs > c.dueBeforeMs() || pinned && pin <= r.Stamp
+}
+
+// oldestReprieve returns the lowest token from which a table's garbage is reprieved, or math.MaxUint64.
+func (c *Catalog) oldestReprieve(t *Table) uint64 {
+	list := reprieves.get(c).GetList()
+	for i, _ := findReprieves(list, t.table); i < len(list) && TableID(list[i].Table) == t.table; i++ {
+		if c.inForce(t, list[i]) {
+			return list[i].From
+		}
+	}
+	return math.MaxUint64
+}
+
+// pinByID pins a table that may have been dropped, for a listing of its past.
+func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
+	t := c.tables.Get(id)
+	if t == nil || t.spec.GetName() != name || t.forgetMs != 0 {
+		return noTable(name)
+	}
+	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_PIN, table: t, owner: owner})
+}
+
+// CondemnedOf returns a live file of a table's past that its present has given up, or "". The present is nil if the table is forgotten.
+func CondemnedOf(past, present *Image) string {
+	lacking := map[string]bool{}
+	for f := range past.LiveFiles {
+		lacking[f.GetPath()] = true
+	}
+	if present != nil {
+		for path := range present.Uncondemned {
+			delete(lacking, path)
+		}
+	}
+	for f := range past.LiveFiles {
+		if lacking[f.GetPath()] {
+			return f.GetPath()
+		}
+	}
+	return ""
+}
