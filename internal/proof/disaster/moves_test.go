@@ -326,6 +326,8 @@ func TestAnImageFromBeforeAMoveDoesNotServeFromTheOldStore(t *testing.T) {
 				r.store.down.Store(false)
 				r.awaitNote(r.store)
 			} else {
+				r.tamp("backup", "create")
+				other.put(r.store.contents("tamp/"))
 				r.tamp(other.move()...)
 			}
 			r.write("t", 2, 2)

@@ -239,6 +239,7 @@ func TestMembersThatReturnAfterAnOverrideDeleteNoneOfItsFiles(t *testing.T) {
 	r.awaitPhase(chainstate.Lost)
 	time.Sleep(aWhile)
 	r.store.wantFiles(files)
+	r.Workers[0].Kill()
 	r.takeDisks()
 	r.boot(overridden)
 	r.tamp("resume", "--all", "--deleting")

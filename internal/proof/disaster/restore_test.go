@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -193,10 +194,15 @@ func (r *rig) awaitLinks(n int) {
 	}
 }
 
-func (r *rig) unknownAmong(paths []string) []string {
-	found, err := servertest.Dial(r.t, r.addresses[0]).FindUnknown(r.ctx, &tampv1.FindUnknownRequest{Paths: paths})
-	must(r.t, err)
-	return found.GetPaths()
+func (r *rig) unknownAmong(paths []string) (unknown []string) {
+	node := servertest.Dial(r.t, r.addresses[0])
+	for _, path := range paths {
+		name, _ := rules.ParsePath("tamp", path)
+		found, err := node.FindUnknown(r.ctx, &tampv1.FindUnknownRequest{TableId: uint64(name.Table), Paths: []string{path}})
+		must(r.t, err)
+		unknown = append(unknown, found.GetPaths()...)
+	}
+	return unknown
 }
 
 func TestARestoreLosesOnlyWhatNeverReachedTheStoreAndKeepsItsUploads(t *testing.T) {
@@ -500,15 +506,17 @@ func TestALargeRestoreOutlastsItsLeader(t *testing.T) {
 	r := start(t, threeNodes)
 	const windows = 20_000
 	r.tamp("table", "create", "t", "--format", "f")
-	ingest, err := r.Client.BeginIngest(r.ctx, "t")
-	must(t, err)
-	var runs []*tampv1.Run
-	for window := range int64(windows) {
-		key := fmt.Appendf(nil, "%048d", window)
-		runs = append(runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: ingest.Path(fmt.Sprint(window)), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key}}})
+	for first := int64(0); first < windows; first += windows / 2 {
+		ingest, err := r.Client.BeginIngest(r.ctx, "t")
+		must(t, err)
+		var runs []*tampv1.Run
+		for window := first; window < first+windows/2; window++ {
+			key := fmt.Appendf(nil, "%048d", window)
+			runs = append(runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: ingest.Path(fmt.Sprint(window)), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key}}})
+		}
+		_, err = ingest.Commit(r.ctx, runs...)
+		must(t, err)
 	}
-	_, err = ingest.Commit(r.ctx, runs...)
-	must(t, err)
 	r.awaitShipped()
 	r.takeDisks()
 	r.boot(nil)

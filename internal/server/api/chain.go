@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Log implements chores.Logger. No client can make this call.
@@ -33,7 +34,9 @@ func (s *Service) promise(ctx context.Context, shard uint32, what string) error 
 	// The context of callers who revoke their own credential ends early.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
 	defer cancel()
-	if err := s.Settle(ctx, shard); err != nil {
+	if err := s.Settle(ctx, shard); status.Code(err) == codes.FailedPrecondition { // No repeat would help.
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, what+" holds only in this cluster, because "+status.Convert(err).Message())
+	} else if err != nil {
 		return status.Errorf(codes.Unavailable, "%s holds, but a takeover could undo it until the store has it; repeat it until it succeeds: %v", what, err)
 	}
 	return nil
