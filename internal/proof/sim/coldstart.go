@@ -13,7 +13,7 @@ const epochSlack = 5 * time.Second
 // have had its cause: the machine of each seat has lost its power or its disk since the last.
 func (h *host) inspectEpoch(number uint64) {
 	g := h.group
-	if number <= g.epoch {
+	if number <= g.epoch || h.status.Applied < g.adoptedThrough {
 		return
 	}
 	g.epoch = number

@@ -46,10 +46,19 @@ func (s *store) copyToMirror(path string) {
 	}
 	if o := s.objects[path]; o != nil {
 		m.to.objects[path], m.to.had[path] = o, true
-	} else if shard, _, found := s.shardOfChainObject(path); found && m.withChain && len(m.to.written) == 0 {
+	} else if shard, _, found := s.shardOfChainObject(path); found && m.withChain && !m.to.isInUse(shard) {
 		m.to.own[path] = s.own[path]
 		m.to.reviewChain(shard)
 	}
+}
+
+func (s *store) isInUse(shard uint32) bool {
+	for l := range s.written {
+		if l != nil && l.shard == shard {
+			return true
+		}
+	}
+	return false
 }
 
 // lacksFiles reports whether a store may lack a needed file through no fault of Tamp's.

@@ -296,11 +296,11 @@ func (s *story) finish() {
 	}
 	w.heal()
 	w.judge()
-	for _, in := range s.stores {
-		if in.mirror != nil {
-			in.startMirror(&mirror{to: in.mirror.to})
-		}
+	// A move may have stopped half way, so the operator finishes copying the bucket.
+	for _, in := range s.stores[:len(s.stores)/2*2] {
+		in.startMirror(&mirror{to: s.otherStore(in), withChain: true})
 	}
+	w.followStatus()
 	w.await(recoverWithin, w.unrecovered)
 	for _, in := range s.stores {
 		in.mirror = nil
@@ -334,7 +334,18 @@ func (s *story) chooseSurvivor() *world {
 	return pick(s.world, s.alive()...)
 }
 
-// unrecovered has the operator take the next step, and names what is still amiss.
+// followStatus has the operator do what status advises, from now on.
+func (w *world) followStatus() {
+	w.after(200*ms, w.followStatus)
+	for _, g := range w.groups {
+		h, req := w.leaderOf(g), &tampv1.TakeoverRequest{}
+		if h != nil && !w.task.underWay() && (w.heed(req, w.store, takeover.Refusal(h.shard.Status().GetChain().GetTrouble())) || w.needsTakeover()) {
+			w.takeOver(req)
+		}
+	}
+}
+
+// unrecovered names what keeps a history from having its store.
 func (w *world) unrecovered() string {
 	for _, in := range w.stores {
 		if in.inFlight > 0 {
@@ -349,9 +360,6 @@ func (w *world) unrecovered() string {
 		status, head := h.shard.Status().GetChain(), w.store.heads[g.id]
 		if status.GetPhase() == chainstate.Open && head != nil && head.by == w && head.name == status.GetSettledLink() && status.GetTrouble() == "" {
 			continue
-		}
-		if req := (&tampv1.TakeoverRequest{}); !w.task.underWay() && (w.heed(req, w.store, takeover.Refusal(status.GetTrouble())) || w.needsTakeover()) {
-			w.takeOver(req)
 		}
 		return fmt.Sprintf("%v is not recovered: %v", h, status)
 	}

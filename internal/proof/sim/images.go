@@ -14,12 +14,14 @@ type image struct {
 	of    *world
 	at    time.Duration
 	disks [][]*disk
+	// waiting says that it was taken while its history waited for an override.
+	waiting bool
 	// events are those of the history until then, with the calls that were in flight. They are nil if it is not judged.
 	events []*check.Event
 }
 
 func (w *world) takeImage() *image {
-	im := &image{of: w, at: w.now}
+	im := &image{of: w, at: w.now, waiting: w.overriding}
 	for _, n := range w.nodes {
 		im.disks = append(im.disks, cloneDisks(n.disks))
 	}
@@ -71,6 +73,9 @@ func (im *image) start() *world {
 			w.record(e)
 		}
 		w.excuseDelays()
+	}
+	if im.waiting {
+		w.overrideAll()
 	}
 	return w
 }

@@ -30,6 +30,8 @@ type group struct {
 	slowSince time.Duration
 	// closedAt is when a leader last took no writes for the phase of its chain, and closedSince when that began, or 0.
 	closedAt, closedSince time.Duration
+	// adoptedThrough is the index by which it last took a state from a store.
+	adoptedThrough uint64
 	// opened is set once a leader's chain has been open.
 	opened bool
 	// epoch is the latest that a replica has begun, and epochAt when.

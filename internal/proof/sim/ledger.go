@@ -193,7 +193,7 @@ func (u *universe) includes(l, earlier *link) bool {
 func (u *universe) noteSettled(l *link) {
 	for _, s := range u.stores {
 		before := s.settled[l.shard]
-		if !s.written[l] || before != nil && before.name >= l.name {
+		if !s.written[l] || before != nil && before.name >= l.name || s.rolledBackAt != 0 && !s.isWhole(l) {
 			continue
 		}
 		u.reach("checked: settled links")

@@ -54,7 +54,7 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
 	case !refused:
 		return false
-	case advises("--allow-missing") && !req.GetAllowMissing() && at.lacksFiles():
+	case advises("--allow-missing") && !req.GetAllowMissing() && (at.lacksFiles() || at.rolledBackAt != 0 || len(w.stores) > 1):
 		w.reach("files given up")
 		req.AllowMissing, at.incomplete = true, true
 	case advises("--moved-to") && req.GetMovedTo() == "" && w.followSeal(req, at):
@@ -102,7 +102,7 @@ func (w *world) takeOver(req *tampv1.TakeoverRequest) {
 
 // overrideAll keeps telling the members that wait to go on with the disks that have replied.
 func (w *world) overrideAll() {
-	w.takenOver = true
+	w.takenOver, w.overriding = true, true
 	w.after(w.between(300*ms, time.Second), func() {
 		waiting := false
 		for _, n := range w.nodes {
@@ -120,7 +120,7 @@ func (w *world) overrideAll() {
 				}
 			}
 		}
-		if waiting {
+		if w.overriding = waiting; waiting {
 			w.overrideAll()
 		} else if !w.task.underWay() {
 			w.takeOver(&tampv1.TakeoverRequest{})

@@ -46,6 +46,10 @@ func (w *world) describe() string {
 		for _, h := range w.hostsOf(g) {
 			text = fmt.Appendf(text, "\n  %v %+v", h, h.status)
 		}
+		if h := w.leaderOf(g); h != nil {
+			c, status := h.shard.Catalog(), h.shard.Status()
+			text = fmt.Appendf(text, "\n  shard %d: %v; %d held files; %v; %v", g.id, status.GetChain(), status.GetHeldFiles(), c.Recovery(), c.Settings())
+		}
 	}
 	return string(text)
 }

@@ -41,6 +41,11 @@ func (h *host) inspectChain() {
 	if h.chain = state; state == before {
 		return
 	}
+	// An adopted state brings its own count of epochs.
+	if adoptions := h.shard.Catalog().Adoptions(); adoptions != h.adoptions {
+		h.adoptions = adoptions
+		h.noteAdoption()
+	}
 	h.inspectEpoch(state.GetEpoch().GetNumber())
 	folder := h.chainFolder(h.group.id)
 	if state.LastNamed() != before.LastNamed() && h.lastEntryNames(state.LastNamed()) {
@@ -68,11 +73,15 @@ func (h *host) inspectChain() {
 		}
 		h.group.opened = h.group.opened || state.Phase() == chainstate.Open
 		h.opened = !slices.ContainsFunc(h.groups, func(g *group) bool { return !g.opened })
-		if c.Adoptions() != h.adoptions {
-			h.adoptedAt = h.now
-		}
 	}
-	h.adoptions = h.shard.Catalog().Adoptions()
+}
+
+// noteAdoption follows the swap of a replica's state for a store's. Each replica comes to it in its own time.
+func (h *host) noteAdoption() {
+	if g := h.group; h.status.Applied > g.adoptedThrough && h.leads() {
+		g.adoptedThrough, g.epoch, h.adoptedAt = h.status.Applied, 0, h.now
+		h.loans = slices.DeleteFunc(h.loans, func(l loan) bool { return l.shard == g.id })
+	}
 }
 
 // inspectClosure records the time from an override until its takeover is settled, in which a shard takes no write.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -27,7 +28,10 @@ func (s *steward) rest() {
 	s.after(s.between(0, 400*ms), func() {
 		s.rest()
 		switch spec := s.anyTable(); {
-		case s.task.underWay() || s.peek(spec) == nil || s.peek(spec).RefuseWrite() != nil:
+		case s.task.underWay():
+		case s.settingsNeedTending():
+			s.task = s.operate("copying the settings", s.copySettings)
+		case s.peek(spec) == nil || s.peek(spec).RefuseWrite() != nil:
 		case s.untended() != nil:
 			s.tend(s.untended())
 		case !s.weather.healed && s.oneIn(15):
@@ -36,6 +40,29 @@ func (s *steward) rest() {
 			s.task = s.operate("a revocation", s.revoke)
 		}
 	})
+}
+
+// settingsNeedTending reports whether a move that has stopped has left its fence up, or a shard without its change.
+func (s *steward) settingsNeedTending() bool {
+	first := s.leaderOf(s.groups[catalog.ClusterShard])
+	return first != nil && !s.world.task.underWay() && s.oneIn(2) && slices.ContainsFunc(s.groups, func(g *group) bool {
+		h := s.leaderOf(g)
+		return h != nil && (h.shard.Catalog().Fenced() || h.shard.Catalog().Cluster().GetVersion() < first.shard.Catalog().Cluster().GetVersion())
+	})
+}
+
+// copySettings stands in for the server's chore of that name.
+func (s *steward) copySettings(ctx context.Context, a agent) error {
+	now, err := a.Log(ctx, catalog.ClusterShard, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{}}})
+	if settings := now.GetCluster().GetSettings(); err == nil && cluster.Fenced(settings) {
+		return a.procedures().LowerFence(ctx, settings.GetStoreFence())
+	}
+	for _, g := range s.groups {
+		if err == nil {
+			_, err = a.Log(ctx, g.id, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: now.GetCluster()}})
+		}
+	}
+	return err
 }
 
 // untended returns a table that is absent or paused, or that for good lacks a file once the faults have ended.

@@ -159,7 +159,8 @@ func (w *world) noteExported(id backup.ID, in *store, asked time.Duration) {
 // A loan is the settled rows that a shard had when it began an epoch. It may be a rehearsal, so even if it drops them it
 // must keep them, until its epoch's backup can have expired or been deleted.
 type loan struct {
-	rows map[uint64]int
+	shard uint32
+	rows  map[uint64]int
 	// begun is how many backups there had been.
 	begun int
 }
@@ -171,7 +172,7 @@ func (h *host) takeLoan() {
 	}
 	rows := h.rowsOf(h.stateAt(l).live)
 	maps.DeleteFunc(rows, func(value uint64, _ int) bool { return h.owed[value] == nil || h.mayBeGone(h.owed[value]) })
-	h.loans = append(h.loans, loan{rows, len(h.begun)})
+	h.loans = append(h.loans, loan{h.group.id, rows, len(h.begun)})
 }
 
 func (w *world) endLoans() { w.loans = nil }
