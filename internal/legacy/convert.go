@@ -2,6 +2,7 @@ package legacy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/legacy/api"
 	"github.com/quarrystone/tamp/internal/legacy/level2"
 	old "github.com/quarrystone/tamp/internal/legacy/level2/wire"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -20,7 +22,8 @@ import (
 // Messages are carried over by their fields' numbers, and what the live ones lack is left behind.
 // TestEveryOldFieldIsCarriedOrLeftOnPurpose watches over that. Packed runs and garbage are copied as they are.
 func convert(c *level2.Catalog) (*catalog.Catalog, error) {
-	level, untouched := c.Level(), c.Untouched()
+	level, untouched, forgetful := c.Level(), c.Untouched(), c.LostHistory()
+	migrates := !untouched && c.Settings().GetStore().GetEndpoint() != ""
 	if !untouched {
 		c.Finish()
 	}
@@ -29,21 +32,18 @@ func convert(c *level2.Catalog) (*catalog.Catalog, error) {
 		return nil, err
 	}
 	r := &rewriter{from: saved.Bytes()[1:], to: append(make([]byte, 0, saved.Len()+1<<10), catalog.SnapshotVersion)}
-	header, inheritance := &old.CatalogHeader{}, &old.Inheritance{}
-	r.rewriteHeader(header, untouched)
+	header := &old.CatalogHeader{}
+	r.rewriteHeader(header, migrates)
 	for range header.GetTables() {
-		if table := r.rewriteTable(); table.GetExported() {
-			inheritance.Exported = append(inheritance.Exported, table.GetId())
-		}
+		r.rewriteTable()
 	}
 	r.carryEach(header.GetJobs(), &wire.SavedJob{})
 	r.carryEach(header.GetLeases(), &wire.SavedLease{})
 	for range header.GetVerdictPages() + header.GetLedgerPages() {
 		r.put(r.next())
 	}
-	if !untouched {
-		inheritance.Header = inherited(header, level)
-		r.putPart("inheritance", &wire.Inheritance{Packed: r.marshal(inheritance)})
+	if migrates {
+		r.putPart("inheritance", &wire.Inheritance{Packed: r.marshal(inherited(header, level)), Forgetful: forgetful})
 	}
 	if header.GetPlacement() != nil {
 		r.putPart("placement", header.GetPlacement())
@@ -60,18 +60,15 @@ func convert(c *level2.Catalog) (*catalog.Catalog, error) {
 
 func inherited(h *old.CatalogHeader, level uint32) *old.CatalogHeader {
 	return &old.CatalogHeader{
-		Level: level, Shard: h.GetShard(), Incarnations: h.GetIncarnations(), Settings: h.GetSettings(), Credentials: h.GetCredentials(),
-		TimeMs: h.GetTimeMs(), LastCounter: h.GetLastCounter(), Starts: h.GetStarts(), Backups: h.GetBackups(), Stamps: h.GetStamps(),
+		Level: level, Incarnations: h.GetIncarnations(), LastCounter: h.GetLastCounter(), Stamps: h.GetStamps(),
+		Settings: &api.Settings{StoreAccepted: h.GetSettings().GetStoreAccepted()},
 	}
 }
 
-// Inherited returns what a shard knew of its store when it rose to level 3, or nil if it has nothing from before.
-func Inherited(c *catalog.Catalog) (*old.Inheritance, error) {
-	if c.Inheritance() == nil {
-		return nil, nil
-	}
-	inheritance := &old.Inheritance{}
-	return inheritance, inheritance.UnmarshalVT(c.Inheritance().GetPacked())
+// Inherited returns what a shard knew of its store when it rose to level 3: the fields of its header that inherited keeps.
+func Inherited(inheritance *wire.Inheritance) (*old.CatalogHeader, error) {
+	h := &old.CatalogHeader{}
+	return h, h.UnmarshalVT(inheritance.GetPacked())
 }
 
 // A rewriter reads the items of one snapshot, and writes those of another. It keeps its first error.
@@ -80,30 +77,42 @@ type rewriter struct {
 	err      error
 }
 
-func (r *rewriter) rewriteHeader(header *old.CatalogHeader, untouched bool) {
+func (r *rewriter) rewriteHeader(header *old.CatalogHeader, migrates bool) {
 	item, live := r.next(), &wire.CatalogHeader{}
 	r.fail(header.UnmarshalVT(item))
 	r.carry(item, live)
 	live.Level = wire.BaseLevel
-	if !untouched {
-		live.Chain = chainOf(header)
+	live.Chain, live.Backups = chainOf(header, migrates), tagsOf(live.GetBackups(), migrates)
+	if header.GetSettings().GetStoreAccepted() != 0 {
+		live.Settings.StoreMove = &tampv1.StoreMove{} // A writer may still have the address of another store.
 	}
 	r.put(r.marshal(live))
 }
 
 // chainOf returns a chain that has yet to begin. Its epoch is the one that the last cold start would have begun.
-func chainOf(h *old.CatalogHeader) *wire.Chain {
-	chain := &wire.Chain{}
+func chainOf(h *old.CatalogHeader, migrates bool) (chain *wire.Chain) {
 	if skipped := h.GetStarts().GetSkipped(); len(skipped) > 0 {
-		chain.Epoch = &wire.Epoch{FirstCounter: skipped[len(skipped)-1].GetLast() + 1}
+		chain = &wire.Chain{Epoch: &wire.Epoch{FirstCounter: skipped[len(skipped)-1].GetLast() + 1}}
 	}
-	if h.GetSettings().GetStore().GetEndpoint() != "" {
-		chain.Stage = tampv1.ChainPhase_CHAIN_PHASE_MIGRATING
+	if migrates {
+		chain = &wire.Chain{Epoch: chain.GetEpoch(), Stage: tampv1.ChainPhase_CHAIN_PHASE_MIGRATING}
 	}
 	return chain
 }
 
-func (r *rewriter) rewriteTable() *old.TableHeader {
+// tagsOf completes the holds of old backups, whose ids were their numbers.
+func tagsOf(b *wire.Backups, migrates bool) *wire.Backups {
+	b = cmp.Or(b, &wire.Backups{})
+	for _, h := range b.Holds {
+		h.Id, h.OldLayout = h.Number, true
+	}
+	if b.LastId = b.Last; migrates {
+		b.Last = max(b.Last, catalog.OldHoldsFrom)
+	}
+	return b
+}
+
+func (r *rewriter) rewriteTable() {
 	item, table, live := r.next(), &old.TableHeader{}, &wire.TableHeader{}
 	r.fail(table.UnmarshalVT(item))
 	r.carry(item, live)
@@ -120,7 +129,6 @@ func (r *rewriter) rewriteTable() *old.TableHeader {
 		r.copyPacked()
 	}
 	r.carryEach(table.GetKept(), &wire.KeptRuns{})
-	return table
 }
 
 // copyPacked copies items through an empty one.

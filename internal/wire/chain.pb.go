@@ -50,7 +50,9 @@ type Chain struct {
 	// The other shards that have lost. Rising.
 	LostShards []uint32 `protobuf:"varint,14,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	// The store has refused a link for lack of room.
-	Full          bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
+	// Why a migration waits for an operator. A change of stage ends that.
+	HeldUp        string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Chain) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Chain) GetHeldUp() string {
+	if x != nil {
+		return x.HeldUp
+	}
+	return ""
 }
 
 // An epoch begins at each cold start and takeover.
@@ -842,7 +851,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xd1\x03\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xea\x03\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -860,7 +869,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05rival\x18\r \x01(\v2\x0e.tamp.v1.RivalR\x05rival\x12\x1f\n" +
 	"\vlost_shards\x18\x0e \x03(\rR\n" +
 	"lostShards\x12\x12\n" +
-	"\x04full\x18\x0f \x01(\bR\x04full\"X\n" +
+	"\x04full\x18\x0f \x01(\bR\x04full\x12\x17\n" +
+	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"X\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +

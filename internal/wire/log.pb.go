@@ -116,6 +116,7 @@ type Command struct {
 	//	*Command_Backup
 	//	*Command_Divergence
 	//	*Command_Chain
+	//	*Command_Migration
 	//	*Command_Reprieve
 	//	*Command_PromiseDelay
 	//	*Command_CreateCredential
@@ -375,6 +376,15 @@ func (x *Command) GetChain() *ChainStep {
 	return nil
 }
 
+func (x *Command) GetMigration() *MigrationStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Migration); ok {
+			return x.Migration
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReprieve() *Reprieve {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Reprieve); ok {
@@ -613,6 +623,11 @@ type Command_Chain struct {
 	Chain *ChainStep `protobuf:"bytes,200,opt,name=chain,proto3,oneof"`
 }
 
+type Command_Migration struct {
+	// From the reader of an earlier release's records.
+	Migration *MigrationStep `protobuf:"bytes,180,opt,name=migration,proto3,oneof"`
+}
+
 type Command_Reprieve struct {
 	// From a node that is about to list a past state.
 	Reprieve *Reprieve `protobuf:"bytes,220,opt,name=reprieve,proto3,oneof"`
@@ -723,6 +738,8 @@ func (*Command_Backup) isCommand_Op() {}
 func (*Command_Divergence) isCommand_Op() {}
 
 func (*Command_Chain) isCommand_Op() {}
+
+func (*Command_Migration) isCommand_Op() {}
 
 func (*Command_Reprieve) isCommand_Op() {}
 
@@ -1048,11 +1065,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xc7\x10\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x82\x11\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1081,7 +1098,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
 	"divergence\x12-\n" +
-	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.wire.ChainStepH\x00R\x05chain\x122\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.wire.ChainStepH\x00R\x05chain\x129\n" +
+	"\tmigration\x18\xb4\x01 \x01(\v2\x18.tamp.wire.MigrationStepH\x00R\tmigration\x122\n" +
 	"\breprieve\x18\xdc\x01 \x01(\v2\x13.tamp.wire.ReprieveH\x00R\breprieve\x12&\n" +
 	"\rpromise_delay\x18\xaa\x01 \x01(\bH\x00R\fpromiseDelay\x12O\n" +
 	"\x11create_credential\x18( \x01(\v2 .tamp.v1.CreateCredentialRequestH\x00R\x10createCredential\x12O\n" +
@@ -1160,21 +1178,22 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*RecoveryStep)(nil),               // 19: tamp.wire.RecoveryStep
 	(*BackupStep)(nil),                 // 20: tamp.wire.BackupStep
 	(*ChainStep)(nil),                  // 21: tamp.wire.ChainStep
-	(*Reprieve)(nil),                   // 22: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 23: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 24: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 25: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 26: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 27: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 28: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 29: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 30: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 31: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 32: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 33: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 34: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 35: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 36: tamp.v1.SubmitJobRequest
+	(*MigrationStep)(nil),              // 22: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 23: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 24: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 25: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 26: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 27: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 28: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 29: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 30: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 32: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 33: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 34: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 35: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 36: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 37: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1198,26 +1217,27 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	20, // 18: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
 	4,  // 19: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
 	21, // 20: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	22, // 21: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	23, // 22: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	24, // 23: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	25, // 24: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	26, // 25: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	27, // 26: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	28, // 27: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	29, // 28: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	30, // 29: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	31, // 30: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	32, // 31: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	33, // 32: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	34, // 33: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	35, // 34: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	36, // 35: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 21: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	23, // 22: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	24, // 23: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	25, // 24: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	26, // 25: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	27, // 26: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	28, // 27: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	29, // 28: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	30, // 29: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	31, // 30: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	32, // 31: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	33, // 32: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	34, // 33: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	35, // 34: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	36, // 35: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	37, // 36: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1230,6 +1250,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_import_proto_init()
 	file_internal_wire_job_proto_init()
 	file_internal_wire_lease_proto_init()
+	file_internal_wire_migration_proto_init()
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_reprieve_proto_init()
@@ -1254,6 +1275,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
 		(*Command_Chain)(nil),
+		(*Command_Migration)(nil),
 		(*Command_Reprieve)(nil),
 		(*Command_PromiseDelay)(nil),
 		(*Command_CreateCredential)(nil),

@@ -83,7 +83,7 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
 			r.files += int(output.Bytes / outputBytesPerFile)
 		}
 	}
-	r.removals = append(r.removals, removal{Removal: rm, table: table})
+	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
 	r.files += len(rm.Heirs()) / heirsPerFile
 }

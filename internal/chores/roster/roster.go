@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/migration"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -49,7 +50,8 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 		return operator.StoreIsNotLeft(ctx, shard)
 	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
-	return slices.Concat(ship.Chores(), []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log),
+	migrate := migration.Chores(env, migration.Config{Watch: cfg.Watch, MayClaim: cfg.MayClaim}, genesis, id, shard, openForBackups, log)
+	return slices.Concat(ship.Chores(), migrate, []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log),
 		backup.Chores(env, genesis, id, shard, ship, openForBackups, log))
 }
 

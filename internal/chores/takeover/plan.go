@@ -95,7 +95,7 @@ func (s *shardPlan) isInTrouble() bool { return s.chain.Phase() != chainstate.Op
 
 // planShard returns nil if the shard needs no takeover.
 func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
-	if v.chain.GetStage() == chainstate.Migrating {
+	if v.chain.Phase() == chainstate.Migrating && v.chain.GetHeldUp() == "" {
 		return nil, nil
 	}
 	head, err := p.target.OfShard(v.shard).Head(ctx)

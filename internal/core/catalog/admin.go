@@ -178,6 +178,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 		c.credentials.Suspend(c.Incarnation())
 	}
 	if c.HasStore() {
+		c.setForgetful(true)
 		c.enterPhase(chainstate.AwaitingTakeover)
 	}
 	return &wire.Outcome{}

@@ -95,6 +95,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		c.suspects.Insert(t.table)
 	}
 	t.mergingPaused, t.deletingPaused, t.exported = mergingPaused, deletingPaused, exported
+	if req.Exported != nil && !exported {
+		c.endOldExport(t)
+	}
 	c.unblockGarbage(t)
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)

@@ -98,7 +98,7 @@ func (c *Catalog) setChain(next chainstate.State) {
 // RefuseWrite returns why no table may change, or nil.
 func (c *Catalog) RefuseWrite() *wire.Outcome {
 	if c.chain.MayWrite() {
-		return nil
+		return c.refuseWhileForgetful()
 	}
 	return c.refusalOfPhase()
 }
@@ -139,7 +139,10 @@ func DescribePhase(shard uint32, status *tampv1.ChainStatus) string {
 	case chainstate.Copy:
 		return `the data folders are copies, so nothing is saved to the store or deleted from it. If the original can never run again, run "tamp takeover"`
 	case chainstate.Migrating:
-		return `nothing is saved to the store or deleted from it until the earlier release's records there have been read: see "tamp status"`
+		if why := status.GetHeldUp(); why != "" {
+			return "after the upgrade, nothing is saved to the store or deleted from it, because " + why
+		}
+		return "after the upgrade, nothing is saved to the store or deleted from it until the earlier release's records there have been read"
 	case chainstate.AwaitingTakeover:
 		return `after an override or a restore, the shard must first take over its history in the store: if this lasts, run "tamp takeover"`
 	case chainstate.Sealed:
@@ -159,7 +162,7 @@ func (c *Catalog) chainStatus() *tampv1.ChainStatus {
 	s := c.chain
 	return &tampv1.ChainStatus{
 		Phase: s.Phase(), Epoch: s.GetEpoch().GetNumber(), SettledLink: s.GetSettledName(),
-		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(),
+		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(), HeldUp: s.GetHeldUp(),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,6 +18,7 @@ type Garbage struct {
 	due         dueness
 	// The last removal that is condemned in a settled link.
 	deletable uint64
+	claim     *wire.OldClaim
 	// The outputs that were last looked up, and their token.
 	outputs     []*tampv1.File
 	outputsFrom Origin
@@ -31,6 +33,8 @@ type Removal struct {
 	Paths []string
 	// The files that replaced them, if those are still live. Paths may go only if these exist.
 	Outputs []*tampv1.File
+	// Claimed, if it is set, says why the files must stay all the same.
+	Claimed error
 
 	imported    []string
 	heirs       []*tampv1.File
@@ -47,7 +51,7 @@ func (r *Removal) Overwritten() bool { return r.overwritten }
 func (r *Removal) Imported() []string { return r.imported }
 
 func (c *Catalog) garbageOf(t *Table) *Garbage {
-	return &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), due: c.dueOf(t), deletable: c.deletableThrough(t)}
+	return &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), due: c.dueOf(t), deletable: c.deletableThrough(t), claim: c.oldClaimOn(t.table)}
 }
 
 // dueness says which of a table's removals have waited out the delete delay and every pin.
@@ -181,6 +185,9 @@ func (g *Garbage) Held(yield func(Removal) bool) {
 func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
 	for from, name := range r.Files {
+		if removal.Claimed == nil {
+			removal.Claimed = whyClaimed(g.claim, from.Counter)
+		}
 		if from != imported {
 			removal.Paths = append(removal.Paths, g.image.path(from, name))
 		} else {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A Sweep judges objects against one version of the catalog. It must be taken, by a linearizable
@@ -14,17 +15,18 @@ type Sweep struct {
 	issued      issuedTokens
 	open        openTokens
 	images      map[TableID]*Image
+	claims      map[TableID]*wire.OldClaim
 }
 
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
 		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
-		open: c.openTokens(), images: map[TableID]*Image{},
+		open: c.openTokens(), images: map[TableID]*Image{}, claims: map[TableID]*wire.OldClaim{},
 	}
 	for _, id := range tables {
 		if image := c.imageOf(id); image != nil && !image.deletingPaused && !c.deletingStopped() {
-			s.images[id] = image
+			s.images[id], s.claims[id] = image, c.oldClaimOn(id)
 		}
 	}
 	return s
@@ -50,7 +52,7 @@ func (s *Sweep) Closed(path string) bool {
 func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
 	n, ok := rules.ParsePath(s.root, path)
 	issued := ok && n.Incarnation == s.incarnation && s.issued.has(n.Counter)
-	return n, issued && s.images[n.Table] != nil && !s.open.has(n.Counter)
+	return n, issued && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
 }
 
 // Orphans returns the paths that nothing can ever need: their token was issued and is closed, and

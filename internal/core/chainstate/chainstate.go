@@ -121,7 +121,12 @@ func (s State) Inherit() State {
 
 // Enter puts the shard in a phase that is neither Lost nor Halted.
 func (s State) Enter(stage tampv1.ChainPhase) State {
-	return s.with(func(c *wire.Chain) { c.Stage, c.Tenure = stage, c.Tenure+1 })
+	return s.with(func(c *wire.Chain) { c.Stage, c.Tenure, c.HeldUp = stage, c.Tenure+1, "" })
+}
+
+// HoldUp says why a migration waits for an operator, or with "" that it does not.
+func (s State) HoldUp(reason string) State {
+	return s.with(func(c *wire.Chain) { c.HeldUp = reason })
 }
 
 // In gives the shard a chain's id and a store. Nothing is known of either yet.

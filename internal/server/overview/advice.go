@@ -212,7 +212,7 @@ func (c *cluster) warn() {
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {
-		warn(`Kept because the outputs that replaced them are missing, or the store refuses to delete them: %s. See "Garbage is held" in the runbook.`,
+		warn(`Kept because the outputs that replaced them are missing, the store refuses to delete them, or a cluster of an earlier release may need them: %s. See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
 }

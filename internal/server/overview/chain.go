@@ -20,9 +20,11 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	var unsettledBytes uint64
 	phases := map[tampv1.ChainPhase]bool{}
 	lost := slices.ContainsFunc(all, func(s *tampv1.ShardStatus) bool { return s.GetChain().GetPhase() == chainstate.Lost })
+	heldUp := slices.ContainsFunc(all, func(s *tampv1.ShardStatus) bool { return s.GetChain().GetHeldUp() != "" })
 	for _, s := range all {
 		chain := s.GetChain()
-		if phase := chain.GetPhase(); phase != chainstate.Open && !phases[phase] && (phase != chainstate.Halted || !lost) {
+		waitsForAnother := chain.GetPhase() == chainstate.Halted && lost || chain.GetPhase() == chainstate.Migrating && heldUp && chain.GetHeldUp() == ""
+		if phase := chain.GetPhase(); phase != chainstate.Open && !phases[phase] && !waitsForAnother {
 			text := catalog.DescribePhase(s.Shard, chain)
 			phases[phase], warnings = true, append(warnings, strings.ToUpper(text[:1])+text[1:]+".")
 		}
