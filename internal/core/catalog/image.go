@@ -22,7 +22,8 @@ func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
 	if t.image != nil {
 		return t.image
 	}
-	runs, whole := t.runs.FrozenIn(cellsOf(filter))
+	cells, _ := t.cellsAroundStart(filter)
+	runs, whole := t.runs.FrozenIn(cells)
 	image := t.imageWith(runs)
 	if whole {
 		t.image = image

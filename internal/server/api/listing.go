@@ -121,6 +121,9 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf(`table %q has only part of its rows, since its import is unfinished. `+
 			`If that was interrupted, run "tamp import" again; to give up on the rest, import a manifest with only the table's spec`, filter.Table))
 	}
+	if err := update.CheckRangeStart(filter); err != nil {
+		return badRequest(err)
+	}
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

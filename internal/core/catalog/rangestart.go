@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A window is named by its start, so a range that starts inside one would leave out its later rows. Such a listing is
+// refused. To add the window instead would give other cells than were asked for, which a replacement then drops.
+
+const (
+	minuteSeconds = 60
+	hourSeconds   = 60 * minuteSeconds
+	daySeconds    = 24 * hourSeconds
+)
+
+// windowSeconds is the length that the table declares of its windows, or 0.
+func (t *tableState) windowSeconds() int64 { return int64(t.retention.GetWindowSeconds()) }
+
+// cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
+// The second result is false if it cannot.
+func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.Cells, bool) {
+	cells := cellsOf(filter)
+	start, end := runstore.WindowsOf(cells)
+	namedByEnd := t.retention != nil && t.windowSeconds() == 0
+	if start >= end || namedByEnd || (Cell{Window: start}).Untimed() != 0 {
+		return cells, false
+	}
+	cells.MinWindow = new(start - 8*max(daySeconds, t.windowSeconds()))
+	return cells, true
+}
+
+// CheckRangeStart refuses a range of windows that starts inside one that has rows.
+func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
+	around, may := im.cellsAroundStart(filter)
+	if !may {
+		return nil
+	}
+	start := filter.GetMinWindow()
+	before, length := im.windowBefore(start, around)
+	if length == 0 || before <= start-length {
+		return nil
+	}
+	return fmt.Errorf("the min window, %d, is inside the window from %d to %d, whose rows would be left out: start at one of those two, and filter the rows by their time",
+		start, before, before+length)
+}
+
+// windowBefore returns the last of some cells' windows before a time, and how long windows are. The length is 0 if the
+// time may be the start of one. A table that declares none is taken to have the longest that its windows' starts allow:
+// a day, an hour, or an even part of an hour down to a minute.
+func (im *Image) windowBefore(time int64, cells *tampv1.Cells) (before, length int64) {
+	declared, first, several := im.windowSeconds(), int64(0), false
+	before = math.MinInt64
+	im.runsIn(cells, func(run *Run) bool {
+		if length == 0 {
+			first, length = run.Window, declared
+			if declared == 0 {
+				length = gcd(daySeconds, first)
+			}
+		}
+		length, several = gcd(length, run.Window-first), several || run.Window != first
+		if declared == 0 && length < daySeconds {
+			length = gcd(length, hourSeconds)
+		}
+		if run.Window < time {
+			before = max(before, run.Window)
+		}
+		return (time-first)%length != 0
+	})
+	if declared == 0 && !several && length != 0 {
+		length = gcd(length, hourSeconds) // One start at midnight does not show that windows are days.
+	}
+	if length == 0 || (time-first)%length == 0 || declared == 0 && length < minuteSeconds {
+		return before, 0
+	}
+	return before, length
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return max(a, -a)
+}
