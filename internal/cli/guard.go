@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,10 +22,10 @@ import (
 // a scan that fails replaces nothing.
 //
 // Its first line is the replacement. A second has the sum of the keys that were printed, by which put knows that a pipe lost no row.
-// A third may say that they were plain.
+// A third has the sum of those keys with their cells, by which it knows that none moved. A fourth may say that they were plain.
 type guard struct {
-	read *tampv1.Replacement
-	keys string
+	read         *tampv1.Replacement
+	keys, places string
 	// plain is set if rows were printed, and none named a partition or a window.
 	plain bool
 }
@@ -32,9 +33,17 @@ type guard struct {
 const plainLine = `{"plain":true}`
 
 // A keySum is the same for the same keys, in any order.
-type keySum struct{ rows, hashes uint64 }
+type keySum struct{ rows, hashes, placed uint64 }
 
-func (s *keySum) add(key []byte) { s.rows, s.hashes = s.rows+1, s.hashes+xxhash.Sum64(key) }
+func (s *keySum) add(key []byte, partition string, window int64) {
+	hash, place := xxhash.Sum64(key), [3 * 8]byte{}
+	for i, word := range [...]uint64{hash, xxhash.Sum64String(partition), uint64(window)} {
+		binary.LittleEndian.PutUint64(place[8*i:], word)
+	}
+	s.rows, s.hashes, s.placed = s.rows+1, s.hashes+hash, s.placed+xxhash.Sum64(place[:])
+}
+
+func (s *keySum) places() string { return fmt.Sprintf(`{"places":"%016x"}`, s.placed) }
 
 func (s *keySum) String() string { return fmt.Sprintf(`{"rows":%d,"keys":"%016x"}`, s.rows, s.hashes) }
 
@@ -74,6 +83,12 @@ func (g guard) check(input inputFacts) error {
 		return g.checkPiped(&input.keys)
 	}
 	return nil
+}
+
+// replacement vouches for the input's keys if they are those that were printed, each in the same cell.
+func (g guard) replacement(input inputFacts) *tampv1.Replacement {
+	g.read.KeysStay = input.keys.rows > 0 && input.keys.places() == g.places
+	return g.read
 }
 
 // strayFrom returns a partition or window that was read, if rows that name none may be meant for it, and otherwise zero.
@@ -120,7 +135,7 @@ func writeGuard(path string, snapshot *client.Snapshot, cells *tampv1.Cells, pri
 	if err != nil {
 		return err
 	}
-	text = fmt.Appendf(text, "\n%s\n", &printed.keys)
+	text = fmt.Appendf(text, "\n%s\n%s\n", &printed.keys, printed.keys.places())
 	if printed.keys.rows > 0 && !printed.partitions.given && !printed.windows.given {
 		text = append(text, plainLine+"\n"...)
 	}
@@ -134,7 +149,8 @@ func readGuard(path string) (guard, error) {
 	}
 	first, keys, _ := strings.Cut(string(text), "\n")
 	keys, plain := strings.CutSuffix(strings.TrimSpace(keys), plainLine)
-	g := guard{&tampv1.Replacement{}, strings.TrimSpace(keys), plain}
+	keys, places, _ := strings.Cut(keys, "\n")
+	g := guard{&tampv1.Replacement{}, strings.TrimSpace(keys), strings.TrimSpace(places), plain}
 	if err := protojson.Unmarshal([]byte(first), g.read); err != nil || g.read.GetTableId() == 0 {
 		return guard{}, fmt.Errorf(`%s is not a guard from "tamp scan --guard"`, path)
 	}

@@ -157,7 +157,7 @@ func (c *putCmd) ingest(ctx context.Context, conn *connection, table uint64, inp
 		if err != nil {
 			return fmt.Errorf("nothing was added: %w", err)
 		}
-		read = guard.read
+		read = guard.replacement(input)
 	}
 	// A lease that was late can never commit, so another cannot double the rows.
 	for try := 1; ; try++ {

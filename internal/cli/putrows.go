@@ -49,7 +49,7 @@ func (b *rowBatch) add(row *rowfile.Row) error {
 		return fmt.Errorf("the key has %d bytes, and the limit is %d", len(row.Key), format.MaxKeyBytes)
 	}
 	b.rows++
-	b.input.keys.add(row.Key)
+	b.input.keys.add(row.Key, row.Partition, row.Window)
 	b.input.partitions.add(row.HasPartition)
 	b.input.windows.add(row.HasWindow)
 	if row.Delete {

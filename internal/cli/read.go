@@ -203,7 +203,7 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
 	err = format.ScanRange(ctx, store, f, snapshot.Table.Spec, snapshot.Runs, keys, func(cell *tampv1.Run, row *format.Row) error {
 		if c.Guard != "" {
-			c.printed.keys.add(row.Key)
+			c.printed.keys.add(row.Key, cell.Partition, cell.Window)
 			c.printed.partitions.add(cell.Partition != "")
 			c.printed.windows.add(cell.Window != 0)
 		}

@@ -43,6 +43,7 @@ func (c *client) replaceCells(spec *tampv1.TableSpec, done func()) {
 func (h *holder) commitReplacement(spec *tampv1.TableSpec, listing *check.Read, cells *tampv1.Cells) {
 	table := listing.GetTable()
 	replacement := &tampv1.Replacement{TableId: table.GetId(), Incarnation: table.GetIncarnation(), Cells: cells, Version: new(table.GetVersion())}
+	replacement.KeysStay = true // It copies no row that it has read.
 	for _, run := range listing.GetRuns() {
 		i := slices.IndexFunc(replacement.GetRead(), func(c *tampv1.CellVersion) bool {
 			return c.GetPartition() == run.GetPartition() && c.GetWindow() == run.GetWindow()

@@ -1088,7 +1088,10 @@ type Replacement struct {
 	// Every cell of the listing, in its order. At most 10,000, with at most 50,000 runs.
 	Read []*CellVersion `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
 	// That of the listing's table. Without it, the result is invalid if a cell that is empty may have been written to since.
-	Version       *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	Version *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
+	// The writer has made sure that each key of its runs is in the cell that it was read from. Without this, a result for
+	// a newest-wins table is invalid if it has a run for one cell, and has read another.
+	KeysStay      bool `protobuf:"varint,6,opt,name=keys_stay,json=keysStay,proto3" json:"keys_stay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1159,13 @@ func (x *Replacement) GetVersion() uint64 {
 		return *x.Version
 	}
 	return 0
+}
+
+func (x *Replacement) GetKeysStay() bool {
+	if x != nil {
+		return x.KeysStay
+	}
+	return false
 }
 
 type CellVersion struct {
@@ -1506,13 +1516,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\xc5\x01\n" +
+	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\xe2\x01\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
 	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12(\n" +
 	"\x04read\x18\x04 \x03(\v2\x14.tamp.v1.CellVersionR\x04read\x12\x1d\n" +
-	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01B\n" +
+	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x1b\n" +
+	"\tkeys_stay\x18\x06 \x01(\bR\bkeysStayB\n" +
 	"\n" +
 	"\b_version\"]\n" +
 	"\vCellVersion\x12\x1c\n" +

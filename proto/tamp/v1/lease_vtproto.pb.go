@@ -788,6 +788,16 @@ func (m *Replacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeysStay {
+		i--
+		if m.KeysStay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Version != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Version))
 		i--
@@ -1381,6 +1391,9 @@ func (m *Replacement) SizeVT() (n int) {
 	}
 	if m.Version != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Version))
+	}
+	if m.KeysStay {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3441,6 +3454,26 @@ func (m *Replacement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Version = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysStay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeysStay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
