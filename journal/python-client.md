@@ -57,3 +57,21 @@ The price is that a filter on floats skips no row groups.
 
 One key of a table of 20 million rows (158 MB, not merged) takes 56 ms and reads one row group, which is 4.6% of the bytes. The aim was 1%.
 Row groups of 8 MiB in place of 32 gave 1.2%, but made the files 10% larger, so they were not kept. A smaller dictionary page wins that back for random floats, but made a table of URLs 46% larger. pyarrow's datasets do not use Parquet's page index, which would give both.
+
+## Forks are refused
+
+**Decision, which stands.** A process that is forked after its parent used the store, or made any S3 client of pyarrow's, raises an error that asks for `spawn`.
+Three rounds of fixes had added spare clients, a gate that held a fork for up to 30 s, and a second way to read, and left five ways to hang. All of that is gone.
+
+- **Refusing every fork after `import tamp`** was simpler, but a program that only imports it before it starts a pool works, and is common.
+- **pyarrow does not tell Python whether S3 is in use.** Arrow's C++ function does, through ctypes. If its symbol is missing, every fork is refused.
+- **The error cannot come from `Client()` or from unpickling.** A pool starts a worker again for ever if its initializer raises, and never answers if a worker dies while it loads its task. So both succeed, and the first use raises.
+- **Wrong guess:** that the call of `_exit` could go too. A fork with 200 sleeping threads exited well without it, but one whose 3 threads had ended crashed in the AWS SDK's destructors. It stays.
+
+## pandas, polars and unions
+
+**Decision, which stands.** Each has a call of its own. A dataset used to look at its caller's stack, to refuse filters from polars that pyarrow reads otherwise. Nothing else tells polars from a
+program that means pyarrow's rules, so that refusal is gone, and `scan_pyarrow_dataset` now loses the same rows as on any dataset. `polars()` hands on no filter, and so skips no row groups.
+
+A union joins its snapshots' fragments in one dataset of our class. A range of keys is a filter, which a fragment cannot carry, so a union copies those rows.
+To cut the fragments of every such snapshot would also mend pyarrow's own `UnionDataset`, but would copy half of each file at a range's ends before any query. It was not built.

@@ -7,6 +7,7 @@ from ._flush import Append, Appended, FlushError
 from ._follow import Follower
 from ._opening import File
 from ._snapshot import Snapshot
+from ._union import Union, union
 
 __all__ = [
     "Append",
@@ -22,5 +23,7 @@ __all__ = [
     "RefusedError",
     "SequenceUsedError",
     "Snapshot",
+    "Union",
+    "union",
     "windows_of",
 ]

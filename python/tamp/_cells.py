@@ -1,14 +1,14 @@
 """Divides an append's rows among cells."""
 
-import contextlib
 import datetime as dt
-import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Set as AbstractSet
 from typing import Any, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from ._arguments import WINDOWS, instance, text, whole_number
 from ._errors import BadDataError
 from ._run import without_views
 
@@ -21,9 +21,11 @@ _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa.Array | pa.ChunkedArray":
     """Returns the window of each timestamp: its start, in Unix seconds. Windows are counted from 1970, in UTC."""
-    seconds, rest = divmod(length, dt.timedelta(seconds=1))
+    seconds, rest = divmod(instance("length", length, dt.timedelta, "a datetime.timedelta"), dt.timedelta(seconds=1))
     if seconds < 1 or rest:
         raise ValueError(f"a window is a whole number of seconds long, and not {length}")
+    if not isinstance(times, pa.Array | pa.ChunkedArray):
+        times = _arrow("time", times)
     if not pa.types.is_timestamp(times.type):
         raise BadDataError(f"the times are {times.type}, and must be timestamps")
     ticks, step = times.cast(pa.int64()), seconds * _PER_SECOND[times.type.unit]
@@ -34,16 +36,14 @@ def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa
 
 
 def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[tuple[str, int, pa.Table]]:
-    """Yields each cell that has rows, with its rows in the order in which they were given."""
+    """Yields each cell that has rows, with its rows in the order in which they were given. It takes what checked_cell returns."""
     if not rows.num_rows:
         return
-    if isinstance(partition, str):
-        text("partition", partition)
-    if isinstance(partition, str) and _is_one(window):
-        yield partition, _one_window(window), rows
+    if isinstance(partition, str) and isinstance(window, int):
+        yield partition, window, rows
         return
     partitions = pa.repeat(partition, len(rows)) if isinstance(partition, str) else partition
-    windows = pa.repeat(_one_window(window), len(rows)) if _is_one(window) else window
+    windows = pa.repeat(window, len(rows)) if isinstance(window, int) else window
     cells = pa.table(
         {
             "partition": _column("partition", partitions, len(rows), pa.string()),
@@ -59,32 +59,26 @@ def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[
         start += len(members)
 
 
-def _is_one(window: Any) -> bool:
-    return not hasattr(window, "__len__")
+def checked_cell(partition: Any, window: Any) -> tuple[Partitions, Windows]:
+    """Returns each as one plain value, or as an Arrow column."""
+    is_column = hasattr(partition, "__len__") and not isinstance(partition, str | bytes)
+    return (
+        _arrow("partition", partition) if is_column else text("the partition", partition),
+        _arrow("window", window) if hasattr(window, "__len__") else whole_number("the window", window, WINDOWS),
+    )
 
 
-def _one_window(window: Any) -> int:
-    return whole_number("window", window, range(-(1 << 63), 1 << 63))
-
-
-def whole_number(what: str, value: Any, allowed: range) -> int:
-    with contextlib.suppress(TypeError):
-        if (number := operator.index(value)) in allowed:
-            return number
-    raise BadDataError(f"the {what} is {value!r}, and must be a whole number from {allowed[0]} to {allowed[-1]}")
-
-
-def text(what: str, value: Any) -> str:
-    if not isinstance(value, str) or any("\ud800" <= character <= "\udfff" for character in value):
-        raise BadDataError(f"the {what} is {value!r}, and must be text that UTF-8 can hold")
-    return value
+def _arrow(what: str, values: Any) -> pa.ChunkedArray:
+    if isinstance(values, AbstractSet | Mapping | str | bytes):
+        raise BadDataError(f"give a {what} for each row, in the rows' order, and not a {type(values).__name__}")
+    try:
+        return values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([pa.array(values)])
+    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
+        raise BadDataError(f"give one {what}, or one for each row: {error}") from error
 
 
 def _column(what: str, values: Any, count: int, kind: pa.DataType) -> pa.ChunkedArray:
-    try:
-        column = values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([pa.array(values)])
-    except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
-        raise BadDataError(f"give one {what}, or one for each row: {error}") from error
+    column = _arrow(what, values)
     found = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     is_text = found in (pa.string(), pa.large_string(), pa.string_view())
     # A timestamp would cast to its own unit, which need not be seconds.

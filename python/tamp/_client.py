@@ -2,11 +2,12 @@ import base64
 import dataclasses
 import os
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Self, TypeVar
+from typing import Self
 from urllib.parse import urlencode
 
 import pyarrow as pa
 
+from ._arguments import instance, name, names, seconds, text, whole_number
 from ._cells import Partitions, Windows, by_cell
 from ._columns import columns_of
 from ._errors import BadDataError, Error, NoVerdictError, RefusedError
@@ -18,12 +19,11 @@ from ._listing import Selection, columns_of_files, table_path
 from ._marks import has_categories_in_data
 from ._nodes import LOCAL_CLUSTER, Message, Nodes
 from ._options import Options
-from ._rows import fit_nulls
+from ._replacing import Replacement
+from ._rows import as_table, fit_nulls
 from ._run import Part, SortedRows, sort_types
 from ._snapshot import Snapshot
 from ._store import Stores, checksum
-
-_Part = TypeVar("_Part", str, int)
 
 
 class Client:
@@ -45,10 +45,17 @@ class Client:
     ) -> None:
         if cluster is None:
             cluster = os.environ.get("TAMP_CLUSTER") or LOCAL_CLUSTER
+        if not isinstance(cluster, str):
+            addresses = instance("cluster", cluster, Iterable, "HOST:PORT,HOST:PORT, or a list of addresses")
+            cluster = ",".join(text("an address of the cluster", address) for address in addresses)
+        if not (timeout := seconds("timeout", timeout)):
+            raise ValueError("timeout is 0, so no call could succeed")
+        if filesystem is not None:
+            instance("filesystem", filesystem, pa.fs.FileSystem, "one of pyarrow's, such as a PyFileSystem")
         self._nodes = Nodes(
-            cluster.replace(",", " ").split() if isinstance(cluster, str) else cluster,
-            os.fspath(credential) if credential else os.environ.get("TAMP_CREDENTIAL"),
-            os.fspath(ca) if ca else os.environ.get("TAMP_CA") or None,
+            cluster.replace(",", " ").split(),
+            _file("credential", credential) or os.environ.get("TAMP_CREDENTIAL"),
+            _file("ca", ca) or os.environ.get("TAMP_CA") or None,
             timeout,
         )
         self._stores = Stores(filesystem)
@@ -79,9 +86,10 @@ class Client:
         column if it has one, and of those the last appended.
         policy has the fields of the API's Policy, such as {"fan_in": 4}.
         """
-        if isinstance(sort_by, str) or not sort_by:
-            raise ValueError('sort_by is a list of columns, such as ["host", "time"]')
-        if version is not None and (not newest_wins or version in sort_by or not version):
+        table, sort_by = name("table", table), names("sort_by", sort_by)
+        instance("schema", schema, pa.Schema, "a pyarrow.Schema")
+        instance("newest_wins", newest_wins, bool, "True or False")
+        if version is not None and (not name("version", version) or not newest_wins or version in sort_by):
             raise ValueError("version needs newest_wins=True, and names a column that is not in sort_by")
         sort_types(columns_of(schema), sort_by)
         # Ordered categories are in the rows, so the first append declares such a column.
@@ -93,7 +101,7 @@ class Client:
             "name": table,
             "format": "parquet",
             "merge_rule": "MERGE_RULE_NEWEST_WINS" if newest_wins else "MERGE_RULE_APPEND_ONLY",
-            "policy": dict(policy or {}),
+            "policy": _policy(policy),
             "format_options": options.text(),
         }
         try:
@@ -131,7 +139,8 @@ class Client:
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""
-        return int(self._nodes.call("GET", table_path(table) + "?" + urlencode({"producer": producer}))["sequence"])
+        query = urlencode({"producer": name("producer", producer)})
+        return int(self._nodes.call("GET", f"{table_path(table)}?{query}")["sequence"])
 
     def append(
         self,
@@ -168,27 +177,11 @@ class Client:
         If anything was written to those cells since, it changes nothing, and raises ConflictError.
         With no rows it erases them. partition and window may be left out where all of the cells have the same.
         """
-        if read._read is None:
-            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of a backup")
-        asked = read._read["cells"]
-        if partition is None:
-            partition = _shared(
-                "partition", {file.partition for file in read.files}, asked.get("partition", ""), len(rows)
-            )
-        if window is None:
-            # With no files to go by, window 0 will do only if no range was asked for.
-            ends = {asked.get("min_window"), asked.get("max_window")}
-            found = {file.window for file in read.files} or ends - {None}
-            if len(ends) > 1 and not read.files and len(rows):
-                raise ValueError("the snapshot is of several windows, so say which window the new rows go to")
-            window = _shared("window", found, 0, len(rows))
-        cell = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
-        try:
-            with_version = self._nodes.at_level_2()
-        except NoVerdictError as error:
-            raise Error(f"nothing was changed: {error}") from None
-        guard = {name: value for name, value in read._read.items() if with_version or name != "version"}
-        return self._commit(dataclasses.replace(cell, _replaces=guard))
+        replacement, rows = Replacement(read), as_table(rows)
+        partition = replacement.partition(bool(rows.num_rows)) if partition is None else partition
+        window = replacement.window(bool(rows.num_rows)) if window is None else window
+        cells = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
+        return self._commit(dataclasses.replace(cells, _replaces=replacement))
 
     def _commit(self, append: Append) -> Appended:
         [outcome] = flush(self._nodes, self._write, [append])
@@ -221,7 +214,10 @@ class Client:
 
         def write_run(numbered: tuple[int, tuple[str, int, pa.Table]]) -> Message:
             number, (partition, window, cell) = numbered
-            parts = SortedRows(cell, own).parts(target_bytes)
+            ordered = SortedRows(cell, own)
+            if append._replaces:
+                append._replaces.note(partition, window, ordered.keys)
+            parts = ordered.parts(target_bytes)
             files = [self._upload(lease, f"{number}-{i}.parquet", part) for i, part in enumerate(parts)]
             return {"partition": partition, "window": window, "files": files}
 
@@ -236,8 +232,8 @@ class Client:
             raise Error(f"nothing was added: {error}") from None
         return runs
 
-    def _upload(self, lease: Grant, name: str, part: Part) -> Message:
-        path = lease.granted["prefix"] + name
+    def _upload(self, lease: Grant, file_name: str, part: Part) -> Message:
+        path = lease.granted["prefix"] + file_name
         self._stores.of(lease.granted).put(path, part.data)
         if self._store_in_doubt and lease.granted.get("store_moved"):
             self._confirm_store(lease, path)
@@ -279,8 +275,6 @@ class Client:
         A key is a value of the first sort column, or a tuple for the first few. Ranges include both ends.
         With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
         """
-        if backup == "":
-            raise ValueError('backup is an id, or "latest"')
         if key is not None:
             if min_key is not None or max_key is not None:
                 raise ValueError("give key, or else min_key and max_key")
@@ -305,8 +299,18 @@ class Client:
         return Follower(self._nodes, self._stores, Selection(table, partition, min_window, max_window))
 
 
-def _shared(what: str, found: set[_Part], otherwise: _Part, rows: int) -> _Part:
-    """Returns the partition or window that all the cells have. A default would move their rows to another."""
-    if len(found) > 1 and rows:
-        raise ValueError(f"the snapshot has several {what}s, so say which {what} the new rows go to")
-    return min(found, default=otherwise)
+def _file(what: str, path: str | os.PathLike[str] | None) -> str | None:
+    if path is not None and not isinstance(path, str | os.PathLike):
+        # It may be the secret itself, so it is not shown.
+        raise TypeError(f"{what} is a {type(path).__name__}, and must name a file")
+    return None if path is None else os.fspath(path)
+
+
+def _policy(policy: Mapping[str, int] | None) -> Message:
+    given = {} if policy is None else instance("policy", policy, Mapping, 'a dictionary, such as {"fan_in": 4}')
+    return {
+        text("a field of policy", field): value
+        if isinstance(value, bool)
+        else whole_number(field, value, range(1 << 64))
+        for field, value in given.items()
+    }

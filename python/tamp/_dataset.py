@@ -2,9 +2,7 @@
 
 import copy
 import functools
-import inspect
 import itertools
-import os
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -19,8 +17,9 @@ from ._checked import Checked
 from ._columns import RESERVED_NAMES, holds, plain
 from ._duckdb import has_far_times
 from ._errors import Error
+from ._forks import Refusal, is_refused, refuse_a_fork
 from ._mending import mended_footer
-from ._newest import without_overwritten
+from ._newest import in_memory, without_overwritten
 from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import Pool
@@ -49,10 +48,7 @@ def files_dataset(
             f"pyarrow cannot query a table that has a column named {min(reserved)!r}. Read each of the snapshot's files "
             "with pyarrow.parquet.ParquetFile, and append its rows to a new table, with another name for that column"
         )
-    parquet = ds.ParquetFileFormat(
-        ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
-        ds.ParquetFragmentScanOptions(page_checksum_verification=True),
-    )
+    parquet = _parquet()
     key_types = (
         {} if keys is None else dict(zip(options.sort_by, sort_types(options.columns, options.sort_by), strict=True))
     )
@@ -84,13 +80,31 @@ def files_dataset(
         runs = [[part for _ in run for part in next(parts)] for run in cell]
         fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
     dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
-    dataset.process = os.getpid()
     if keys is None:
         return dataset
     if compared == stored == schema:
         return dataset.filter(keys)
     rows = dataset.to_table(filter=keys) if compared == stored else dataset.to_table().cast(compared).filter(keys)
     return dataset.in_memory(rows.cast(schema))
+
+
+def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
+    """Takes what files_dataset returned. pyarrow's own union would call nothing of ours, and forget each range of keys."""
+    parquet = _parquet()
+    fragments: list[ds.Fragment] = []
+    for part in parts:
+        if isinstance(part, _Files) and not part._origin:
+            fragments += part.get_fragments()
+        else:
+            fragments.append(in_memory(part.to_table(), parquet))
+    return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet)
+
+
+def _parquet() -> ds.ParquetFileFormat:
+    return ds.ParquetFileFormat(
+        ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
+        ds.ParquetFragmentScanOptions(page_checksum_verification=True),
+    )
 
 
 class _Files(ds.FileSystemDataset):  # type: ignore[misc]
@@ -100,8 +114,6 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
     Every method of a dataset that takes a filter comes through these two.
     """
 
-    # The one whose connections and relay it uses.
-    process: int
     in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
     # The dataset and the filter that this one was made from, if any.
     _origin: tuple[ds.Dataset, ds.Expression] | None = None
@@ -112,8 +124,7 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         filter: ds.Expression | None = None,
         **options: Any,
     ) -> ds.Scanner:
-        if self.process != os.getpid():
-            raise Error("a dataset cannot be read across a fork. Call the snapshot's dataset() in this process")
+        refuse_a_fork()
         renew_keys()
         if isinstance(given := options.get("fragment_scan_options"), ds.ParquetFragmentScanOptions):
             options["fragment_scan_options"] = checking = copy.copy(given)
@@ -128,7 +139,7 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))
         filtered = super().filter(expression)
-        filtered.process, filtered._origin = self.process, (self, expression)
+        filtered._origin = self, expression
         return filtered
 
     def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
@@ -136,15 +147,14 @@ class _Files(ds.FileSystemDataset):  # type: ignore[misc]
         checked = super().replace_schema(schema)
         if self._origin:
             return self._origin[0].replace_schema(schema).filter(self._origin[1])
-        replaced = type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
-        replaced.process = self.process
-        return replaced
+        return type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """pyarrow's own would leave out this class, and may change the order of row groups."""
-        fragments, *others = super().__reduce__()[1]
+        # The fragments need no filesystem but their own, and a fork could hang in making one.
+        fragments, schema, parquet, _, *others = super().__reduce__()[1]
         parts = [f if f.buffer is not None else _Sent.of(f) for f in fragments]
-        return _unpickled, (type(self), parts, *others)
+        return _unpickled, (type(self), parts, schema, parquet, *others)
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
         fields = [] if expression is None else _fields_in(self.schema, expression)
@@ -173,14 +183,13 @@ def _unpickled(
     parts: Sequence[ds.ParquetFileFragment | _Sent],
     schema: pa.Schema,
     parquet: ds.ParquetFileFormat,
-    filesystem: pa.fs.FileSystem,
     *others: Any,
-) -> ds.Dataset:
+) -> ds.Dataset | Refusal:
+    if is_refused():
+        return Refusal()
     with Pool(_FILES_AT_ONCE) as pool:
         fragments = list(pool.map(lambda part: part.fetch(parquet) if isinstance(part, _Sent) else part, parts))
-    dataset = kind(fragments, schema, parquet, filesystem, *others)
-    dataset.process = os.getpid()
-    return dataset
+    return kind(fragments, schema, parquet, None, *others)
 
 
 def _fields_in(schema: pa.Schema, *expressions: ds.Expression | str) -> list[pa.Field]:
@@ -200,31 +209,7 @@ class _RefusingDuckDB:
         self._scanner = scanner
 
     def __get__(self, dataset: ds.Dataset | None, owner: type) -> Callable[..., ds.Scanner]:
-        return self._for_duckdb if dataset is None else functools.partial(self._for_others, dataset)
-
-    def _for_others(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
-        """polars also puts NaN above every number, and does not apply a filter again. pyarrow's methods leave no frame."""
-        caller = inspect.currentframe()
-        module = caller.f_back.f_globals.get("__name__", "") if caller and caller.f_back else ""
-        if options.get("filter") is not None and module.startswith("polars."):
-            for field in _fields_in(dataset.schema, options["filter"]):
-                if self._polars_differs(dataset, field, str(options["filter"])):
-                    raise Error(
-                        f"polars would get other rows by having pyarrow filter column {field.name!r}, as with a NaN. "
-                        "Give scan_pyarrow_dataset allow_pyarrow_filter=False"
-                    )
-        return self._scanner(dataset, *arguments, **options)
-
-    def _polars_differs(self, dataset: ds.Dataset, field: pa.Field, filter: str) -> bool:
-        """To pyarrow, a null is not in a list, and nor is -0.0 in one that has 0.0."""
-        column, has_list = ds.field(field.name), "is_in(" in filter
-        if has_list and "invert(" in filter and self._scanner(dataset, filter=column.is_null()).count_rows():
-            return True
-        return bool(pa.types.is_floating(field.type)) and bool(
-            has_list
-            or re.search(r"\bnan\b", filter)
-            or self._scanner(dataset, filter=column.cast(pa.float64()).is_nan()).count_rows()
-        )
+        return self._for_duckdb if dataset is None else functools.partial(self._scanner, dataset)
 
     def _for_duckdb(self, dataset: ds.Dataset, *arguments: Any, **options: Any) -> ds.Scanner:
         for field in () if options.get("filter") is None else _fields_in(dataset.schema, options["filter"]):

@@ -2,11 +2,12 @@
 
 import atexit
 import ctypes
-import os
 from collections.abc import Callable
 
 import pyarrow as pa
 import pyarrow.fs
+
+from ._forks import is_refused
 
 
 class _LastAtExit:
@@ -25,39 +26,31 @@ class _LastAtExit:
             self._action()
 
 
-_users: list[int] = []
-_actions: list[tuple[int, Callable[[], None]]] = []
+_actions: list[Callable[[], None]] = []
 
 
 def before_the_end(action: Callable[[], None]) -> None:
-    """The action is for this process alone."""
-    _actions.append((os.getpid(), action))
-
-
-def note_use() -> None:
-    """Notes the first process that uses S3."""
-    _users[:] = _users or [os.getpid()]
+    _actions.append(action)
 
 
 def _finalize() -> None:
-    for process, action in _actions:
-        if process == os.getpid():
-            action()
-    if _users in ([], [os.getpid()]) or not _skip_destructors():
-        pa.fs.ensure_s3_finalized()
+    if is_refused():
+        _skip_destructors()
+        return
+    for action in _actions:
+        action()
+    pa.fs.ensure_s3_finalized()
 
 
-def _skip_destructors() -> bool:
-    """In a forked process, the AWS SDK's would join threads that only the parent has.
+def _skip_destructors() -> None:
+    """In a fork, the AWS SDK's would join threads that only the parent has, and hang or crash.
 
     So once Python has ended, C's streams are flushed, and _exit is called with the status. That needs glibc.
     """
     libc = ctypes.CDLL(None)
-    if not hasattr(libc, "on_exit"):
-        return False
-    libc.on_exit(libc["_exit"], None)
-    libc["__cxa_atexit"](libc.fflush, None, None)
-    return True
+    if hasattr(libc, "on_exit"):
+        libc.on_exit(libc["_exit"], None)
+        libc["__cxa_atexit"](libc.fflush, None, None)
 
 
 atexit.unregister(pa.fs.ensure_s3_finalized)

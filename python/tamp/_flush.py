@@ -9,11 +9,13 @@ from typing import TypeVar
 
 import pyarrow as pa
 
-from ._cells import Partitions, Windows, text, whole_number
+from ._arguments import instance, name, text, whole_number
+from ._cells import Partitions, Windows, checked_cell
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
 from ._pool import Pool
+from ._replacing import Replacement
 from ._rows import as_table
 
 _MAX_LEASES = 3
@@ -38,7 +40,7 @@ class Append:
     partition: Partitions = ""
     window: Windows = 0
     # Set by Client.replace: the cells that the rows take the place of.
-    _replaces: Message | None = None
+    _replaces: Replacement | None = None
 
     def __post_init__(self) -> None:
         if bool(self.producer) != bool(self.sequence):
@@ -83,7 +85,7 @@ def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Append
     """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
     # Each is read before the next is made, which may end its stream.
     parts = list(map(_checked, appends))
-    numbered = [(part.append.table, part.append.producer) for part in parts if part.append.producer]
+    numbered = [(p.append.table, p.append.producer) for p in parts if p.outcome is None and p.append.producer]
     if len(set(numbered)) < len(numbered):
         raise ValueError("a flush commits in any order, so give each producer one append for each table")
     patient_until = time.monotonic() + nodes.timeout
@@ -101,12 +103,24 @@ def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Append
 
 def _checked(append: Append) -> _Part:
     """The parts share requests, so one that a node could not parse would take the others with it."""
+    instance("a part of the flush", append, Append, "a tamp.Append")
     try:
-        sequence = whole_number("sequence", append.sequence, range(1 << 64))
-        table, producer = text("table's name", append.table), text("producer", append.producer)
-        return _Part(replace(append, table=table, producer=producer, sequence=sequence, rows=as_table(append.rows)))
+        partition, window = checked_cell(append.partition, append.window)
+        return _Part(
+            replace(
+                append,
+                table=name("the table's name", append.table),
+                producer=text("the producer", append.producer),
+                sequence=whole_number("the sequence", append.sequence, range(1 << 64)),
+                partition=partition,
+                window=window,
+                rows=as_table(append.rows),
+            )
+        )
     except BadDataError as error:
         return _Part(append, error)
+    except (TypeError, ValueError) as error:
+        return _Part(append, BadDataError(error))
 
 
 def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:
@@ -198,7 +212,7 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         return
     requests = [
         {"token": lease.granted["token"], "runs": runs, "producer": p.append.producer, "sequence": p.append.sequence}
-        | ({"replace": p.append._replaces} if p.append._replaces else {})
+        | ({"replace": p.append._replaces.message()} if p.append._replaces else {})
         for p, lease, runs in written
     ]
     try:

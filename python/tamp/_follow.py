@@ -4,6 +4,7 @@ import bisect
 import time
 from collections.abc import Iterator, Sequence
 
+from ._arguments import seconds
 from ._listing import Selection
 from ._nodes import Message, Nodes
 from ._snapshot import Snapshot
@@ -50,7 +51,7 @@ class Follower:
 
     def next(self, timeout: float | None = None) -> Snapshot | None:
         """Waits for a later version than the last, or returns None after timeout seconds. The first call does not wait."""
-        deadline = None if timeout is None else time.monotonic() + timeout
+        deadline = None if timeout is None else time.monotonic() + seconds("timeout", timeout)
         while True:
             left = _LONGEST_WAIT if deadline is None else max(0.0, deadline - time.monotonic())
             # The last snapshot is renewed by each answer, so the wait is well within its delete delay.

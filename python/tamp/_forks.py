@@ -1,73 +1,70 @@
-"""Has a fork wait for the package's requests to the store, and keeps it from its parent's locks.
+"""Refuses a process that was forked after its parent had used the store.
 
-pyarrow holds a lock during each request. A process that is forked just then waits for ever once it makes an S3 client.
+pyarrow's S3 clients have threads and locks that a fork does not renew, so such a process could wait for ever.
 """
 
-import contextlib
+import ctypes
 import os
-import threading
-from collections.abc import Iterator
+import sys
+from typing import Any, NoReturn
 
-# The last hook to be registered runs first, and a request may need the lock that this module's takes.
-from . import _aws  # noqa: F401
+import pyarrow as pa
+import pyarrow.fs
 
-_PATIENCE_SECONDS = 30
+from ._errors import Error
 
-
-class ProcessLock:
-    """Each process has its own, since a fork has no thread to release one that was held."""
-
-    def __init__(self) -> None:
-        self._locks: dict[int, threading.Lock] = {}
-
-    def __enter__(self) -> None:
-        self._locks.setdefault(os.getpid(), threading.Lock()).acquire()
-
-    def __exit__(self, *_: object) -> None:
-        if lock := self._locks.get(os.getpid()):
-            lock.release()
+_has_used_store = False
+_is_refused = False
 
 
-class _Gate:
-    def __init__(self) -> None:
-        self.changed = threading.Condition()
-        self.requesting: list[int] = []
-        self.forking: set[int] = set()
+def note_use() -> None:
+    global _has_used_store
+    _has_used_store = True
 
 
-_gate = _Gate()
+def is_refused() -> bool:
+    return _is_refused
 
 
-@contextlib.contextmanager
-def between_forks() -> Iterator[None]:
-    gate, thread = _gate, threading.get_ident()
-    with gate.changed:
-        gate.changed.wait_for(lambda: not gate.forking, _PATIENCE_SECONDS)
-        gate.requesting.append(thread)
-    try:
-        yield
-    finally:
-        with gate.changed:
-            gate.requesting.remove(thread)
-            gate.changed.notify_all()
+def refuse_a_fork() -> None:
+    if _is_refused:
+        _refuse()
 
 
-def _close() -> None:
-    with _gate.changed:
-        _gate.forking.add(threading.get_ident())
-        _gate.changed.wait_for(lambda: _gate.forking.issuperset(_gate.requesting), _PATIENCE_SECONDS)
+def _refuse(*_: object) -> NoReturn:
+    raise Error(
+        "this process was forked after its parent had used the store or pyarrow's S3 client, and could hang. "
+        'Start it by "spawn", as with multiprocessing.get_context("spawn")'
+    )
 
 
-def _open() -> None:
-    with _gate.changed:
-        _gate.forking.discard(threading.get_ident())
-        _gate.changed.notify_all()
+class Refusal:
+    """Stands for what was pickled for such a process. A pool whose worker cannot unpickle its task waits for ever."""
+
+    def __getattr__(self, name: str) -> Any:
+        _refuse()
 
 
-def _renew() -> None:
-    global _gate
-    _gate = _Gate()
+class RefusingFiles(pa.fs.FSSpecHandler):  # type: ignore[misc]
+    """Is a Refusal that pyarrow takes for a filesystem."""
+
+    get_file_info = open_input_file = open_input_stream = _refuse
+
+    def get_type_name(self) -> str:
+        return "tamp"
+
+
+def _has_made_s3_client() -> bool:
+    """Only Arrow's C++ library tells, by arrow::fs::IsS3Initialized. If that cannot be asked, it may have."""
+    library = ctypes.CDLL(sys.modules[pa.fs.S3FileSystem.__module__].__file__)
+    ask = getattr(library, "_ZN5arrow2fs15IsS3InitializedEv", None)
+    return ask is None or ctypes.cast(ask, ctypes.CFUNCTYPE(ctypes.c_bool))()
+
+
+def _after_fork() -> None:
+    global _is_refused
+    _is_refused = _has_used_store or _has_made_s3_client()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_close, after_in_parent=_open, after_in_child=_renew)
+    os.register_at_fork(after_in_child=_after_fork)

@@ -31,6 +31,8 @@ class KeyRange:
         self._min = b"".join(map(encode_value, low, declared))
         # The next column of a key starts with 00 or 01.
         self._max = b"".join(map(encode_value, high, declared)) + b"\xff"
+        if self._min > self._max:
+            raise ValueError(f"min_key is {min_key!r}, which is above max_key, {max_key!r}")
         self.filter = _bound(options.sort_by, low, at_least=True) & _bound(options.sort_by, high, at_least=False)
 
     def overlaps(self, first: bytes, last: bytes) -> bool:
@@ -39,6 +41,8 @@ class KeyRange:
 
 def _scalars(options: Options, key: Key) -> list[pa.Scalar]:
     values = () if key is None else key if isinstance(key, tuple) else (key,)
+    if key is not None and not values:
+        raise ValueError("the key is an empty tuple")
     if len(values) > len(options.sort_by):
         raise ValueError(f"the key {key!r} has more values than the table has sort columns, {options.sort_by}")
     scalars = []

@@ -1,9 +1,9 @@
 import contextlib
-import os
 import threading
 import time
 
 from ._errors import Error
+from ._forks import is_refused, note_use
 from ._nodes import Message, Nodes
 
 # How long a release may take. The lease expires anyway.
@@ -22,20 +22,18 @@ class Lease(Grant):
     """A pin, renewed until it is closed. It counts as lost while the cluster is silent and its files may go."""
 
     def __init__(self, nodes: Nodes, path: str) -> None:
+        note_use()
         asked = time.monotonic()
         super().__init__(nodes.call("POST", path))
         # Why the cluster closed the lease, once it has.
         self._verdict: str | None = None
         self._safe_until = asked + max(int(self.granted.get(f, 0)) for f in ("duration_ms", "delete_delay_ms")) / 1000
-        self._nodes, self._process = nodes, os.getpid()
+        self._nodes = nodes
         self.closed, self._ending = False, threading.Event()
         threading.Thread(target=self._renew, name="tamp-lease", daemon=True).start()
 
     @property
     def lost(self) -> str | None:
-        # A forked child has no thread that renews, and does not hear of its parent's renewals.
-        if os.getpid() != self._process and self._verdict is None and time.monotonic() > self._safe_until:
-            self._renew_once()
         if self._verdict is None and time.monotonic() > self._safe_until:
             return "the cluster has been out of reach for longer than a lease"
         return self._verdict
@@ -64,8 +62,8 @@ class Lease(Grant):
         if self.closed:
             return
         self.closed = True
-        if os.getpid() == self._process:
-            # A fork may find the event's lock held.
+        # A fork leaves the pin to its parent, and may find the event's lock held.
+        if not is_refused():
             self._ending.set()
             with contextlib.suppress(Error):
                 self._nodes.call("POST", "/v1/release", {"token": self.granted["token"]}, timeout=_RELEASE_TIMEOUT)

@@ -7,6 +7,7 @@ from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
+from ._arguments import WINDOWS, name, text, whole_number
 from ._columns import Columns, admit, columns_in
 from ._errors import Error
 from ._keys import Key, KeyRange
@@ -17,7 +18,7 @@ from ._snapshot import Hold, Snapshot
 from ._store import Store
 
 
-@dataclass(frozen=True)
+@dataclass
 class Selection:
     """What a reader asks of a table."""
 
@@ -29,9 +30,22 @@ class Selection:
     max_key: Key = None
     backup: str | None = None
 
+    def __post_init__(self) -> None:
+        self.table = name("table", self.table)
+        if self.partition is not None:
+            self.partition = text("partition", self.partition, "one string. tamp.union reads several snapshots as one")
+        if self.min_window is not None:
+            self.min_window = whole_number("min_window", self.min_window, WINDOWS)
+        if self.max_window is not None:
+            self.max_window = whole_number("max_window", self.max_window, WINDOWS)
+            if self.min_window is not None and self.min_window > self.max_window:
+                raise ValueError(f"min_window is {self.min_window}, which is above max_window, {self.max_window}")
+        if self.backup is not None:
+            self.backup = name("backup", self.backup)
+
     def cells(self) -> Message:
         bounds = {"partition": self.partition, "min_window": self.min_window, "max_window": self.max_window}
-        return {name: value for name, value in bounds.items() if value is not None}
+        return {bound: value for bound, value in bounds.items() if value is not None}
 
     def path(self, **more: object) -> str:
         query = self.cells() | more | ({"backup": self.backup} if self.backup else {})
@@ -44,7 +58,7 @@ class Selection:
         if not options.columns:
             options = replace(options, columns=columns_of_files([file for _, file in pairs], store))
         rows = None
-        if pairs and (self.min_key is not None or self.max_key is not None):
+        if options.columns and (self.min_key is not None or self.max_key is not None):
             keys = KeyRange(options, self.min_key, self.max_key)
             rows = keys.filter
             pairs = [
@@ -84,4 +98,4 @@ def columns_of_files(files: Sequence[File], store: Store) -> Columns:
 
 def table_path(table: str) -> str:
     # A bare "." or ".." would be taken for a step in the path.
-    return "/v1/tables/" + quote(table, safe="").replace(".", "%2E")
+    return "/v1/tables/" + quote(name("table", table), safe="").replace(".", "%2E")

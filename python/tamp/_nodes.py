@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from ._errors import Error, NoVerdictError, RefusedError
-from ._forks import ProcessLock
+from ._forks import refuse_a_fork
 
 Message = dict[str, Any]
 
@@ -51,7 +51,7 @@ class _OtherClusterError(_TryAgainError):
 
 
 class Nodes:
-    """The coordinators of one cluster. It is safe for threads, and across a fork."""
+    """The coordinators of one cluster. Threads may share it."""
 
     def __init__(self, addresses: Sequence[str], credential: str | None, ca: str | None, timeout: float) -> None:
         if not addresses or not all(re.fullmatch(r"[^/\s]+:\d{1,5}", address) for address in addresses):
@@ -74,11 +74,15 @@ class Nodes:
         self._cluster = 0
         # The ids, in hex, of the clusters that it has been in and of those that they were restored from.
         self._ancestors: set[str] = set()
-        self._at_level_2 = False
         self._preferred = random.randrange(len(addresses))
-        self._lock = ProcessLock()
+        self._locks: dict[int, threading.Lock] = {}
         # By process too: one that shared a socket with its parent could read the parent's answer.
         self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
+
+    @property
+    def _lock(self) -> threading.Lock:
+        """Each process has its own, since a fork has no thread to release one that was held."""
+        return self._locks.setdefault(os.getpid(), threading.Lock())
 
     def close(self) -> None:
         if learner := self._learner:
@@ -91,12 +95,6 @@ class Nodes:
 
     def call(self, method: str, path: str, body: Message | None = None, timeout: float | None = None) -> Message:
         return self.stream(method, path, body, timeout)[0]
-
-    def at_level_2(self) -> bool:
-        """Until then a member may be of a release that refuses the fields which that level added."""
-        if not self._at_level_2:
-            self._at_level_2 = int(self.call("GET", "/v1/status").get("stored_level", 0)) >= 2
-        return self._at_level_2
 
     def create_table(self, spec: Message) -> None:
         """Each try names the drop that it follows, so that none can undo a later one."""
@@ -114,6 +112,7 @@ class Nodes:
         self, method: str, path: str, body: Message | None = None, timeout: float | None = None, wait: float = 0
     ) -> list[Message]:
         """Asks one node after another, until one gives a whole answer. wait is how long it may rightly be silent."""
+        refuse_a_fork()
         payload = None if body is None else json.dumps(body).encode()
         deadline = time.monotonic() + (timeout or self.timeout)
         at, failures = self._preferred, 0

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import pickle
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from typing import Any
@@ -16,12 +17,11 @@ from . import _deltas, _mending, _seal
 from ._aws import aws_variables, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
 from ._errors import Error
-from ._exit import note_use
-from ._forks import between_forks
+from ._forks import Refusal, is_refused, note_use
 from ._known import Known
 from ._ranges import read_range
 from ._recorded import Recorded, of_crc32c, records_of
-from ._relay import relayed, source_of
+from ._relay import is_native, relayed, source_of
 from ._serving import Origin
 
 # A file of up to this size takes one request, and is checked whole.
@@ -65,6 +65,8 @@ class Opener:
     def __reduce__(self) -> tuple[Any, ...]:
         if isinstance(self.filesystem, pa.fs.S3FileSystem):
             return _of_s3, (self._store, self._is_users)
+        if is_native(self.filesystem):
+            return _of_pickled, (pickle.dumps(self.filesystem), self._is_users, self._store)
         return Opener, (self.filesystem, self._is_users, self._store)
 
     def check_again(self, ticket: Ticket) -> Checked:
@@ -75,13 +77,9 @@ class Opener:
         footer = _footer_of(file, checked.ending) if checked.ending else footer
         return checked if ticket.rows is None else _with_total(checked, footer, ticket.rows)
 
-    def _stored(self, file: File) -> pa.NativeFile:
-        with between_forks():
-            return self.filesystem.open_input_file(file.path)
-
     def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
         """Also returns the footer, where that starts, and whether the file has a seal."""
-        with self._stored(file) as stored:
+        with self.filesystem.open_input_file(file.path) as stored:
             tail, is_sealed, known = self._check(file, stored)
         footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
         ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
@@ -115,7 +113,7 @@ class Opener:
 
     def footer(self, file: File) -> pq.FileMetaData:
         """Guards against a cut answer, but compares nothing with a checksum."""
-        with self._stored(file) as source:
+        with self.filesystem.open_input_file(file.path) as source:
             end = _read(file, source, max(file.bytes - _END_BYTES, 0), min(file.bytes, _END_BYTES))
             if len(end) < (length := _seal.footer_bytes(end)) <= file.bytes:
                 end = _read(file, source, file.bytes - length, length)
@@ -159,11 +157,18 @@ def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded) -> Known:
     return known
 
 
-def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener:
+def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener | Refusal:
     """A filesystem that is pickled loses its way of trying again."""
+    if is_refused():
+        return Refusal()
     with contextlib.nullcontext() if is_users else metadata_only_if_configured():
         filesystem = pa.fs.S3FileSystem(**settings, retry_strategy=retries())
     return Opener(filesystem, is_users)
+
+
+def _of_pickled(filesystem: bytes, is_users: bool, store: dict[str, str] | None) -> Opener | Refusal:
+    """It may hold an S3 client, which a fork must not make."""
+    return Refusal() if is_refused() else Opener(pickle.loads(filesystem), is_users, store)
 
 
 def fragment_of(origin: Origin, file: Checked, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
@@ -201,8 +206,7 @@ def _pieces(file: File, source: pa.NativeFile, end: int) -> Iterator[bytes]:
 
 
 def _read(file: File, source: pa.NativeFile, start: int, count: int) -> bytes:
-    with between_forks():
-        data = read_range(source, start, count)
+    data = read_range(source, start, count)
     if len(data) != count:
         raise _damaged(file, f"it is shorter than its {file.bytes} bytes")
     return data

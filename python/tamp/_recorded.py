@@ -7,6 +7,7 @@ import functools
 import hashlib
 import itertools
 import ssl
+import threading
 import zlib
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -19,7 +20,6 @@ import pyarrow.fs
 from ._aws import aws_client
 from ._crc64 import Crc64
 from ._errors import Error
-from ._forks import ProcessLock, between_forks
 from ._pool import Pool
 
 # S3 allows no more in an object.
@@ -93,17 +93,17 @@ class Records:
 
     def __init__(self, settings: dict[str, Any], variables: dict[str, str], prefix: str = "", s3fs: Any = None) -> None:
         self._settings, self._variables, self._prefix, self._s3fs = settings, variables, prefix, s3fs
-        self._connecting = ProcessLock()
+        self._connecting = threading.Lock()
         self._client: Any = None
 
     def of(self, path: str, size: int) -> Recorded | None:
         """Returns None only if the store has none. An ETag does not count, since it is not always an MD5 of the bytes."""
-        if earlier := self._client:
-            with contextlib.suppress(_ShutOutError):
-                return self._ask(path, size)
-            # A new client may find new keys.
-            with self._connecting:
-                self._client = None if self._client is earlier else self._client
+        earlier = self._client
+        with contextlib.suppress(_ShutOutError):
+            return self._ask(path, size)
+        # The error may pass, and a new client may find new keys.
+        with self._connecting:
+            self._client = None if self._client is earlier else self._client
         try:
             return self._ask(path, size)
         except _ShutOutError as error:
@@ -113,9 +113,7 @@ class Records:
             ) from error
 
     def _ask(self, path: str, size: int) -> Recorded | None:
-        # A fork cannot finish an import that another thread has begun.
-        with between_forks():
-            from botocore import exceptions
+        from botocore import exceptions
 
         bucket, _, key = (self._prefix + path).partition("/")
         try:
@@ -135,7 +133,7 @@ class Records:
     def _head(self, *, unsigned: bool = False) -> Callable[..., dict[str, Any]]:
         if self._s3fs is not None:
             return functools.partial(_head_through, self._s3fs)
-        with self._connecting, between_forks():
+        with self._connecting:
             if unsigned or not self._client:
                 self._client = _connect(self._settings | ({"anonymous": True} if unsigned else {}), self._variables)
             return functools.partial(self._client.head_object)
@@ -170,13 +168,13 @@ def _status(error: Exception) -> int:
 
 
 def _headers(head: Callable[..., dict[str, Any]]) -> dict[str, str]:
-    """A store that keeps no checksums may refuse the question."""
+    """A store that keeps no checksums may say that it lacks the feature. A 400 may be a passing error, such as a timeout."""
     from botocore.exceptions import ClientError
 
     try:
         answer = head(ChecksumMode="ENABLED")
     except ClientError as error:
-        if _status(error) not in (400, 501):
+        if _status(error) != 501:
             raise
         answer = head()
     return dict(answer["ResponseMetadata"]["HTTPHeaders"])
@@ -214,7 +212,7 @@ def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]
             sizes = pool.map(lambda part: head(PartNumber=part + 1)["ContentLength"], range(count))
             return list(itertools.accumulate(sizes))
     except ClientError as error:
-        if _status(error) in (400, 405, 416, 501):
+        if _status(error) in (405, 416, 501):
             return []
         raise
 

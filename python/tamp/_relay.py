@@ -24,9 +24,8 @@ import pyarrow.fs
 
 from ._aws import aws_keys, metadata_only_if_configured, retries
 from ._checked import Checked, Ticket
-from ._direct import Direct
 from ._exit import before_the_end
-from ._forks import ProcessLock
+from ._forks import RefusingFiles, is_refused, note_use, refuse_a_fork
 from ._serving import Origin, Pickled, Server, signature
 
 # The relay's own requests to the store have their limits.
@@ -36,9 +35,8 @@ _WATCH_SECONDS = 0.25
 
 class _Relay:
     def __init__(self, *, apart: bool) -> None:
-        self.secret, self._owner = secrets.token_hex(), os.getpid()
-        _first_process[:] = _first_process or [self._owner]
-        self._keys, self._renewing, self._has_ended = aws_keys(), threading.Lock(), False
+        self.secret = secrets.token_hex()
+        self._keys, self._renewing, self.has_ended = aws_keys(), threading.Lock(), False
         self._process, self._port = _start(self.secret) if apart else (None, 0)
         self.server = None if self._process else Server(self.secret)
         if self.server:
@@ -46,16 +44,12 @@ class _Relay:
             # pyarrow keeps the GIL while it waits for its last requests.
             before_the_end(self.server.stop)
         _hold(self._port)
-        # A fork never gets back the connections that were in use, so it has a client that the parent leaves alone.
-        self._for_owner, self._for_forks = self._connect(), self._connect()
+        self._client = self._connect()
         if self._process:
             with contextlib.suppress(RuntimeError):  # Python is ending.
                 threading.Thread(target=self._watch_keys, name="tamp-keys", daemon=True).start()
 
     def _connect(self) -> pa.fs.FileSystem:
-        # The parent may have been scanning at the fork, and then an S3 client cannot be made.
-        if self.server and _first_process != [os.getpid()]:
-            return pa.fs.PyFileSystem(Direct(self.server))
         with metadata_only_if_configured():
             return pa.fs.S3FileSystem(
                 scheme="http",
@@ -67,13 +61,8 @@ class _Relay:
                 retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
             )
 
-    def serves(self) -> bool:
-        """A forked process shares its parent's relay, unless that is a thread, or it has other keys."""
-        is_shared = self._process is not None and aws_keys() == self._keys
-        return not self._has_ended and (self._owner == os.getpid() or is_shared)
-
     def renew_keys(self) -> None:
-        if self._process and self._owner == os.getpid():
+        if self._process:
             with self._renewing:
                 if (keys := aws_keys()) != self._keys:
                     self.call("use_keys", keys)
@@ -81,7 +70,7 @@ class _Relay:
 
     def _watch_keys(self) -> None:
         """Fragments, unions and scans that are under way call nothing of ours."""
-        while not self._has_ended:
+        while not self.has_ended:
             keys = aws_keys()
             time.sleep(_WATCH_SECONDS)
             # Keys that are changing may not belong together.
@@ -102,8 +91,7 @@ class _Relay:
             _stores[store] = self, lambda: held() or _unpickled(data)
             self.renew_keys()
             self.call("add", store, Pickled(data, origin.variables), file)
-        client = self._for_owner if self._owner == os.getpid() else self._for_forks
-        return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", client)
+        return pa.fs.SubTreeFileSystem(f"{signature(self.secret, store, ticket)}/{store}/{ticket}", self._client)
 
     def call(self, method: str, *arguments: Any) -> Any:
         if self.server:
@@ -113,7 +101,7 @@ class _Relay:
                 connection.request("POST", "/", pickle.dumps((method, arguments)), {"Authorization": self.secret})
                 answer = connection.getresponse()
             except ConnectionError:
-                self._has_ended = True
+                self.has_ended = True
                 raise
             if answer.status != 200:
                 raise OSError(answer.read().decode())
@@ -167,9 +155,7 @@ _ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
 # A program may wait for all of its children.
 _DETACH = "import os; hasattr(os, 'fork') and os.fork() and os._exit(0); "
 _held: list[socket.socket] = []
-# The first to have a relay.
-_first_process: list[int] = []
-_starting = ProcessLock()
+_starting = threading.Lock()
 _relays: dict[bool, _Relay] = {}
 _stores: dict[str, tuple[_Relay, Callable[[], Origin]]] = {}
 
@@ -182,14 +168,17 @@ def _unpickled(data: bytes) -> Origin:
 
 def _relay(*, apart: bool) -> _Relay:
     with _starting:
-        if apart not in _relays or not _relays[apart].serves():
+        if apart not in _relays or _relays[apart].has_ended:
             _relays[apart] = _Relay(apart=apart)
         return _relays[apart]
 
 
 def relayed(origin: Origin, file: Checked) -> pa.fs.FileSystem:
     """Returns a filesystem that has only this file. A filesystem of Python's needs the GIL anyway, and gets a thread."""
-    apart = _is_native(origin.filesystem)
+    if is_refused():
+        return pa.fs.PyFileSystem(RefusingFiles(None))
+    note_use()
+    apart = is_native(origin.filesystem)
     with contextlib.suppress(ConnectionError):
         return _relay(apart=apart).add(origin, file)
     # That relay has been killed, and is now replaced.
@@ -203,9 +192,9 @@ def renew_keys() -> None:
             relay.renew_keys()
 
 
-def _is_native(filesystem: pa.fs.FileSystem) -> bool:
+def is_native(filesystem: pa.fs.FileSystem) -> bool:
     if isinstance(filesystem, pa.fs.SubTreeFileSystem):
-        return _is_native(filesystem.base_fs)
+        return is_native(filesystem.base_fs)
     return type(filesystem).__module__.startswith("pyarrow.") and filesystem.type_name in ("s3", "gcs", "abfs", "local")
 
 
@@ -213,6 +202,7 @@ def source_of(filesystem: pa.fs.SubTreeFileSystem) -> tuple[Origin, Checked] | N
     """Returns what relayed was given, if the filesystem is from it."""
     match filesystem.base_path.split("/"):
         case [_, store, ticket, ""] if store in _stores:
+            refuse_a_fork()
             relay, find_origin = _stores[store]
             origin = find_origin()
             with contextlib.suppress(ConnectionError):

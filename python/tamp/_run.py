@@ -82,7 +82,7 @@ class SortedRows:
             raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
         versions = rows[options.version] if options.version else None
         self._order = winners(keys, versions) if options.newest_wins else _order(keys)
-        self._keys = keys
+        self.keys = keys
         for field, column in zip(rows.schema, rows.columns, strict=True):
             for chunk in column.chunks:
                 _check_required(field.name, field, chunk)
@@ -93,7 +93,7 @@ class SortedRows:
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
-        return b"".join(_encode(column[at].as_py(), column.type) for column in self._keys)
+        return b"".join(_encode(column[at].as_py(), column.type) for column in self.keys)
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows

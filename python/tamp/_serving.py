@@ -21,7 +21,6 @@ import pyarrow.fs
 
 from ._aws import aws_keys, aws_variables
 from ._checked import Checked, Ticket
-from ._forks import ProcessLock
 
 # Nothing tells when pyarrow has done with a file. One that has been forgotten is checked again.
 _REMEMBERED_BYTES = 128 << 20
@@ -66,7 +65,7 @@ class Server(socketserver.ThreadingTCPServer):
 
     def __init__(self, secret: str) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.secret, self._lock, self._bytes = secret, ProcessLock(), 0
+        self.secret, self._lock, self._bytes = secret, threading.Lock(), 0
         self._origins: OrderedDict[str, Origin] = OrderedDict()
         self._pickled: dict[str, Pickled] = {}
         self._files: OrderedDict[tuple[str, Ticket], Checked] = OrderedDict()

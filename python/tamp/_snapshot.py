@@ -1,20 +1,18 @@
 from itertools import groupby
-from typing import TYPE_CHECKING, Protocol, Self
+from typing import Protocol
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._columns import schema_of
 from ._dataset import files_dataset
-from ._duckdb import add_view, duckdb_schema
 from ._errors import Error
+from ._forks import refuse_a_fork
 from ._nodes import Message
 from ._opening import File
 from ._options import Options
+from ._reader import Reader
 from ._store import Store
-
-if TYPE_CHECKING:
-    import duckdb
 
 
 class Hold(Protocol):
@@ -27,7 +25,7 @@ class Hold(Protocol):
     def close(self) -> None: ...
 
 
-class Snapshot:
+class Snapshot(Reader):
     """One version of a table, from Client.snapshot. Its files stay in the store until it is closed."""
 
     def __init__(
@@ -56,13 +54,11 @@ class Snapshot:
 
     @property
     def filesystem(self) -> "pa.fs.FileSystem":
+        refuse_a_fork()
         return self._store.filesystem
 
-    def dataset(self) -> ds.Dataset:
-        """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
-        return self._dataset(self.schema, for_view=False)
-
     def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
+        refuse_a_fork()
         lost = self._hold and self._hold.lost
         if self._closed or lost:
             cause = "is closed" if self._closed else f"is no longer held ({lost})"
@@ -73,23 +69,10 @@ class Snapshot:
         )
         return files_dataset(cells, self._options, schema, self._store.opener, self._rows, for_view=for_view)
 
-    def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
-        """Makes the table a view in the connection, by default a new one that downloads no extension."""
-        import duckdb
-
-        dataset = self._dataset(duckdb_schema(self.schema), for_view=True)
-        if connection is None:
-            connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-        add_view(connection, self.table, self.schema, dataset)
-        return connection
-
     def close(self) -> None:
         self._closed = True
         if self._hold:
             self._hold.close()
-
-    def __enter__(self) -> Self:
-        return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         if error and self._hold and self._hold.lost:

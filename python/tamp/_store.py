@@ -1,7 +1,5 @@
 import base64
-import copy
 import hashlib
-import os
 import re
 from typing import Any
 from urllib.parse import urlsplit
@@ -12,8 +10,7 @@ import pyarrow.fs
 
 from ._aws import aws_client, aws_keys, aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
-from ._exit import note_use
-from ._forks import between_forks
+from ._forks import note_use
 from ._nodes import Message
 from ._opening import Opener
 
@@ -30,58 +27,23 @@ class Store:
     """The cluster's bucket."""
 
     def __init__(
-        self,
-        settings: Message,
-        filesystem: pa.fs.FileSystem | None = None,
-        given_in: int = 0,
-        given_with: dict[str, str] | None = None,
+        self, settings: Message, filesystem: pa.fs.FileSystem | None = None, given_with: dict[str, str] | None = None
     ) -> None:
-        """given_in is the process that made the filesystem, and given_with its AWS variables, if those may differ."""
+        """given_with has the AWS variables that the filesystem was made under, if those may differ."""
         if not settings.get("endpoint"):
             raise Error('the cluster has no object store. See "tamp config"')
+        note_use()
         self.bucket: str = settings["bucket"]
         self._settings = settings
-        endpoint = urlsplit(settings["endpoint"])
-        self._region = settings["region"] or _region_of(endpoint.hostname or "")
+        self._region = settings["region"] or _region_of(urlsplit(settings["endpoint"]).hostname or "")
         self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
-        self._given, self._given_in = filesystem, given_in or os.getpid()
-        self._given_with = None if filesystem is None else given_with
-        # These are by process: one that shared a connection with its parent could read the answer to another's request.
-        self._openers: dict[int, Opener] = {}
-        self._encrypting: dict[int, tuple[dict[str, str], Any]] = {}
-        # A process that is forked during a request waits for ever if it makes an S3 client. It takes this unused one.
-        self._spare: Opener | None = None
-        self._spare_from = 0
+        self._is_given = filesystem is not None
+        self.filesystem = self._connect() if filesystem is None else filesystem
+        place = {"endpoint_override": settings["endpoint"], "region": self._region}
+        self.opener = Opener(self.filesystem, self._is_given, place, given_with if self._is_given else None)
+        self._encrypting: tuple[dict[str, str], Any] | None = None
 
-    @property
-    def filesystem(self) -> pa.fs.FileSystem:
-        return self.opener.filesystem
-
-    @property
-    def opener(self) -> Opener:
-        if os.getpid() not in self._openers:
-            self._openers.setdefault(os.getpid(), self._connect())
-        return self._openers[os.getpid()]
-
-    def _connect(self) -> Opener:
-        if (spare := self._spare) is not None and self._spare_from != os.getpid():
-            self._spare = None
-            return spare
-        is_given_here = self._given is not None and os.getpid() == self._given_in
-        made = self._given if is_given_here else self._new_filesystem()
-        if isinstance(made, pa.fs.S3FileSystem) and not self._openers:
-            self._spare_from, self._spare = os.getpid(), self._opener_of(self._new_filesystem())
-        return self._opener_of(made)
-
-    def _opener_of(self, filesystem: pa.fs.FileSystem) -> Opener:
-        store = {"endpoint_override": self._settings["endpoint"], "region": self._region}
-        return Opener(filesystem, self._given is not None, store, self._given_with)
-
-    def _new_filesystem(self) -> pa.fs.FileSystem:
-        if self._given is not None:
-            # A copy has the same settings, and its own connections.
-            with metadata_only_if_configured():
-                return copy.deepcopy(self._given)
+    def _connect(self) -> pa.fs.FileSystem:
         endpoint = urlsplit(self._settings["endpoint"])
         with metadata_only_if_configured():
             return pa.fs.S3FileSystem(
@@ -102,8 +64,7 @@ class Store:
         path = f"{self.bucket}/{key}"
         try:
             self._upload(key, data)
-            with between_forks():
-                stored = self.filesystem.get_file_info(path).size
+            stored = self.filesystem.get_file_info(path).size
         except OSError as error:
             raise Error(
                 f"nothing was added, because an upload failed: {error}\n"
@@ -117,19 +78,15 @@ class Store:
             )
 
     def _upload(self, key: str, data: pa.Buffer) -> None:
-        if self._encryption and self._given is None:
-            with between_forks():
-                self._upload_encrypted(key, data)
+        if self._encryption and not self._is_given:
+            self._upload_encrypted(key, data)
         elif self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
             raise Error(
                 f"nothing was added: the cluster asks for {self._encryption} encryption on each upload, which "
                 "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
             )
         else:
-            with (
-                between_forks(),
-                self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream,
-            ):
+            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
                 stream.write(data)
 
     def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:
@@ -152,9 +109,9 @@ class Store:
     @property
     def _botocore(self) -> Any:
         """botocore reads the environment's keys only when a client is made."""
-        keys, made = aws_keys(), self._encrypting.get(os.getpid())
+        keys, made = aws_keys(), self._encrypting
         if not made or made[0] != keys:
-            made = self._encrypting[os.getpid()] = keys, self._connect_botocore()
+            made = self._encrypting = keys, self._connect_botocore()
         return made[1]
 
     def _connect_botocore(self) -> Any:
@@ -168,9 +125,7 @@ class Stores:
     """Opens the store that each lease names, so that a client follows a store that has moved."""
 
     def __init__(self, filesystem: pa.fs.FileSystem | None) -> None:
-        if filesystem is not None:
-            note_use()
-        self._filesystem, self._process, self._variables = filesystem, os.getpid(), aws_variables()
+        self._filesystem, self._variables = filesystem, aws_variables()
         self._opened: tuple[Message, Store] | None = None
 
     def of(self, lease: Message) -> Store:
@@ -179,7 +134,7 @@ class Stores:
             return opened[1]
         if opened and self._filesystem is not None and opened[0]["endpoint"] != location["endpoint"]:
             raise Error(f"the store has moved to {location['endpoint']}. Make a new Client, with a filesystem for it")
-        store = Store(location, self._filesystem, self._process, self._variables)
+        store = Store(location, self._filesystem, self._variables)
         self._opened = location, store
         return store
 

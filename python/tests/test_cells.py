@@ -100,3 +100,19 @@ def test_a_followers_snapshot_ends_with_the_delete_delay(
         snapshot.dataset()
     assert follower.next(timeout=0) is None
     assert snapshot.dataset().count_rows() == 0
+
+
+def test_a_range_that_starts_inside_a_window_is_refused(
+    client: tamp.Client, command: Callable[..., str], table: str
+) -> None:
+    ten = 1_799_402_400
+    client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
+    client.append(table, pa.table({"k": [1, 2]}), window=[ten, ten + 3600])
+    cause = f"inside the window from {ten} to {ten + 3600}"
+    with pytest.raises(tamp.RefusedError, match=cause):
+        client.snapshot(table, min_window=ten + 1800)
+    with pytest.raises(tamp.RefusedError, match=cause):
+        client.follow(table, min_window=ten + 1800).current()
+    assert cause in command("scan", table, f"--min-window={ten + 1800}")
+    with client.snapshot(table, min_window=ten + 3600, max_window=ten + 5400) as snapshot:
+        assert snapshot.dataset().count_rows() == 1

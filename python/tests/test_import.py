@@ -118,7 +118,7 @@ def test_python_compares_a_manifests_file_that_was_uploaded_in_parts(
     with client.snapshot(table) as snapshot:
         assert snapshot.files[0].checksum is None
         assert snapshot.dataset().to_table()["v"].to_pylist() == [2]
-        [opener] = snapshot._store._openers.values()
+        opener = snapshot._store.opener
         assert opener._records
         recorded = opener._records.of(snapshot.files[0].path, snapshot.files[0].bytes)
         assert recorded

@@ -5,10 +5,8 @@ import contextlib
 import io
 from collections.abc import Callable
 
-import duckdb
 import pandas as pd
 import pyarrow as pa
-import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from test_ranges import Gateway, run_apart, serving
@@ -48,89 +46,11 @@ def test_an_import_refuses_int96_times_that_cannot_be_merged(client: tamp.Client
     assert outcome.startswith("failed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a union is pyarrow's own class, and calls none of ours")
-def test_duckdb_finds_nan_in_a_union_of_datasets(client: tamp.Client, table: str) -> None:
-    create(client, table)
-    client.append(table, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
-    with client.snapshot(table) as snapshot, duckdb.connect() as db:
-        db.register("t", ds.dataset([snapshot.dataset(), snapshot.dataset()]))
-        with contextlib.suppress(tamp.Error, duckdb.Error):
-            assert db.sql("SELECT count(*) FROM t WHERE f > 5").fetchall() == [(2,)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pyarrow's UnionDataset drops the filters of its children"
-)
-def test_a_union_that_is_made_by_hand_keeps_a_range_of_keys(client: tamp.Client, table: str) -> None:
-    create(client, table)
-    client.append(table, pa.table({"k": [1, 2]}))
-    with client.snapshot(table, key=1) as snapshot:
-        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows() == 1
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pyarrow holds a lock for each request, across a fork too"
-)
-def test_a_process_that_is_forked_during_a_read_makes_a_new_client() -> None:
-    assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=True)") == "0\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its parent has taken the only spare S3 client")
-def test_a_grandchild_that_is_forked_during_a_read_uses_the_first_client() -> None:
-    code = """
-import multiprocessing, threading, pyarrow as pa, tamp._store, test_ranges
-fork = multiprocessing.get_context("fork")
-asked, forked, answer = fork.Event(), fork.Event(), test_ranges.Gateway.do_GET
-def child():
-    threading.Thread(target=store.filesystem.open_input_file("b/k").read, daemon=True).start()
-    asked.wait()
-    (grandchild := fork.Process(target=lambda: store.opener)).start()
-    forked.set()
-    grandchild.join(5)
-    print(grandchild.exitcode, flush=True)
-    grandchild.kill()
-test_ranges.Gateway.do_GET = lambda gateway: (asked.set(), forked.wait(), answer(gateway))
-with test_ranges.serving() as served:
-    served.add("k", pa.table({"k": [1]}))
-    store = tamp._store.Store({"endpoint": "http://127.0.0.1", "bucket": "b", "region": ""}, served.filesystem)
-    store.opener
-    (process := fork.Process(target=child)).start()
-    process.join()
-"""
-    if (shown := run_apart(code)) not in ("0\n", "None\n"):
-        raise RuntimeError(shown)
-    assert shown == "0\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only on_exit is told the status")
-def test_a_forked_process_that_has_read_exits_without_glibc() -> None:
-    code = """
-import os, signal, sys, threading, time, pyarrow as pa, tamp._exit, test_ranges, types
-tamp._exit.ctypes = types.SimpleNamespace(CDLL=lambda _: None)
-with test_ranges.serving() as store:
-    file = store.add("k", pa.table({"k": [1]}))
-    store.open(file).to_table()
-    if not (child := os.fork()):
-        signal.alarm(10)
-        for _ in range(200):  # They take over the stacks of the parent's threads.
-            threading.Thread(target=time.sleep, args=(999,), daemon=True).start()
-        store.shutdown = lambda: None
-        sys.exit(7)
-    print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
-"""
-    assert run_apart(code) == "7\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares its parent's relay, and so its keys")
-def test_a_forks_open_dataset_reads_with_keys_that_it_renews() -> None:
-    assert run_apart("import test_renewal; test_renewal.renew(in_a_fork=True)") == "second\n"
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its relay is a thread, which needs the GIL")
 def test_polars_reads_a_stream_through_a_filesystem_of_pythons() -> None:
     code = """
 import faulthandler, polars, pyarrow, tamp._relay, test_ranges
-tamp._relay._is_native = lambda _: False
+tamp._relay.is_native = lambda _: False
 with test_ranges.serving() as store:
     scanner = store.open(store.add("k", pyarrow.table({"k": range(1000)}))).scanner()
     faulthandler.dump_traceback_later(5, exit=True)

@@ -2,7 +2,6 @@
 
 import gc
 import io
-import multiprocessing
 import pickle
 import time
 import weakref
@@ -23,7 +22,6 @@ from test_values import create, read
 
 import tamp
 from tamp import _opening, _ranges, _run, _seal, _thrift
-from tamp._lease import Lease
 
 Command = Callable[..., str]
 PAIR = pa.list_(pa.float32(), 2)
@@ -171,26 +169,6 @@ def test_an_empty_cell_is_replaced_in_its_place(client: tamp.Client, table: str)
         client.replace(later, pa.table({"k": [2]}))
     with client.snapshot(table) as snapshot:
         assert [(file.partition, file.window, file.rows) for file in snapshot.files] == [("eu", 60, 1)]
-
-
-@pytest.mark.filterwarnings("ignore:.*fork")
-def test_a_forked_process_has_its_own_connections(client: tamp.Client, table: str) -> None:
-    client.append(table, pa.table({"k": [1]}))
-    with client.snapshot(table) as snapshot:
-        parents, dataset = snapshot.filesystem, snapshot.dataset()
-
-        def child() -> None:
-            assert snapshot.filesystem is not parents
-            with client.snapshot(table) as own:
-                assert own.filesystem is not parents
-            with pytest.raises(tamp.Error, match="fork"):
-                dataset.to_table()
-
-        process = multiprocessing.get_context("fork").Process(target=child)
-        process.start()
-        process.join()
-        assert process.exitcode == 0
-        assert snapshot.filesystem is parents
 
 
 @pytest.mark.parametrize("size", ["small", "large"])
@@ -503,26 +481,6 @@ def test_a_flipped_bit_in_a_pages_header_is_an_error(
                     (dataset or one_key.dataset()).to_table(columns=["k"])
 
 
-def test_a_forked_process_shares_its_parents_pin(client: tamp.Client, table: str) -> None:
-    client.append(table, pa.table({"k": [1]}))
-    with client.snapshot(table) as snapshot:
-        pin = snapshot._hold
-        assert isinstance(pin, Lease)
-
-        def child() -> None:
-            # As if the delete delay had passed, with no thread here to renew the pin.
-            pin._safe_until = 0
-            assert snapshot.dataset().count_rows() == 1
-            snapshot.close()
-
-        process = multiprocessing.get_context("fork").Process(target=child)
-        process.start()
-        process.join()
-        assert process.exitcode == 0
-        verdict = client._nodes.call("POST", "/v1/renew", {"token": pin.granted["token"]})
-        assert verdict["kind"] == "VERDICT_KIND_RENEWED"
-
-
 def test_a_dataset_that_is_made_from_another_refuses_the_same_filters(client: tamp.Client, table: str) -> None:
     client.append(table, pa.table({"k": [1, 2, 3], "x": [1, None, 3], "f": [1.0, float("nan"), 1.0]}))
     with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
@@ -598,28 +556,3 @@ def test_int96_times_that_cannot_be_merged_are_refused(
     assert outcome.startswith("failed") and "INT96" in outcome
     # Files of other cells never meet.
     assert command("put", table, odd, "--window=2").startswith("Committed")
-
-
-def test_polars_loses_no_nan_by_a_filter(client: tamp.Client, table: str) -> None:
-    rows = pa.table({"k": [1, 2, 3], "f": [float("nan"), 1.0, 7.0], "g": [None, 1.0, 7.0]})
-    client.append(table, rows)
-    with client.snapshot(table) as snapshot:
-        for dataset in snapshot.dataset(), snapshot.dataset().sort_by("k"):
-            assert pl.scan_pyarrow_dataset(dataset).filter(pl.col("g") > 5).collect().height == 1
-            with pytest.raises((tamp.Error, pl.exceptions.ComputeError), match="allow_pyarrow_filter"):
-                pl.scan_pyarrow_dataset(dataset).filter(pl.col("f") > 5).collect()
-            assert (
-                pl.scan_pyarrow_dataset(dataset, allow_pyarrow_filter=False).filter(pl.col("f") > 5).collect().height
-                == 2
-            )
-
-
-def test_polars_is_refused_the_lists_that_pyarrow_reads_otherwise(client: tamp.Client, table: str) -> None:
-    client.append(table, pa.table({"k": [1, 2, 3], "s": ["a", "b", None], "x": [-0.0, 1.0, 7.0]}))
-    with client.snapshot(table) as snapshot:
-        rows = pl.scan_pyarrow_dataset(snapshot.dataset())
-        for alike, count in (~pl.col("k").is_in([1]), 2), (pl.col("s").is_in(["a"]), 1), (pl.col("x") > 5, 1):
-            assert rows.filter(alike).collect().height == count
-        for unlike in ~pl.col("s").is_in(["a"]), pl.col("x").is_in([0.0]), pl.col("x").lt(float("nan")):
-            with pytest.raises((tamp.Error, pl.exceptions.ComputeError), match="allow_pyarrow_filter"):
-                rows.filter(unlike).collect()

@@ -184,3 +184,23 @@ def test_a_store_that_refuses_to_be_asked_for_checksums_is_read(store: Store, mo
 
     monkeypatch.setattr(Gateway, "do_HEAD", refuse)
     assert store.open(store.add("k", ROWS, has_checksum=False)).to_table() == ROWS
+
+
+@pytest.mark.parametrize("failures", [1, 1000])
+@pytest.mark.parametrize("question", ["checksum", "parts"])
+def test_no_file_is_read_unchecked_after_a_400(
+    store: Store, question: str, failures: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    answer, left = Gateway.do_HEAD, iter(range(failures))
+
+    def time_out(gateway: Gateway) -> None:
+        is_asked = "partNumber=1" in gateway.path if question == "parts" else gateway.headers["x-amz-checksum-mode"]
+        store.for_botocore = 400 if is_asked and next(left, None) is not None else 200
+        answer(gateway)
+
+    file, store.objects["/b"] = imported(store), b""
+    store.parts, store.objects["/b/k"] = [file.bytes], flipped(store.objects["/b/k"], 5000)
+    store.checksums["/b/k"] = store.checksums["/b/k"].replace("-2", "-1")
+    monkeypatch.setattr(Gateway, "do_HEAD", time_out)
+    with pytest.raises(tamp.Error, match="differ from its checksum" if failures == 1 else "cannot be checked"):
+        store.open(file)

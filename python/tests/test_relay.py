@@ -1,14 +1,11 @@
 """pyarrow's threads never wait for Python. Whatever could hang runs in a process of its own."""
 
 import contextlib
-import multiprocessing
 import os
 import pickle
-import platform
 import shutil
 import signal
 import socket
-import threading
 import time
 import urllib.error
 import urllib.request
@@ -23,7 +20,6 @@ from test_ranges import Gateway, run_apart, sealed_file, serving
 
 import tamp
 from tamp import _opening, _relay, _serving
-from tamp._store import Store
 
 
 @pytest.fixture
@@ -123,207 +119,6 @@ print(tamp._relay._relay(apart=True).call("process_id") != os.getpid())
     assert run_apart(code) == "True\n"
 
 
-@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="only it has on_exit")
-def test_a_forked_process_that_has_read_exits(start: str) -> None:
-    code = """
-s.dataset().to_table()
-if not (child := os.fork()):
-    signal.alarm(300)
-    print(s.dataset().count_rows(), flush=True)
-    for _ in range(200):  # They take over the stacks of the parent's threads.
-        threading.Thread(target=time.sleep, args=(999,), daemon=True).start()
-    sys.exit(7)
-print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
-"""
-    assert run_apart(start + code) == "400000\n7\n"
-
-
-def test_a_process_that_gives_its_filesystem_is_the_first_user_of_s3() -> None:
-    """Otherwise a fork that reads first would wait, at its exit, for threads that only its parent has."""
-    code = """
-import os, pyarrow.fs, tamp, tamp._exit
-tamp.Client(filesystem=pyarrow.fs.S3FileSystem(endpoint_override="http://127.0.0.1:1", region="r", anonymous=True))
-print(tamp._exit._users == [os.getpid()])
-"""
-    assert run_apart(code) == "True\n"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells of a filesystem that no Client was given")
-def test_a_fork_knows_that_its_parent_made_a_filesystem() -> None:
-    """Otherwise it waits, at its exit, for threads that only its parent has."""
-    code = """
-import os, pyarrow.fs, tamp, tamp._exit
-filesystem = pyarrow.fs.S3FileSystem(endpoint_override="http://127.0.0.1:1", region="r", anonymous=True)
-if not (child := os.fork()):
-    tamp.Client(filesystem=filesystem)
-    os._exit(int(tamp._exit._users == [os.getpid()]))
-print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
-"""
-    assert run_apart(code) == "0\n"
-
-
-def fork_during_a_read(*, is_new: bool) -> None:
-    asked, forked, answer = threading.Event(), threading.Event(), Gateway.do_GET
-
-    def answer_late(gateway: Gateway) -> None:
-        asked.set()
-        forked.wait()
-        answer(gateway)
-
-    with serving() as served:
-        file, settings = served.add("k", pa.table({"k": [1]})), {"endpoint": "http://127.0.0.1", "bucket": "b"}
-        store = Store(settings | {"region": ""}, served.filesystem)
-        reading = threading.Thread(target=store.opener.open(file, ds.ParquetFileFormat()).to_table)
-        setattr(Gateway, "do_GET", answer_late)  # noqa: B010
-        reading.start()
-        asked.wait()
-
-        def child() -> None:
-            own = Store(settings | {"region": ""}) if is_new else store
-            opener = own.opener
-            assert is_new or opener.open(file, ds.ParquetFileFormat()).to_table()["k"].to_pylist() == [1]
-
-        process = multiprocessing.get_context("fork").Process(target=child)
-        process.start()
-        forked.set()
-        process.join(5 if is_new else 300)
-        print(process.exitcode)
-        process.kill()
-        reading.join()
-
-
-def test_a_process_that_is_forked_during_a_read_reads() -> None:
-    assert run_apart("import test_relay; test_relay.fork_during_a_read(is_new=False)") == "0\n"
-
-
-class InPython(pa.fs.FSSpecHandler):  # type: ignore[misc]
-    """Has the files of a dictionary. Once it is asked to, it holds back its process's next read."""
-
-    asked, forked, process = threading.Event(), threading.Event(), 0
-
-    def get_type_name(self) -> str:
-        return "python"
-
-    def open_input_file(self, path: str) -> pa.NativeFile:
-        if InPython.process == os.getpid():
-            self.asked.set()
-            self.forked.wait()
-        return pa.BufferReader(self.fs[f"/{path}"])
-
-
-def fork_during_a_read_in_python() -> None:
-    rows = pa.table({"k": range(200_000)})
-    with serving() as served:
-        file, settings = served.add("k", rows), {"endpoint": "http://127.0.0.1", "bucket": "b", "region": ""}
-    store = Store(settings, pa.fs.PyFileSystem(InPython(served.objects)))
-    reading = threading.Thread(target=store.opener.open(file, ds.ParquetFileFormat()).to_table)
-    InPython.process = os.getpid()
-    reading.start()
-    InPython.asked.wait()
-
-    def child() -> None:
-        fragment = store.opener.open(file, ds.ParquetFileFormat())
-        assert fragment.to_table() == pickle.loads(pickle.dumps(fragment)).to_table() == rows
-        objects = store.filesystem.handler.fs
-        objects["/b/k"] = flipped(objects["/b/k"], 5000)
-        with pytest.raises(OSError, match="damaged"):
-            fragment.to_table()
-
-    (process := multiprocessing.get_context("fork").Process(target=child)).start()
-    InPython.forked.set()
-    process.join(60)
-    print(process.exitcode)
-    process.kill()
-    reading.join()
-
-
-def test_a_process_that_is_forked_during_a_read_through_a_filesystem_of_pythons_reads() -> None:
-    assert run_apart("import test_relay; test_relay.fork_during_a_read_in_python()") == "0\n"
-
-
-def fork_while_every_connection_is_in_use() -> None:
-    connections = 25
-    asked, forked, answer = threading.Semaphore(0), threading.Event(), Gateway.do_GET
-
-    def answer_late(gateway: Gateway) -> None:
-        asked.release()
-        forked.wait()
-        answer(gateway)
-
-    with serving() as served:
-        served.socket.listen(connections)
-        file, settings = served.add("k", pa.table({"k": [1]})), {"endpoint": "http://127.0.0.1", "bucket": "b"}
-        store = Store(settings | {"region": ""}, served.filesystem)
-        fragment = store.opener.open(file, ds.ParquetFileFormat())
-        setattr(Gateway, "do_GET", answer_late)  # noqa: B010
-        readers = [threading.Thread(target=fragment.open().read) for _ in range(connections)]
-        for reader in readers:
-            reader.start()
-            asked.acquire()
-
-        def child() -> None:
-            assert store.opener.open(file, ds.ParquetFileFormat()).to_table()["k"].to_pylist() == [1]
-
-        (process := multiprocessing.get_context("fork").Process(target=child)).start()
-        forked.set()
-        process.join(60)
-        print(process.exitcode)
-        process.kill()
-        for reader in readers:
-            reader.join()
-
-
-def test_a_process_that_is_forked_while_every_connection_is_in_use_reads() -> None:
-    assert run_apart("import test_relay; test_relay.fork_while_every_connection_is_in_use()") == "0\n"
-
-
-def fork_during_a_request(method: str) -> None:
-    """No relay runs yet, so the child must make an S3 client for its own."""
-    asked, forked, head = threading.Event(), threading.Event(), Gateway.do_HEAD
-
-    def put(gateway: Gateway) -> None:
-        gateway.send_response(200)
-        gateway.end_headers()
-
-    answer = {"HEAD": head, "GET": Gateway.do_GET, "PUT": put}[method]
-
-    def answer_late(gateway: Gateway) -> None:
-        if not asked.is_set():
-            asked.set()
-            forked.wait(2)
-        answer(gateway)
-
-    os.environ.update(AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
-    setattr(Gateway, f"do_{method}", answer_late)
-    with serving() as served:
-        file, served.objects["/b/new"] = served.add("k", pa.table({"k": [1]})), b""
-        store = Store({"endpoint": f"http://127.0.0.1:{served.server_port}", "bucket": "b", "region": ""})
-        opener = store.opener
-
-        def request() -> None:
-            if method == "PUT":
-                store.put("new", pa.py_buffer(b""))
-            else:
-                opener.footer(file)
-
-        def child() -> None:
-            assert store.opener.open(file, ds.ParquetFileFormat()).to_table()["k"].to_pylist() == [1]
-
-        (requesting := threading.Thread(target=request)).start()
-        asked.wait()
-        (process := multiprocessing.get_context("fork").Process(target=child)).start()
-        forked.set()
-        process.join(60)
-        print(process.exitcode)
-        process.kill()
-        requesting.join()
-
-
-@pytest.mark.parametrize("method", ["PUT", "HEAD", "GET"])
-def test_a_process_that_is_forked_during_a_request_starts_a_relay(method: str) -> None:
-    assert run_apart(f"import test_relay; test_relay.fork_during_a_request('{method}')") == "0\n"
-
-
 def test_a_fragment_outlives_the_process_that_pickled_it(start: str, tmp_path: Path) -> None:
     code = f"""
 import pickle
@@ -351,7 +146,7 @@ def test_the_relay_tries_a_busy_store_again(monkeypatch: pytest.MonkeyPatch) -> 
 
 
 def test_a_file_that_the_relay_has_forgotten_is_checked_again(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(_relay, "_is_native", lambda _: False)
+    monkeypatch.setattr(_relay, "is_native", lambda _: False)
     monkeypatch.setattr(_serving, "_REMEMBERED_BYTES", 0)
     rows = pa.table({"a": range(200_000)})
     with serving() as store:
@@ -395,20 +190,6 @@ def test_nobody_else_can_listen_at_a_dead_relays_port() -> None:
         socket.create_server(("127.0.0.1", relay._port))
 
 
-def test_a_forked_process_replaces_a_relay_that_is_killed(start: str) -> None:
-    code = """
-import test_relay
-s.dataset()
-if not (child := os.fork()):
-    signal.alarm(300)
-    test_relay.kill_the_relay()
-    print(s.dataset().to_table().num_rows, flush=True)
-    os._exit(0)
-os.waitpid(child, 0)
-"""
-    assert run_apart(start + code) == "400000\n"
-
-
 def test_the_relay_is_no_child_to_wait_for(start: str) -> None:
     code = """
 s.dataset()
@@ -418,35 +199,6 @@ except ChildProcessError:
     print("none")
 """
     assert run_apart(start + code) == "none\n"
-
-
-def sign_with_changed_keys() -> None:
-    """Prints the key with which an open file is read, after a fork has put another in its environment."""
-    answer, keys = Gateway.do_GET, []
-
-    def note_key(gateway: Gateway) -> None:
-        keys.append(gateway.headers["Authorization"].partition("Credential=")[2].partition("/")[0])
-        answer(gateway)
-
-    def change() -> None:
-        os.environ["AWS_ACCESS_KEY_ID"] = "second"
-        store.open(file)
-
-    setattr(Gateway, "do_GET", note_key)  # noqa: B010
-    os.environ.update(AWS_ACCESS_KEY_ID="first", AWS_SECRET_ACCESS_KEY="secret")
-    with serving() as store:
-        address = f"127.0.0.1:{store.server_port}"
-        store.filesystem = pa.fs.S3FileSystem(scheme="http", endpoint_override=address, region="us-east-1")
-        fragment = store.open(file := store.add("k", pa.table({"k": [1]})))
-        (child := multiprocessing.get_context("fork").Process(target=change)).start()
-        child.join()
-        assert child.exitcode == 0
-        fragment.to_table()
-        print(keys[-1])
-
-
-def test_a_forks_keys_do_not_become_its_parents() -> None:
-    assert run_apart("import test_relay; test_relay.sign_with_changed_keys()") == "first\n"
 
 
 def test_the_relay_serves_only_those_who_have_its_secret() -> None:

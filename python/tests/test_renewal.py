@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import multiprocessing
 import os
 import time
 from collections.abc import Iterator
@@ -61,26 +60,15 @@ def reading(**variables: str) -> Iterator[Reader]:
         yield Reader(store)
 
 
-def renew(*, in_a_fork: bool) -> None:
+def renew() -> None:
     with reading() as reader:
-        ours = reader.dataset(reader.client())
-
-        def change() -> None:
-            dataset = reader.dataset(reader.client()) if in_a_fork else ours
-            os.environ["AWS_ACCESS_KEY_ID"] = "second"
-            assert dataset.to_table() == ROWS
-
-        if in_a_fork:
-            (child := multiprocessing.get_context("fork").Process(target=change)).start()
-            child.join()
-            assert child.exitcode == 0
-        else:
-            change()
-        print(reader.key)
+        dataset = reader.dataset(reader.client())
+        os.environ["AWS_ACCESS_KEY_ID"] = "second"
+        print(reader.key_of(dataset))
 
 
 def test_an_open_dataset_reads_with_keys_that_are_renewed_in_the_environment() -> None:
-    assert run_apart("import test_renewal; test_renewal.renew(in_a_fork=False)") == "second\n"
+    assert run_apart("import test_renewal; test_renewal.renew()") == "second\n"
 
 
 def renew_under_a_fragment() -> None:

@@ -1,14 +1,12 @@
 """Replacing the cells that a snapshot read."""
 
-from typing import Any
-
 import duckdb
 import polars as pl
 import pyarrow as pa
+import pyarrow.dataset as ds
 import pytest
 
 import tamp
-from tamp import _nodes
 
 
 def values(client: tamp.Client, table: str) -> list[int]:
@@ -40,23 +38,6 @@ def test_a_write_to_one_of_the_cells_is_a_conflict(client: tamp.Client, hours: s
         with pytest.raises(tamp.ConflictError, match=f"window {window}"):
             client.replace(read, pa.table({"k": [12]}), window=1)
     assert values(client, hours) == [1, 2, 3, 9]
-
-
-def test_a_member_of_level_1_is_sent_no_field_that_it_lacks(
-    client: tamp.Client, hours: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    ask = _nodes.Nodes._ask
-
-    def older(nodes: _nodes.Nodes, address: str, method: str, path: str, payload: bytes | None, *rest: Any) -> Any:
-        if path == "/v1/batch" and b'"version"' in (payload or b""):
-            raise tamp.RefusedError("BAD_REQUEST", 'unknown field "version"')
-        answer = ask(nodes, address, method, path, payload, *rest)
-        return [answer[0] | {"stored_level": 1}] if path == "/v1/status" else answer
-
-    with client.snapshot(hours, min_window=3) as read, monkeypatch.context() as patch:
-        patch.setattr(_nodes.Nodes, "_ask", older)
-        client.replace(read, pa.table({"k": [12]}))
-    assert values(client, hours) == [1, 2, 12]
 
 
 def test_a_cell_that_was_emptied_before_the_read_is_replaced(client: tamp.Client, hours: str) -> None:
@@ -98,3 +79,9 @@ def test_a_query_of_a_spent_stream_is_not_taken_for_no_rows(client: tamp.Client,
     none = pa.table({"k": [1]})[:0]
     for sequence, rows in enumerate([none, none.to_pandas(), pl.DataFrame(none), {"k": none["k"]}], 1):
         assert not client.append(hours, rows, producer="p", sequence=sequence).duplicate
+
+
+def test_a_replacement_may_be_a_stream(client: tamp.Client, hours: str) -> None:
+    with client.snapshot(hours, min_window=3) as read:
+        client.replace(read, read.dataset().scanner({"k": ds.field("k") * 10}).to_reader())
+    assert values(client, hours) == [1, 2, 30]

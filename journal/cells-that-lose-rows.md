@@ -1,0 +1,32 @@
+# Replacing and listing cells safely
+
+**Decision, which stands.** The catalog refuses a replacement that may move a key of a newest-wins table, and a listing that starts inside a window.
+
+## A roll-up lost a later correction
+
+The manual rolled a day into its last window. A correction to one of its hours then landed in another cell, both values were read, and the next roll-up kept the old one.
+The catalog sees cells and key ranges, and no keys.
+
+| Rule | Why not |
+| --- | --- |
+| Every cell that was read must get a run | A roll-up of only some series passes. |
+| And no cell may gain rows | It still passes if it keeps few enough. |
+| No new run may overlap the keys of another cell that was read | With the series first in the key, all cells overlap. With the time first, the answer changes with the data. |
+| Only one cell at a time | It was built first. It refused `tamp scan \| tamp put --replace` over several cells, and the erasure of one user from a Parquet table, which move nothing. |
+| One cell, unless the writer says that its keys stay (chosen) | |
+
+The built-in writers check before they say so. `tamp put` compares a sum of keys with their cells, so it can prove only that the keys are the same.
+Python reads each cell's sort columns. It takes no key that its cell lacked, since a roll-up makes up keys for its buckets, and a later sample can have one of those.
+
+## A range that starts inside a window
+
+`min_window` at 10:30 left out the window of 10:00, with no error.
+
+- **Adding that window** suits a reader, but a replacement or a drop would then take cells that nobody named, and `last + 1` would read a window twice.
+- **Refusing only where the length is declared** misses most tables, which have no retention.
+- **Refusing any start that is no window with rows** breaks a follower of today's window before its first write.
+
+So a length that is not declared is inferred from the windows of the eight days before, and of the range: their greatest common divisor, cut to a day or a part of an hour.
+It is a guess. It is too long for a table of five minutes whose few windows are all on the hour, and the listing is then refused needlessly. It is too short for weeks.
+The check runs on the listing's frozen image, off the shard's loop, and ends at the first windows that show the start to be on their grid.
+A look at other partitions' windows was tried and removed, since an image for one partition may lack them.

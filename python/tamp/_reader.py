@@ -1,0 +1,101 @@
+"""The ways to read one snapshot, or several as one table."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Literal, Self, overload
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+
+from ._arguments import instance, names
+from ._columns import retyped
+from ._duckdb import add_view, duckdb_schema
+from ._forks import refuse_a_fork
+
+if TYPE_CHECKING:
+    import duckdb
+    import pandas
+    import polars
+
+
+class Reader(ABC):
+    # The name of DuckDB's view.
+    table: str
+    schema: pa.Schema
+
+    @abstractmethod
+    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset: ...
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    def __enter__(self) -> Self:
+        return self
+
+    def dataset(self) -> ds.Dataset:
+        """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
+        return self._dataset(self.schema, for_view=False)
+
+    def duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyConnection":
+        """Makes the table a view in the connection, by default a new one that downloads no extension."""
+        refuse_a_fork()
+        import duckdb
+
+        if connection is not None:
+            instance("connection", connection, duckdb.DuckDBPyConnection, "a connection of DuckDB's")
+        dataset = self._dataset(duckdb_schema(self.schema), for_view=True)
+        if connection is None:
+            connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+        add_view(connection, self.table, self.schema, dataset)
+        return connection
+
+    def pandas(self, columns: Sequence[str] | None = None) -> "pandas.DataFrame":
+        """Returns the rows in columns of Arrow's types. NumPy's would round an integer that is beside a null."""
+        rows = self._table(self.schema, columns)
+        import pandas
+
+        return pandas.DataFrame(
+            dict(zip(rows.column_names, map(pandas.arrays.ArrowExtensionArray, rows.columns), strict=True)), copy=False
+        )
+
+    @overload
+    def polars(self, columns: Sequence[str] | None = None, *, lazy: Literal[False] = False) -> "polars.DataFrame": ...
+
+    @overload
+    def polars(self, columns: Sequence[str] | None = None, *, lazy: Literal[True]) -> "polars.LazyFrame": ...
+
+    def polars(
+        self, columns: Sequence[str] | None = None, *, lazy: bool = False
+    ) -> "polars.DataFrame | polars.LazyFrame":
+        """Returns the rows, or with lazy a query that fetches only the columns that it uses."""
+        refuse_a_fork()
+        import polars
+
+        schema = pa.schema(retyped(field, _for_polars) for field in self.schema)
+        if not instance("lazy", lazy, bool, "True or False"):
+            return polars.DataFrame(self._table(schema, columns))
+        places = list(map(schema.names.index, self._chosen(columns)))
+        # pyarrow would take NaN and null otherwise in a filter.
+        query = polars.scan_pyarrow_dataset(self._dataset(schema, for_view=True), allow_pyarrow_filter=False)
+        return query if columns is None else query.select(polars.nth(places))
+
+    def _table(self, schema: pa.Schema, columns: Sequence[str] | None) -> pa.Table:
+        chosen = self._chosen(columns)
+        # In a list, pyarrow would take some names for paths.
+        rows = self._dataset(schema, for_view=True).to_table({name: ds.field(name) for name in chosen})
+        return pa.Table.from_arrays(rows.columns, schema=pa.schema(map(schema.field, chosen)))
+
+    def _chosen(self, columns: Sequence[str] | None) -> list[str]:
+        chosen = list(self.schema.names) if columns is None else names("columns", columns)
+        if missing := set(chosen) - set(self.schema.names):
+            raise ValueError(f"table {self.table!r} has no column {min(missing)!r}")
+        return chosen
+
+
+def _for_polars(kind: pa.DataType) -> pa.DataType:
+    """polars fails at wide decimals and at most zones that are offsets, and lets seconds overflow as it converts them."""
+    if pa.types.is_decimal256(kind) or isinstance(kind, pa.JsonType):
+        return pa.string()
+    if pa.types.is_timestamp(kind) and (kind.tz or "").startswith(("+", "-")) and not kind.tz.endswith("00"):
+        return pa.timestamp(kind.unit, "UTC")
+    return pa.duration("ms") if kind == pa.duration("s") else kind

@@ -1,0 +1,68 @@
+"""What a commit says of the cells that it replaces."""
+
+from collections import defaultdict
+from typing import TypeVar
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._arguments import instance
+from ._dataset import files_dataset
+from ._nodes import Message
+from ._opening import File
+from ._run import sort_keys, winners
+from ._snapshot import Snapshot
+
+_Part = TypeVar("_Part", str, int)
+
+
+class Replacement:
+    def __init__(self, read: Snapshot) -> None:
+        instance("read", read, Snapshot, "one Snapshot")
+        if read._read is None:
+            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of a backup")
+        self._snapshot, self._read = read, read._read
+        self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)
+        for file in read.files:
+            self._cells[file.partition, file.window].append(file)
+        # The cluster needs no word on the others.
+        self._keys_stay = read._options.newest_wins and len(self._cells) > 1
+
+    def partition(self, has_rows: bool) -> str:
+        """Is for rows that name none."""
+        found = {partition for partition, _ in self._cells}
+        asked: str = self._read["cells"].get("partition", "")
+        return _shared("partition", found or {asked}, has_rows)
+
+    def window(self, has_rows: bool) -> int:
+        """Is for rows that name none. With no files to go by, window 0 will do only if no range was asked for."""
+        ends: set[int | None] = {self._read["cells"].get(end) for end in ("min_window", "max_window")}
+        if len(ends) > 1 and not self._cells and has_rows:
+            raise ValueError("the snapshot is of several windows, so say which window the new rows go to")
+        return _shared("window", {window for _, window in self._cells} or {end or 0 for end in ends}, has_rows)
+
+    def note(self, partition: str, window: int, keys: list[pa.ChunkedArray]) -> None:
+        """Takes the sort keys of some of the new rows, and looks for them among those that their cell had."""
+        if self._keys_stay and not self._had(self._cells.get((partition, window), []), keys):
+            self._keys_stay = False
+
+    def _had(self, files: list[File], keys: list[pa.ChunkedArray]) -> bool:
+        read, options = self._snapshot, self._snapshot._options
+        # As one run, no row is taken for overwritten.
+        cell = files_dataset([[files]], options, read.schema, read._store.opener, None, for_view=True)
+        old = sort_keys(
+            cell.to_table({name: pc.field(name) for name in options.sort_by}), options.columns, options.sort_by
+        )
+        both = [pa.chunked_array(new.chunks + had.cast(new.type).chunks) for new, had in zip(keys, old, strict=True)]
+        # The last row of a key wins.
+        return bool(pc.min(winners(both, None)).as_py() >= len(keys[0]))
+
+    def message(self) -> Message:
+        return self._read | {"keys_stay": self._keys_stay}
+
+
+def _shared(what: str, found: set[_Part], has_rows: bool) -> _Part:
+    """Returns the partition or window that all the cells have. A default would move their rows to another."""
+    if len(found) > 1 and has_rows:
+        raise ValueError(f"the snapshot has several {what}s, so say which {what} the new rows go to")
+    return min(found)

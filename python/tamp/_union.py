@@ -1,0 +1,82 @@
+"""Several snapshots as one table."""
+
+from collections.abc import Iterable, Sequence
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+
+from ._arguments import instance, name
+from ._dataset import joined
+from ._errors import BadDataError
+from ._reader import Reader
+from ._snapshot import Snapshot
+
+
+class Union(Reader):
+    """From tamp.union. Closing it closes its snapshots."""
+
+    def __init__(self, snapshots: Sequence[Snapshot], table: str) -> None:
+        self.snapshots, self.table, self.schema = list(snapshots), table, _schema_of(snapshots)
+
+    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
+        parts = [snapshot._dataset(snapshot.schema, for_view=True) for snapshot in self.snapshots]
+        return joined(parts, schema, for_view=for_view)
+
+    def close(self) -> None:
+        for snapshot in self.snapshots:
+            snapshot.close()
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        for snapshot in self.snapshots:
+            snapshot.__exit__(kind, error, traceback)
+
+
+def union(snapshots: Iterable[Snapshot], *, table: str | None = None) -> Union:
+    """Returns all the rows of each snapshot, with columns matched by name. They need not be of one table or moment.
+
+    table names DuckDB's view, and is by default the first snapshot's.
+    """
+    wanted = "a list of snapshots"
+    given = [
+        instance("one of snapshots", s, Snapshot, "a Snapshot")
+        for s in instance("snapshots", snapshots, Iterable, wanted)
+    ]
+    if not given:
+        raise ValueError("snapshots is empty, and a union needs at least one")
+    return Union(given, given[0].table if table is None else name("table", table))
+
+
+def _schema_of(snapshots: Sequence[Snapshot]) -> pa.Schema:
+    fields: dict[str, pa.Field] = {}
+    for snapshot in snapshots:
+        for field in snapshot.schema:
+            earlier = fields.setdefault(field.name, field)
+            if (wider := _wider(earlier, field)) is None:
+                raise BadDataError(
+                    f"column {field.name!r} is {field.type} in a snapshot of {snapshot.table!r}, and {earlier.type} in an "
+                    "earlier one, so they cannot be read as one"
+                )
+            fields[field.name] = wider
+    shared = set(fields).intersection(*(snapshot.schema.names for snapshot in snapshots))
+    return pa.schema(field if field.name in shared else field.with_nullable(True) for field in fields.values())
+
+
+def _wider(a: pa.Field, b: pa.Field) -> pa.Field | None:
+    try:
+        [both] = pa.unify_schemas([pa.schema([a]), pa.schema([b])], promote_options="permissive")
+    except pa.ArrowException:
+        return None
+    return both if _holds(both.type, a.type) and _holds(both.type, b.type) else None
+
+
+def _holds(wide: pa.DataType, narrow: pa.DataType) -> bool:
+    """Arrow would also take floats for integers, and a finer unit for times that it cannot reach."""
+    if wide == narrow or pa.types.is_null(narrow):
+        return True
+    if pa.types.is_struct(wide):
+        return all(_holds(wide.field(member.name).type, member.type) for member in narrow)
+    if wide.num_fields:
+        return _holds(wide.field(0).type, narrow.field(0).type)
+    if pa.types.is_integer(wide):
+        return bool(wide.bit_width > narrow.bit_width)
+    return any(test(wide) and test(narrow) for test in (pa.types.is_floating, pa.types.is_decimal))

@@ -1,0 +1,130 @@
+"""pandas(), polars() and union() give the values that were stored, where the libraries' own ways do not."""
+
+import decimal
+import pickle
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from test_types import merged
+from test_values import create
+
+import tamp
+
+BIG, NAN = 2**60 + 1, float("nan")
+
+
+def plain_files(folder: Path, *tables: pa.Table) -> ds.Dataset:
+    """No code of Tamp's writes, merges or reads these."""
+    for number, rows in enumerate(tables):
+        pq.write_table(rows, folder / f"{number}.parquet")
+    return ds.dataset(folder)
+
+
+def test_pandas_keeps_integers_that_it_rounds_in_unmerged_files(
+    client: tamp.Client, table: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"k": [1, 2], "n": [BIG, None], "s": [{"id": BIG}, {"id": None}], "l": [[BIG], [None]]})
+    plain_files(tmp_path, rows[:1], rows[1:])
+    own = pd.read_parquet(tmp_path)
+    assert BIG not in (int(own["n"][0]), int(own["l"][0][0]))
+    assert int(pq.read_table(tmp_path).combine_chunks().to_pandas()["s"][0]["id"]) != BIG
+    create(client, table)
+    for row in rows[:1], rows[1:]:
+        client.append(table, row)
+    merged(client, table)
+    with client.snapshot(table) as snapshot:
+        frame = snapshot.pandas()
+        assert (frame["n"][0], frame["s"][0], frame["l"][0]) == (BIG, {"id": BIG}, [BIG])
+        assert pa.table(frame).to_pylist() == snapshot.polars().to_dicts() == rows.to_pylist()
+        assert list(snapshot.pandas(["s", "k"])) == snapshot.polars(["s", "k"]).columns == ["s", "k"]
+
+
+def test_polars_keeps_rows_that_its_filters_lose_in_any_dataset(
+    client: tamp.Client, table: str, tmp_path: Path
+) -> None:
+    rows = pa.table({"k": [1, 2, 3], "f": [NAN, -0.0, 7.0], "s": ["a", "b", None]})
+    own = pl.scan_pyarrow_dataset(plain_files(tmp_path, rows))
+    create(client, table)
+    client.append(table, rows)
+    with client.snapshot(table) as snapshot:
+        for test in pl.col("f") > 5, pl.col("f").is_in([0.0]), ~pl.col("s").is_in(["a"]):
+            wanted = pl.DataFrame(rows).filter(test)["k"].to_list()
+            assert own.filter(test).collect()["k"].to_list() != wanted
+            assert snapshot.polars(lazy=True).filter(test).collect()["k"].to_list() == wanted
+        assert snapshot.polars(["s", "k"], lazy=True).collect().rows() == [("a", 1), ("b", 2), (None, 3)]
+
+
+def test_polars_gets_the_values_of_types_that_it_lacks(client: tamp.Client, table: str) -> None:
+    columns = {
+        "k": [1],
+        "wide": pa.array([decimal.Decimal(10**45 + 1)], pa.decimal256(50, 0)),
+        "at": pa.array([5], pa.timestamp("ms", "+05:30")),
+        "took": pa.array([2**62], pa.duration("s")),
+    }
+    create(client, table)
+    client.append(table, pa.table(columns))
+    with client.snapshot(table) as snapshot:
+        assert snapshot.polars(["wide", "at"]).select(pl.all().to_physical()).rows() == [(str(10**45 + 1), 5)]
+        with pytest.raises(pa.ArrowInvalid, match="out of bounds"):
+            snapshot.polars()
+
+
+def test_a_union_keeps_what_pyarrows_own_loses(client: tamp.Client, table: str, tmp_path: Path) -> None:
+    rows, query = pa.table({"k": [1, 2], "f": [1.0, NAN]}), f"SELECT count(*) FROM {table} WHERE f > 5"
+    own = plain_files(tmp_path, rows)
+    with duckdb.connect() as db:
+        db.register(table, ds.dataset([own, own]))
+        assert db.sql(query).fetchall() == [(0,)]
+    assert ds.UnionDataset(own.schema, [own.filter(ds.field("k") == 2)]).count_rows() == 2
+    create(client, table)
+    client.append(table, rows)
+    with tamp.union([client.snapshot(table), client.snapshot(table, key=2), client.snapshot(table, key=9)]) as both:
+        assert both.duckdb().sql(query).fetchall() == [(2,)]
+        for dataset in both.dataset(), pickle.loads(pickle.dumps(both.dataset())):
+            assert dataset.count_rows() == 3 and dataset.count_rows(ds.field("f") != 1) == 2
+        assert list(both.pandas()["k"]) == list(both.polars()["k"]) == [1, 2, 2]
+    with pytest.raises(tamp.Error, match="closed"):
+        both.snapshots[0].dataset()
+
+
+def snapshot_of(client: tamp.Client, table: str, rows: pa.Table) -> tamp.Snapshot:
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    return client.snapshot(table)
+
+
+def test_a_union_matches_columns_by_name(client: tamp.Client, table: str) -> None:
+    required = pa.schema(
+        [("k", pa.int32()), pa.field("a", pa.string(), nullable=False), ("s", pa.struct({"x": pa.int8()}))]
+    )
+    first = snapshot_of(client, f"{table}-1", pa.table({"k": [1], "a": ["x"], "s": [{"x": 1}]}, required))
+    second = snapshot_of(client, f"{table}-2", pa.table({"s": [{"y": 0.5, "x": BIG}], "k": [BIG]}))
+    wanted = [{"k": 1, "a": "x", "s": {"x": 1, "y": None}}, {"k": BIG, "a": None, "s": {"x": BIG, "y": 0.5}}]
+    with tamp.union(iter([first, second]), table="two") as both:
+        assert both.dataset().to_table().to_pylist() == wanted
+        assert both.duckdb().sql("SELECT k FROM two WHERE a IS NULL").fetchall() == [(BIG,)]
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [
+        (pa.int64(), pa.float64()),
+        (pa.int64(), pa.uint64()),
+        (pa.string(), pa.int8()),
+        (pa.timestamp("ms"), pa.timestamp("ns")),
+        (pa.list_(pa.int64()), pa.list_(pa.float64())),
+    ],
+    ids=["float", "unsigned", "text", "unit", "nested"],
+)
+def test_a_union_that_could_change_a_value_is_refused(client: tamp.Client, table: str, kinds: Any) -> None:
+    table = table.replace("[", "-").strip("]")
+    a, b = (snapshot_of(client, f"{table}{i}", pa.table({"k": [1], "v": pa.nulls(1, kinds[i])})) for i in (0, 1))
+    with a, b, pytest.raises(tamp.BadDataError, match="column 'v'"):
+        tamp.union([a, b])
