@@ -36,6 +36,9 @@ func among(cells *tampv1.Cells, run *tampv1.Run) bool {
 //
 // If anything was written to those cells since they were read, nothing changes, and the error is a conflict verdict
 // that names the cell. Read them again and start over.
+//
+// A key of a newest-wins table must stay in its cell, or a later write there would not hide it. So if one cell was read
+// and another gets a run, the result is invalid, unless you have made sure of that and set read.KeysStay.
 func (in *Ingest) ReplaceCells(ctx context.Context, read *tampv1.Replacement, runs ...*tampv1.Run) (version uint64, err error) {
 	return in.ReplaceCellsSequence(ctx, read, "", 0, runs...)
 }

@@ -85,3 +85,21 @@ def test_a_replacement_may_be_a_stream(client: tamp.Client, hours: str) -> None:
     with client.snapshot(hours, min_window=3) as read:
         client.replace(read, read.dataset().scanner({"k": ds.field("k") * 10}).to_reader())
     assert values(client, hours) == [1, 2, 30]
+
+
+def test_no_key_of_a_newest_wins_table_leaves_its_cell(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1, 2, 3, 3], "v": list("abcd")})
+    client.create_table(table, rows.schema, sort_by=["k"], newest_wins=True)
+    client.append(table, rows, window=[1, 1, 2, 3])
+    with client.snapshot(table) as read:
+        bucketed = pa.table({"k": [0]})
+        for moved, windows in (rows, [3, 3, 3, 3]), (rows, [1, 2, 2, 3]), (rows[:1], [4]), (bucketed, [3]):
+            with pytest.raises(tamp.RefusedError, match="could move keys"):
+                client.replace(read, moved, window=windows)
+        assert values(client, table) == [1, 2, 3, 3]
+        client.replace(read, pa.table({"k": [3, 2], "v": ["corrected", "b"]}), window=[3, 1])
+    with client.snapshot(table, min_window=3) as read:
+        with pytest.raises(tamp.RefusedError, match="could move keys"):
+            client.replace(read, read.dataset().to_table(), window=1)
+        client.replace(read, pa.table({"k": [3, 4]}))
+    assert values(client, table) == [2, 3, 4]

@@ -60,7 +60,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 		return answer
 	}
 	if r := req.Rare.GetReplace(); r != nil {
-		if answer := c.judgeReplacement(t, r); answer != nil {
+		if answer := c.judgeReplacement(t, r, req.Runs); answer != nil {
 			return c.refuseForGood(l, req, answer)
 		}
 	}

@@ -27,10 +27,15 @@ func conflict(format string, args ...any) *wire.Outcome {
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_CONFLICT, 0, fmt.Sprintf(format, args...))
 }
 
-// judgeReplacement returns nil if the cells are as they were read, and otherwise the answer.
-func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcome {
+// judgeReplacement returns nil if the cells are as they were read and the packed runs may take their place, and
+// otherwise the answer.
+func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string) *wire.Outcome {
 	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
+	}
+	if from, to, may := t.mayMoveKeys(r, runs); may {
+		return invalid("the table is newest wins, and this could move keys from %s to %s, where later writes to the first would not hide them: "+
+			"keep each key in its cell, and replace one cell at a time, or roll up into another table", from.Describe(), to.Describe())
 	}
 	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
 	c.hiddenWork += scan.work()
@@ -61,6 +66,23 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement) *wire.Outcom
 		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
 	}
 	return nil
+}
+
+// mayMoveKeys finds two cells between which a replacement could move a key of a newest-wins table. The catalog sees no
+// rows, so that is any cell that was read, and any other that is written, unless the writer vouches for its keys.
+func (t *Table) mayMoveKeys(r *tampv1.Replacement, runs string) (from, to Cell, may bool) {
+	if t.cached.appendOnly || r.GetKeysStay() {
+		return from, to, false
+	}
+	for run := range runstore.Each(runs) {
+		// The cells that were read differ, so this ends by the second.
+		for _, read := range r.GetRead() {
+			if from = rules.CellRead(read); from != run.Cell {
+				return from, run.Cell, true
+			}
+		}
+	}
+	return from, to, false
 }
 
 type cellVersion struct {
