@@ -20,18 +20,18 @@ func TestTheTimeToGoIsSteadyWhileJobsAreLong(t *testing.T) {
 		}
 		var h History
 		for second := 0; second < 600; second += 2 {
-			cluster, at := seen(1, [3]uint64{1, 1, 1}), time.Unix(int64(1000+second), 0)
+			cluster, at := seen(1, [3]uint64{1, 1, 1}), time.Unix(int64(10_000+second), 0)
 			done := committed(second)
 			lately := float64(done-committed(second-10)) / 10
 			cluster.Totals = &tampv1.ShardStatus{BacklogRuns: (jobs - done) * runs, RunningJobs: slots, CommittedJobs: done, JobsPerSecond: lately, DrainPerSecond: lately * runs}
 			h.SteadyDrain(at, cluster)
 			h.Add(at, cluster)
-			if got, want := cluster.Totals.DrainPerSecond, float64(slots*runs)/jobSeconds; second >= 4*jobSeconds && math.Abs(got/want-1) > 0.2 {
+			if got, want := cluster.Totals.DrainPerSecond, float64(slots*runs)/jobSeconds; done >= steadyJobsPerSlot*slots && math.Abs(got/want-1) > 0.2 {
 				t.Fatalf("%s, at %d s: the backlog falls by %.2f a second, not %.2f", name, second, got, want)
 			}
 		}
 		stalled := h.previous
-		h.SteadyDrain(time.Unix(1000+1200, 0), stalled)
+		h.SteadyDrain(time.Unix(10_000+1200, 0), stalled)
 		if got := stalled.Totals.DrainPerSecond; got > 0.5 {
 			t.Errorf("%s: after ten minutes with no commit the backlog falls by %.2f a second", name, got)
 		}
