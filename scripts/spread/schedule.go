@@ -19,14 +19,16 @@ const (
 	// Tests have time bounds, so new ones start only while less than this share of the cores is busy.
 	busiest      = 0.6
 	samplePeriod = 200 * time.Millisecond
-	// A cluster takes a while to show what load it brings. Until then its test counts as this many more cores.
-	warmUp      = 2 * time.Second
-	warmUpCores = 2
+	// A cluster takes a while to show what load it brings. Until then its test's expected load is added.
+	warmUp = 2 * time.Second
 )
 
 type test struct {
 	*suite
 	name string
+	// What the last run leads us to expect.
+	expected   time.Duration
+	millicores int64
 
 	began     time.Time
 	took, cpu time.Duration
@@ -59,9 +61,10 @@ func (t *test) run(ctx context.Context, o options) {
 // runAll starts the tests in order, and passes each to done when it has ended.
 func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
 	var (
-		group            sync.WaitGroup
-		running, warming atomic.Int64
-		spare            float64 // Cores, at the last sample.
+		group   sync.WaitGroup
+		running atomic.Int64
+		warming atomic.Int64 // Millicores of the tests that are warming up.
+		spare   int64        // Millicores, at the last sample.
 	)
 	defer group.Wait()
 	cores := runtime.GOMAXPROCS(0)
@@ -71,25 +74,25 @@ func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
 	defer ticker.Stop()
 	last := readTicks()
 	for _, t := range tests {
-		for n := int(running.Load()); n >= fewest && (n >= o.most || spare <= float64(warming.Load()*warmUpCores)); n = int(running.Load()) {
+		for n := int(running.Load()); n >= fewest && (n >= o.most || spare <= warming.Load()); n = int(running.Load()) {
 			select {
 			case <-ctx.Done():
 				return
 			case <-ended:
 			case <-ticker.C:
 				now := readTicks()
-				spare, last = (busiest-now.busySince(last))*float64(cores), now
+				spare, last = int64((busiest-now.busySince(last))*float64(1000*cores)), now
 			}
 		}
 		running.Add(1)
-		warming.Add(1)
-		warm := time.AfterFunc(warmUp, func() { warming.Add(-1) })
+		warming.Add(t.millicores)
+		warm := time.AfterFunc(warmUp, func() { warming.Add(-t.millicores) })
 		group.Go(func() {
 			if t.run(ctx, o); ctx.Err() == nil {
 				done(t)
 			}
 			if warm.Stop() {
-				warming.Add(-1)
+				warming.Add(-t.millicores)
 			}
 			running.Add(-1)
 			ended <- struct{}{}

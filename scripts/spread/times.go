@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Times only choose the order. One that is lost or damaged costs nothing but time.
+// Times only choose the order and the pace. One that is lost or damaged costs nothing but time.
 
 func defaultTimes() string {
 	cache, err := os.UserCacheDir()
@@ -30,23 +30,26 @@ func (t *test) timeFile(o options) string {
 // longestFirst puts the tests that have no time yet at the front, and those take turns by package,
 // since one package's tests tend to be alike in load.
 func longestFirst(o options, tests []*test) {
-	took, turn, seen := map[*test]time.Duration{}, map[*test]int{}, map[*suite]int{}
+	turn, seen := map[*test]int{}, map[*suite]int{}
 	for _, t := range tests {
 		text, _ := os.ReadFile(t.timeFile(o))
-		var err error
-		if took[t], err = time.ParseDuration(string(text)); err != nil {
-			took[t] = math.MaxInt64
+		var took, cpu time.Duration
+		t.expected, t.millicores = math.MaxInt64, 2000
+		if _, err := fmt.Sscan(string(text), &took, &cpu); err == nil && took > 0 {
+			t.expected, t.millicores = took, max(int64(1000*cpu/took), 250)
 		}
 		turn[t] = seen[t.suite]
 		seen[t.suite]++
 	}
-	slices.SortStableFunc(tests, func(a, b *test) int { return cmp.Or(cmp.Compare(took[b], took[a]), cmp.Compare(turn[a], turn[b])) })
+	slices.SortStableFunc(tests, func(a, b *test) int {
+		return cmp.Or(cmp.Compare(b.expected, a.expected), cmp.Compare(turn[a], turn[b]))
+	})
 }
 
 func remember(o options, tests []*test) error {
 	for _, t := range tests {
 		file := t.timeFile(o)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o755), os.WriteFile(file, []byte(t.took.String()), 0o644)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(file), 0o755), os.WriteFile(file, fmt.Appendf(nil, "%d %d", t.took, t.cpu), 0o644)); err != nil {
 			return err
 		}
 	}
