@@ -137,6 +137,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
 | [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
+| [How long the checks take](ci-time.md) | How do all checks run at once, and keep their time bounds? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
 
 ## Bugs

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// spreadOver runs the tests of a module that has one test file in each of the given folders.
+func spreadOver(t *testing.T, files map[string]string, flags ...string) (string, error) {
+	t.Helper()
+	t.Chdir(t.TempDir())
+	write := func(name, text string) {
+		if err := os.MkdirAll(filepath.Dir(name), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(name, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write("go.mod", "module m\ngo 1.26\n")
+	for dir, text := range files {
+		write(dir+"/p_test.go", `package p; import ("fmt"; "os"; "testing"); var _, _, _ = fmt.Print, os.Exit, testing.Short`+"\n"+text)
+	}
+	var out strings.Builder
+	err := run(t.Context(), slices.Concat([]string{"-times", t.TempDir()}, flags, []string{"./..."}), &out)
+	if err != nil {
+		out.WriteString(err.Error())
+	}
+	return out.String(), err
+}
+
+func TestEveryKindOfTestRunsAloneInItsFolder(t *testing.T) {
+	out, err := spreadOver(t, map[string]string{
+		"a/same": `var ran bool
+			func alone(t *testing.T) { if _, err := os.Stat("p_test.go"); err != nil || ran { t.Fatal(err, ran) }; ran = true }
+			func TestOne(t *testing.T) { alone(t) }
+			func TestOneMore(t *testing.T) { alone(t) }
+			func TestSkipped(t *testing.T) { t.Skip() }`,
+		"b/same": `func FuzzSeeds(f *testing.F) { f.Add(1); f.Fuzz(func(*testing.T, int) {}) }
+			func BenchmarkNotRun(b *testing.B) { b.Fatal() }
+			func Example() { fmt.Println(1)
+				// Output: 1
+			}`,
+	})
+	for _, want := range []string{"ok  \tm/a/same\t", "ok  \tm/b/same\t", "\n4 passed, 0 failed, 1 skipped\n"} {
+		if err != nil || !strings.Contains(out, want) {
+			t.Errorf("want success and %q, got:\n%s", want, out)
+		}
+	}
+}
+
+func TestEveryKindOfFailureFailsTheRun(t *testing.T) {
+	const good = "func TestGood(t *testing.T) {}\n"
+	for _, c := range []struct{ name, source, want string }{
+		{"a subtest", good + `func TestBad(t *testing.T) { t.Run("sub", func(t *testing.T) { t.Error("the cause") }) }`, "the cause"},
+		{"a panic", good + `func TestBad(t *testing.T) { panic("the cause") }`, "1 passed, 1 failed"},
+		{"a check after the tests", good + `func TestMain(m *testing.M) { m.Run(); if !testing.Verbose() { return }; os.Exit(1) }`, "FAIL\tm/p\t"},
+		{"a quiet exit", good + `func TestMain(m *testing.M) { if os.Args[1] == "-test.list=." { m.Run() } }`, "without a verdict"},
+		{"the compiler", `func TestBad(t *testing.T) { missing() }`, "undefined: missing"},
+		{"vet", `func TestBad(t *testing.T) { t.Logf("%d", "text") }`, "wrong type"},
+		{"no tests", "", "no such test"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if out, err := spreadOver(t, map[string]string{"p": c.source}); err == nil || !strings.Contains(out, c.want) {
+				t.Errorf("want a failure and %q, got:\n%s", c.want, out)
+			}
+		})
+	}
+}
+
+func TestNewTestsStartFirstAndThenTheLongest(t *testing.T) {
+	o, s := options{times: t.TempDir()}, &suite{importPath: "m/p"}
+	short, long, fresh := &test{suite: s, name: "TestShort", took: time.Second}, &test{suite: s, name: "TestLong", took: time.Minute, cpu: 3 * time.Minute}, &test{suite: s, name: "TestNew"}
+	if err := remember(o, []*test{short, long}); err != nil {
+		t.Fatal(err)
+	}
+	tests := []*test{short, long, fresh}
+	if longestFirst(o, tests); !slices.Equal(tests, []*test{fresh, long, short}) {
+		t.Errorf("the order is %v", tests)
+	}
+	if fresh.millicores != 2000 || long.millicores != 3000 || short.millicores != 250 {
+		t.Errorf("they expect %d, %d and %d millicores", fresh.millicores, long.millicores, short.millicores)
+	}
+}
+
+func TestOnlyAllowedCoresCountAndNiceWorkIsNotBusy(t *testing.T) {
+	got := parseTicks("Cpus_allowed:\t00000001,00000002\nCpus_allowed_list:\t1,32\n",
+		"cpu  1 900 900 900 900 0 0 0 0 0\ncpu0 500 0 0 0 0 0 0 0 0 0\ncpu1 10 20 5 60 5 0 0 0 0 0\ncpu32 35 65 0 0 0 0 0 0 0 0\nintr 1\n")
+	if busy := got.busySince(ticks{}); busy != 0.25 {
+		t.Errorf("%v is %v busy, want 0.25", got, busy)
+	}
+	if busy := parseTicks("", "").busySince(ticks{}); busy != 1 {
+		t.Errorf("an unknown machine is %v busy, want 1", busy)
+	}
+}
