@@ -128,7 +128,7 @@ func (b *blocks) await(ctx context.Context, t *knownTable) (*Ingest, error) {
 	}
 	first := t.asking == nil
 	if first {
-		t.asking = newPatientCall(beginCall(t.name), func(answer *tampv1.Answer) { b.learn(t, answer) })
+		t.asking = newPatientCall(b.client.beginCall(t.name), func(answer *tampv1.Answer) { b.learn(t, answer) })
 	}
 	t.waiters++
 	t.mu.Unlock()
@@ -193,7 +193,7 @@ func (b *blocks) learn(t *knownTable, answer *tampv1.Answer) {
 
 func (b *blocks) beginByCall(ctx context.Context, name string) (*Ingest, error) {
 	ingest := &Ingest{Lease: &Lease{}}
-	if err := b.client.acquire(ctx, beginCall(name), ingest.Lease); err != nil {
+	if err := b.client.acquire(ctx, b.client.beginCall(name), ingest.Lease); err != nil {
 		return nil, err
 	}
 	return ingest, nil

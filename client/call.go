@@ -165,8 +165,8 @@ func releaseCall(request *tampv1.ReleaseRequest) *tampv1.Call {
 	return &tampv1.Call{Request: &tampv1.Call_Release{Release: request}}
 }
 
-func beginCall(table string) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}
+func (c *Client) beginCall(table string) *tampv1.Call {
+	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: c.config.Capabilities}}}
 }
 
 func declineCall(session uint64, polls []uint64) *tampv1.Call {

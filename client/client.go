@@ -58,6 +58,8 @@ type Config struct {
 	InOrder bool
 	// Credential is needed by a secured cluster, and turns TLS on.
 	Credential *Credential
+	// Capabilities name rules that every file of this client's ingests keeps. A table may take files only from writers that declare one.
+	Capabilities []string
 	// DialOptions follow the client's own, so they can add a dialer or interceptors.
 	DialOptions []grpc.DialOption
 	// Observe sees every call of the session as it is sent or resent, and every answer before it takes effect.

@@ -25,6 +25,14 @@ type merger struct {
 
 func (*merger) HonoursCuts() {}
 
+// Capabilities are those of the format, if it has such a method.
+func (r *merger) Capabilities() []string {
+	if capable, ok := r.format.(interface{ Capabilities() []string }); ok {
+		return capable.Capabilities()
+	}
+	return nil
+}
+
 func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
 	out, err := NewRunWriter(ctx, task, r.format)
 	if err != nil {

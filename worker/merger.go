@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"io"
+	"slices"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,6 +32,24 @@ func allHonourCuts(mergers map[string]Merger) bool {
 		}
 	}
 	return true
+}
+
+// A Capable is a [Merger] that keeps rules beyond those of its format. A table that needs such a capability gives its jobs
+// only to workers that have one.
+type Capable interface {
+	Merger
+	// Capabilities returns their names, such as "parquet+cells".
+	Capabilities() []string
+}
+
+func capabilitiesOf(mergers map[string]Merger) (names []string) {
+	for _, merger := range mergers {
+		if capable, ok := merger.(Capable); ok {
+			names = append(names, capable.Capabilities()...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // MergerFunc makes a function a [Merger].

@@ -79,7 +79,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	poll := &tampv1.PollRequest{
 		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
 		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
-		HonoursCuts: allHonourCuts(w.Mergers),
+		HonoursCuts: allHonourCuts(w.Mergers), Capabilities: capabilitiesOf(w.Mergers),
 	}
 
 	w.memory = newMemory(w.MemoryBytes, int64(poll.GetSlots()))

@@ -88,9 +88,6 @@ func exportTable(ctx context.Context, conn *connection, name string, w *manifest
 	if err != nil {
 		return nil, err
 	}
-	if listing.GetTable().GetImporting() { // A node of an earlier release lists it all the same.
-		return nil, errors.New(`its own import is unfinished: run "tamp import" again`)
-	}
 	err = w.Table(listing.GetTable(), listing.GetSequences())
 	for _, run := range listing.GetRuns() {
 		err = w.Run(name, run)
@@ -174,11 +171,8 @@ func (c *exportCmd) keepBackup(ctx context.Context, out *console, vault *backup.
 }
 
 func exportImage(image *catalog.Image, w *manifest.Writer) error {
-	if image.Info().GetImporting() {
-		return errors.New("its own import was unfinished: name the other tables")
-	}
-	if image.Spec().GetRestoring() != "" {
-		return errors.New("its own restore was unfinished: name the other tables")
+	if unfinished := image.Phase().Unfinished(); unfinished != "" {
+		return fmt.Errorf("its own %s was unfinished: name the other tables", unfinished)
 	}
 	err := w.TableOfBackup(image.Info(), slices.Collect(image.Sequences))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {

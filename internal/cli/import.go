@@ -259,7 +259,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
 	t.id, t.retention = table.GetId(), table.GetRetention()
-	if table.GetImporting() && (t.importName == "" || table.GetImportName() != t.importName) {
+	if table.GetImporting() && table.GetImportName() != t.importName {
 		t.unfinished = table
 	}
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.

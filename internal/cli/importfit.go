@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -23,8 +24,8 @@ func cellOf(run *tampv1.Run) catalog.Cell {
 // Its import may be unfinished.
 func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
 	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
-		if part.GetTable().GetSpec().GetRestoring() != "" {
-			return fmt.Errorf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, table)
+		if phase := catalog.PhaseOf(part.GetTable()); phase == catalog.PhaseRestoring {
+			return errors.New(phase.NoReads(table))
 		}
 		for _, run := range part.Runs {
 			if err := visit(run); err != nil {

@@ -81,7 +81,7 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 			return r.cancel(ctx, out)
 		}
 		image, err := vault.LoadTable(ctx, r.from, c.Table)
-		if err == nil && (image.Info().GetImporting() || image.Spec().GetRestoring() != "") {
+		if err == nil && image.Phase().Unfinished() != "" {
 			err = errors.New("the backup was made while the table was still being filled; use a later one")
 		}
 		if err != nil {

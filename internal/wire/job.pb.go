@@ -114,6 +114,8 @@ type Grant struct {
 	Call      uint64   `protobuf:"varint,7,opt,name=call,proto3" json:"call,omitempty"`
 	Worker    string   `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
 	Build     string   `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	// What the table needs of its workers, which this one has declared.
+	Capability string `protobuf:"bytes,10,opt,name=capability,proto3" json:"capability,omitempty"`
 	// If set, the runs are held by a new merge in parts, and the job is its first part.
 	Round         *MergeRound `protobuf:"bytes,70,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -209,6 +211,13 @@ func (x *Grant) GetWorker() string {
 func (x *Grant) GetBuild() string {
 	if x != nil {
 		return x.Build
+	}
+	return ""
+}
+
+func (x *Grant) GetCapability() string {
+	if x != nil {
+		return x.Capability
 	}
 	return ""
 }
@@ -980,7 +989,7 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
 	"\x04poll\x18\x03 \x01(\v2\x14.tamp.v1.PollRequestR\x04poll\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12!\n" +
-	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\x8c\x02\n" +
+	"\fclock_format\x18\x05 \x01(\tR\vclockFormat\"\xac\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1c\n" +
@@ -990,7 +999,11 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\a \x01(\x04R\x04call\x12\x16\n" +
 	"\x06worker\x18\b \x01(\tR\x06worker\x12\x14\n" +
-	"\x05build\x18\t \x01(\tR\x05build\x12+\n" +
+	"\x05build\x18\t \x01(\tR\x05build\x12\x1e\n" +
+	"\n" +
+	"capability\x18\n" +
+	" \x01(\tR\n" +
+	"capability\x12+\n" +
 	"\x05round\x18F \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xb8\x01\n" +
 	"\tMergeStep\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +

@@ -319,6 +319,7 @@ type SavedBlock struct {
 	Owner         uint64                 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	DurationMs    int64                  `protobuf:"varint,4,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	DeadlineMs    int64                  `protobuf:"varint,5,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Capabilities  []string               `protobuf:"bytes,6,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +387,13 @@ func (x *SavedBlock) GetDeadlineMs() int64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *SavedBlock) GetCapabilities() []string {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 type SavedVerdicts struct {
@@ -478,7 +486,7 @@ const file_internal_wire_lease_proto_rawDesc = "" +
 	"\asession\x18\n" +
 	" \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\v \x01(\x04R\x04call\x12\x18\n" +
-	"\arefused\x18\f \x03(\x06R\arefused\"\x96\x01\n" +
+	"\arefused\x18\f \x03(\x06R\arefused\"\xba\x01\n" +
 	"\n" +
 	"SavedBlock\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x16\n" +
@@ -487,7 +495,8 @@ const file_internal_wire_lease_proto_rawDesc = "" +
 	"\vduration_ms\x18\x04 \x01(\x03R\n" +
 	"durationMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x03R\n" +
-	"deadlineMs\"Z\n" +
+	"deadlineMs\x12\"\n" +
+	"\fcapabilities\x18\x06 \x03(\tR\fcapabilities\"Z\n" +
 	"\rSavedVerdicts\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12\x14\n" +

@@ -56,7 +56,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
-	if exported && t.exported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
+	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
 	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {
@@ -82,7 +82,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		c.epoch++
 	}
 	c.noteOptions(t, spec.GetFormatOptions(), extended)
+	needed := t.cached.needs
 	t.setSpec(spec)
+	c.noteNeeds(t, needed)
 	if !routine {
 		t.rememberAlter(fingerprint)
 	}

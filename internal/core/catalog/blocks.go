@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -36,6 +37,8 @@ type block struct {
 	owner      uint64
 	durationMs int64 // Of its tokens' leases.
 	deadlineMs int64
+	// What its holder has declared.
+	capabilities []string
 }
 
 func init() {
@@ -126,7 +129,7 @@ func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Ou
 	durationMs := int64(c.Settings().GetLeaseMs())
 	b := &block{
 		counter: c.lastCounter + 1, tokens: req.GetCount(), unspent: req.GetCount(),
-		owner: owner, durationMs: durationMs, deadlineMs: c.timeMs + blockLeases*durationMs,
+		owner: owner, durationMs: durationMs, deadlineMs: c.timeMs + blockLeases*durationMs, capabilities: req.GetCapabilities(),
 	}
 	c.lastCounter += 1 + uint64(b.tokens)
 	c.blocks.add(b)
@@ -153,10 +156,10 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lea
 		reason = "the table was dropped"
 	case token.Revision < t.optionsRevision || token.Revision > t.revision:
 		reason = "the table's format options have changed since the ingest's files were written"
-	case t.importing || t.exported:
-		reason = t.noWrites()
 	default:
-		return &c.spending, nil
+		if reason = cmp.Or(t.noWrites(), t.unfitWriter(b.capabilities)); reason == "" {
+			return &c.spending, nil
+		}
 	}
 	c.verdicts.record(token.Counter, lateVerdict, c.timeMs)
 	c.waste.add(b.owner, 1)
@@ -289,7 +292,9 @@ func (s *blockSet) oldestBlock() uint64 {
 
 func (s *blockSet) save() (saved []*wire.SavedBlock) {
 	s.byCounter.Scan(func(_ uint64, b *block) bool {
-		saved = append(saved, &wire.SavedBlock{Counter: b.counter, Tokens: b.tokens, Owner: b.owner, DurationMs: b.durationMs, DeadlineMs: b.deadlineMs})
+		saved = append(saved, &wire.SavedBlock{
+			Counter: b.counter, Tokens: b.tokens, Owner: b.owner, DurationMs: b.durationMs, DeadlineMs: b.deadlineMs, Capabilities: b.capabilities,
+		})
 		return true
 	})
 	return saved
@@ -300,7 +305,7 @@ func (c *Catalog) loadBlocks(blocks []*wire.SavedBlock) error {
 	for _, saved := range blocks {
 		b := &block{
 			counter: saved.GetCounter(), tokens: min(saved.GetTokens(), rules.MaxBlockTokens), owner: saved.GetOwner(),
-			durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
+			durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(), capabilities: saved.GetCapabilities(),
 		}
 		if b.counter >= c.lastCounter || c.lastCounter-b.counter < uint64(b.tokens) || c.lastCounter == math.MaxUint64 {
 			return fmt.Errorf("block %d has tokens that were never issued", b.counter)

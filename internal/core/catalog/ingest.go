@@ -1,24 +1,10 @@
 package catalog
 
 import (
-	"fmt"
-
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-// noWrites says why the table takes no new rows now, or "".
-func (t *tableState) noWrites() string {
-	switch {
-	case t.importing:
-		return fmt.Sprintf("table %q is part-way through an import, whose older rows would hide this write: let the import finish, or run it again", t.spec.GetName())
-	case t.exported:
-		return fmt.Sprintf("table %q was exported, and a cluster that imports it would never see this write: write to that cluster. "+
-			`If nothing needs the export, run "tamp resume --deleting --exported" on the table`, t.spec.GetName())
-	}
-	return ""
-}
 
 // endLate closes a lease that can no longer commit, and says why.
 func (c *Catalog) endLate(l *lease, reason string) *wire.Outcome {
@@ -50,7 +36,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
-	if t.cached.restoring && req.Producer != t.spec.GetRestoring() {
+	if t.Phase() == PhaseRestoring && req.Producer != t.spec.GetRestoring() {
 		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
 	}
 	if req.Drops != (wire.Drops{}) {
@@ -67,8 +53,8 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if t.exported || t.importing {
-		return c.endLate(l, t.noWrites())
+	if reason := t.noWrites(); reason != "" {
+		return c.endLate(l, reason)
 	}
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)

@@ -124,7 +124,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return earlier
 	}
 	t := c.tables.Get(TableID(g.GetTable()))
-	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) {
+	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) || g.GetCapability() != t.NeededOfWorkers() {
 		return NoJob()
 	}
 	var j *Job

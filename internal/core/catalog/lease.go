@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -43,9 +44,9 @@ func init() {
 		},
 	})
 	register[*wire.Command_BeginIngest]((*wire.Command).GetBeginIngest, command[*tampv1.BeginIngestRequest]{
-		check: rules.CheckNamed[*tampv1.BeginIngestRequest], table: (*tampv1.BeginIngestRequest).GetTable, frequent: true, grows: true,
+		check: rules.CheckBeginIngest, table: (*tampv1.BeginIngestRequest).GetTable, frequent: true, grows: true,
 		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.BeginIngestRequest) *wire.Outcome {
-			return c.leaseTable(cmd.GetOwner(), req.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+			return c.beginIngest(cmd.GetOwner(), req)
 		},
 	})
 	register[*wire.Command_Pin]((*wire.Command).GetPin, command[*tampv1.PinRequest]{
@@ -221,13 +222,19 @@ func notOwner() *wire.Outcome {
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED, "the lease was taken with another credential")
 }
 
+func (c *Catalog) beginIngest(owner uint64, req *tampv1.BeginIngestRequest) *wire.Outcome {
+	if t := c.byName[req.GetTable()]; t != nil {
+		if reason := cmp.Or(t.noWrites(), t.unfitWriter(req.GetCapabilities())); reason != "" {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+		}
+	}
+	return c.leaseTable(owner, req.GetTable(), wire.LeaseKind_LEASE_KIND_INGEST)
+}
+
 func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wire.Outcome {
 	t := c.byName[name]
 	if t == nil {
 		return noTable(name)
-	}
-	if reason := t.noWrites(); reason != "" && kind == wire.LeaseKind_LEASE_KIND_INGEST {
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
 	return c.openLease(&lease{kind: kind, table: t, owner: owner})
 }

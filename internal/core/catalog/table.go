@@ -83,12 +83,13 @@ type cachedSpec struct {
 	fullRunBytes                      uint64
 	fanIn                             uint32
 	appendOnly, restoring, ownPlanner bool
+	needs                             needs
 }
 
 func (t *tableState) setSpec(spec *tampv1.TableSpec) {
 	policy := spec.GetPolicy()
 	t.spec, t.cached = spec, cachedSpec{
-		fullRunBytes: policy.GetFullRunBytes(), fanIn: policy.GetFanIn(), ownPlanner: policy.GetOwnPlanner(),
+		fullRunBytes: policy.GetFullRunBytes(), fanIn: policy.GetFanIn(), ownPlanner: policy.GetOwnPlanner(), needs: needsOf(spec),
 		appendOnly: spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, restoring: spec.GetRestoring() != "",
 	}
 }

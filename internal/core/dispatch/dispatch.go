@@ -82,7 +82,7 @@ type plans struct {
 	passed bool // The last claim passed over a job.
 }
 
-// A format holds the tables that may have work for the workers that can merge it.
+// A format holds the tables that may have work for the workers that can merge it. Its name is their catalog.WorkKind.
 type format struct {
 	name    string
 	queue   queue
@@ -206,15 +206,30 @@ func (d *Dispatcher) StampAge(e *wire.Entry) {
 func (d *Dispatcher) table(of *catalog.Table) *table {
 	t := d.tables[of.ID()]
 	if t == nil {
-		name := of.Spec().GetFormat()
-		i, found := d.findFormat(name)
-		if !found {
-			d.formats = slices.Insert(d.formats, i, &format{name: name, queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true})
-		}
-		t = &table{Table: of, format: d.formats[i], cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waiting: newWaitingJobs()}
+		t = &table{Table: of, format: d.formatOf(of), cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waiting: newWaitingJobs()}
 		d.tables[of.ID()] = t
 	}
 	return t
+}
+
+func (d *Dispatcher) formatOf(of *catalog.Table) *format {
+	i, found := d.findFormat(of.WorkKind())
+	if !found {
+		d.formats = slices.Insert(d.formats, i, &format{name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true})
+	}
+	return d.formats[i]
+}
+
+// moveTo takes a table to other workers, once it needs another capability.
+func (t *table) moveTo(to *format) {
+	from := t.format
+	from.queue.remove(t)
+	from.forCutters, t.listedAside = slices.DeleteFunc(from.forCutters, func(other *table) bool { return other == t }), false
+	from.ready.add(t.ready.negated())
+	to.ready.add(t.ready)
+	from.tentative, to.tentative = from.tentative-t.unsettled, to.tentative+t.unsettled
+	t.format, t.tag = to, 0
+	t.enqueue()
 }
 
 func (d *Dispatcher) findFormat(name string) (int, bool) {

@@ -133,6 +133,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		for c, ok := d.next(f, by); ok; c, ok = d.next(f, by) {
 			if g := d.take(&c, by); g != nil {
 				g.Session, g.Call, g.Worker, g.Build = claim.GetSession(), claim.GetCall(), poll.GetWorker(), poll.GetBuild()
+				g.Capability = c.table.NeededOfWorkers()
 				d.account(&c, claim, batch)
 				by.failing.tries(d.now, c.table.ID())
 				d.failures.noteGrant(g.Worker)

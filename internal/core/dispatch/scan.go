@@ -96,6 +96,8 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 		t.format.tentative -= t.unsettled
 		t.format.queue.remove(t)
 		delete(d.tables, of.ID())
+	} else if of.WorkKind() != t.format.name {
+		t.moveTo(d.formatOf(of))
 	}
 }
 

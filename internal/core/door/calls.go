@@ -1,6 +1,8 @@
 package door
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -30,7 +32,7 @@ func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
 	cmd := &wire.Command{}
 	switch req := call.GetRequest().(type) {
 	case *tampv1.Call_Poll:
-		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: known(req.Poll)}}
+		cmd.Op = &wire.Command_Claim{Claim: &wire.Claim{Poll: withKindsOfWork(known(req.Poll))}}
 	case *tampv1.Call_Renew:
 		cmd.Op = &wire.Command_Renew{Renew: known(req.Renew)}
 		known(req.Renew.GetToken())
@@ -55,6 +57,14 @@ func known[M proto.Message](m M) M {
 		message.SetUnknown(nil)
 	}
 	return m
+}
+
+// withKindsOfWork puts a poll's capabilities among its formats, since jobs are offered under either: see catalog.WorkKind.
+func withKindsOfWork(poll *tampv1.PollRequest) *tampv1.PollRequest {
+	if len(poll.GetCapabilities()) > 0 && len(poll.GetFormats()) > 0 {
+		poll.Formats, poll.Capabilities = slices.Concat(poll.Formats, poll.Capabilities), nil
+	}
+	return poll
 }
 
 // commitOf packs a commit, and keeps no part of the request.

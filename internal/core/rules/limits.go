@@ -38,6 +38,8 @@ const (
 	maxKeyBytes        = 4096
 	maxBlobBytes       = 4096
 	maxFormats         = 32 // In a poll.
+	maxCapabilities    = 16
+	maxCapabilityBytes = 32
 	maxFanIn           = 100
 	maxWeight          = 1000
 	maxDeclinedPolls   = 100_000

@@ -26,6 +26,19 @@ type Named interface{ GetTable() string }
 // CheckNamed checks a request of which only the table's name can be ill formed.
 func CheckNamed[R Named](req R) error { return CheckTableName(req.GetTable()) }
 
+// CheckBeginIngest checks a request for an ingest.
+func CheckBeginIngest(req *tampv1.BeginIngestRequest) error {
+	return cmp.Or(CheckTableName(req.GetTable()), checkCapabilities(req.GetCapabilities()))
+}
+
+func checkCapabilities(names []string) error {
+	err := atMost("the number of capabilities", len(names), maxCapabilities)
+	for _, name := range names {
+		err = cmp.Or(err, checkText("a capability", name, maxCapabilityBytes))
+	}
+	return err
+}
+
 // CheckRenew checks a renewal.
 func CheckRenew(req *tampv1.RenewRequest) error { return checkToken(req.GetToken()) }
 
@@ -71,7 +84,7 @@ func CheckTakeBlock(req *tampv1.TakeBlockRequest) error {
 	if req.GetCount() == 0 {
 		return errors.New("a block needs at least one token")
 	}
-	return atMost("the number of a block's tokens", req.GetCount(), MaxBlockTokens)
+	return cmp.Or(atMost("the number of a block's tokens", req.GetCount(), MaxBlockTokens), checkCapabilities(req.GetCapabilities()))
 }
 
 // IsTrial reports whether a command is the one that stands in for the next release's, in a build that knows it.

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -69,9 +70,9 @@ func (c *census) backlogs(shard uint32, pools []string) (backlogs []*tampv1.Back
 		for !isPool[pool] {
 			pool = pool[:len(pool)-1]
 		}
-		key := [2]string{t.spec.GetFormat(), pool}
+		key := [2]string{catalog.WorkKind(t.spec), pool}
 		if sums[key] == nil {
-			sums[key] = &tampv1.Backlog{Shard: shard, Format: t.spec.GetFormat(), Pool: pool}
+			sums[key] = &tampv1.Backlog{Shard: shard, Format: catalog.WorkKind(t.spec), Pool: pool}
 			backlogs = append(backlogs, sums[key])
 		}
 		sums[key].Runs += t.runs

@@ -112,15 +112,10 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 
 // sendListing completes head, and sends it as the start of the first part.
 func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
-	if update.Spec().GetRestoring() != "" && !filter.Unfinished {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			fmt.Sprintf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, filter.Table))
+	if reason := update.Phase().NoReads(filter.Table); reason != "" && !filter.Unfinished {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, reason)
 	}
 	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
-	if head.Table.GetImporting() && !filter.Unfinished {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf(`table %q has only part of its rows, since its import is unfinished. `+
-			`If that was interrupted, run "tamp import" again; to give up on the rest, import a manifest with only the table's spec`, filter.Table))
-	}
 	if err := update.CheckRangeStart(filter); err != nil {
 		return badRequest(err)
 	}

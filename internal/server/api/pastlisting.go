@@ -63,8 +63,8 @@ func (s *Service) listBackup(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Li
 	if err != nil {
 		return refusalOfBackup(ctx, err)
 	}
-	if image.Info().GetImporting() && !req.Unfinished {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup was made part-way through the table's import; use a later one")
+	if unfinished := image.Phase().Unfinished(); unfinished != "" && !req.Unfinished {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup was made part-way through the table's "+unfinished+"; use a later one")
 	}
 	return s.sendListing(&tampv1.Listing{Backup: in.ID.String(), Store: settings.GetStore()}, catalog.Update{Image: image}, req, stream)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -273,7 +274,7 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 
 // explainWait says why a job that is ready has no slot.
 func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
-	format := table.GetSpec().GetFormat()
+	format := catalog.WorkKind(table.GetSpec())
 	var slots, idle uint32
 	var blocked *tampv1.Worker
 	for _, w := range c.workers {

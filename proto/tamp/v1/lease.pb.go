@@ -551,9 +551,12 @@ func (x *Job) GetMerge() uint64 {
 	return 0
 }
 
+// A capability is a name, such as "parquet+cells", for rules that a program keeps. A table may need one of its writers,
+// or of its workers, and a program that does not declare it gets no such lease on that table. Unknown names are ignored.
 type BeginIngestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Capabilities  []string               `protobuf:"bytes,2,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +598,13 @@ func (x *BeginIngestRequest) GetTable() string {
 	return ""
 }
 
+func (x *BeginIngestRequest) GetCapabilities() []string {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
+}
+
 // Asks for a block of tokens, each of which begins one ingest in any table of the shard with no further call.
 // The answer's token names the block, and the tokens to use have the next block_tokens counters.
 //
@@ -606,7 +616,9 @@ type TakeBlockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// From 1 to 8,192.
-	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// As in BeginIngestRequest. A token is late in a table that needs another.
+	Capabilities  []string `protobuf:"bytes,3,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +665,13 @@ func (x *TakeBlockRequest) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *TakeBlockRequest) GetCapabilities() []string {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 // A pin keeps every file of the listings that are asked for after its grant.
@@ -713,6 +732,8 @@ type PollRequest struct {
 	Slots uint32 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The worker starts a new output at each of a job's cut_keys, in every format that it names.
 	HonoursCuts bool `protobuf:"varint,6,opt,name=honours_cuts,json=honoursCuts,proto3" json:"honours_cuts,omitempty"`
+	// As in BeginIngestRequest. The jobs of a table that needs one are offered under its name, in place of the format's.
+	Capabilities []string `protobuf:"bytes,7,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	// Only jobs of tables whose names start with this. A credential that is limited to some tables sets it by itself.
 	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -789,6 +810,13 @@ func (x *PollRequest) GetHonoursCuts() bool {
 		return x.HonoursCuts
 	}
 	return false
+}
+
+func (x *PollRequest) GetCapabilities() []string {
+	if x != nil {
+		return x.Capabilities
+	}
+	return nil
 }
 
 func (x *PollRequest) GetTables() string {
@@ -1479,22 +1507,25 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06inputs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x06inputs\x12.\n" +
 	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
 	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\x12\x14\n" +
-	"\x05merge\x18F \x01(\x04R\x05merge\"*\n" +
+	"\x05merge\x18F \x01(\x04R\x05merge\"N\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\">\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\"\n" +
+	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\"b\n" +
 	"\x10TakeBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\"\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\"\n" +
+	"\fcapabilities\x18\x03 \x03(\tR\fcapabilities\"\"\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xbf\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xe3\x01\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\rR\x05slots\x12!\n" +
-	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\x12\x16\n" +
+	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\x12\"\n" +
+	"\fcapabilities\x18\a \x03(\tR\fcapabilities\x12\x16\n" +
 	"\x06tables\x18x \x01(\tR\x06tables\"@\n" +
 	"\x0eDeclineRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
