@@ -149,7 +149,7 @@ func (c *Client) learn(list *tampv1.AddressList) (all bool) {
 			continue
 		}
 		probing.Go(func() {
-			// A copy of a cluster lists its original's addresses. A node of an earlier release names no processes.
+			// A copy of a cluster lists its original's addresses.
 			own, err := c.askAddresses(n, &tampv1.ListAddressesRequest{})
 			if err == nil && (i >= len(list.Processes) || own.Process == 0 || own.Process == list.Processes[i]) {
 				members[i] = n

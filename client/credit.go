@@ -60,7 +60,7 @@ type origin struct {
 }
 
 // covers reports whether a block is of this origin. One that was granted just after a move of the store can arrive before
-// the news, and would commit what its holder uploads to the old one. A node of an earlier release does not say.
+// the news, and would commit what its holder uploads to the old one. A cluster without a store names none.
 func (o *origin) covers(block *tampv1.Lease) bool {
 	return block.GetToken().GetIncarnation() == o.incarnation && block.GetDurationMs() == o.durationMs &&
 		(block.GetStore() == nil || block.GetStore().SameObjects(o.store))

@@ -79,7 +79,6 @@ func (t *importing) namedFiles(ctx context.Context, conn *connection) (func(*tam
 	if err != nil {
 		return nil, err
 	}
-	// A member of an earlier release always says 0.
 	switch imported := judged.GetTable().GetImportedRuns(); {
 	case imported == 0 && len(t.Runs) == 0:
 		return conn.isOwn, nil

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +52,7 @@ func (n *Node) claimPlace(m *member, address string) {
 		if err == nil && n.ctx.Err() == nil {
 			m.addresses.Settle(address, unixMs())
 			settled = true
-		} else if settled && transport.FoundAnotherProcess(err) {
+		} else if settled && status.Code(err) == codes.AlreadyExists {
 			m.addresses.Withdraw(former)
 			settled = false
 		}
@@ -81,8 +80,7 @@ func (n *Node) askWhetherVacant(book *transport.AddressBook, genesis *tampv1.Gen
 	for i, other := range others {
 		asking.Go(func() (err error) {
 			replies[i], err = transport.Join(ctx, book.Address(other.Id), request, n.cfg.DialOptions)
-			// An earlier release does not know who asks, and may find this very node.
-			if status.Code(err) == codes.AlreadyExists && !strings.Contains(err.Error(), " at "+n.cfg.Advertise+";") {
+			if status.Code(err) == codes.AlreadyExists {
 				return err
 			}
 			return nil

@@ -134,7 +134,7 @@ type NodeDescription struct {
 	Process uint64 `protobuf:"fixed64,6,opt,name=process,proto3" json:"process,omitempty"`
 	// The members that init may not have reached yet.
 	Unmet []uint64 `protobuf:"varint,7,rep,packed,name=unmet,proto3" json:"unmet,omitempty"`
-	// By shard, the highest term that its door has heard. An earlier release gives none.
+	// By shard, the highest term that its door has heard.
 	DoorTerms     []uint64 `protobuf:"varint,8,rep,packed,name=door_terms,json=doorTerms,proto3" json:"door_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

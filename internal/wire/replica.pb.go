@@ -611,7 +611,7 @@ type ReplicaMessage struct {
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
 	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
-	// The latest generation that the sender knows of each seat, by rising id. An earlier release sends none.
+	// The latest generation that the sender knows of each seat, by rising id.
 	Generations   []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1012,7 +1012,7 @@ func (x *SnapshotOffer) GetIndex() uint64 {
 // From a recovering member: refuse my earlier generations and say what you hold.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises with each round of hellos in a generation. An earlier release sends 0.
+	// Rises with each round of hellos in a generation.
 	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1068,7 +1068,7 @@ type Standing struct {
 	Override bool `protobuf:"varint,6,opt,name=override,proto3" json:"override,omitempty"`
 	// The generation of the receiver's seat that the sender, running, knew until it heard of the present one. Unset if it cannot tell.
 	Predecessor *Generation `protobuf:"bytes,7,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
-	// The sender's own census is not over, so few may know its generation. An earlier release does not say.
+	// The sender's own census is not over, so few may know its generation.
 	Recovering bool `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// That of the Hello which this answers.
 	Round         uint64 `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"`
@@ -1403,7 +1403,7 @@ type SeatRequest struct {
 	// From a replica whose census waits: the seat's last generation that can have run, and the census's own.
 	Predecessor *Generation `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	Successor   *Generation `protobuf:"bytes,5,opt,name=successor,proto3" json:"successor,omitempty"`
-	// The seat that the sender asks for. Earlier releases leave it out.
+	// The seat that the sender asks for.
 	Seat          uint64 `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -429,12 +429,8 @@ func (x *ShardMessage) GetMessage() *ReplicaMessage {
 // Shows that parcels are arriving.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The moves that the receiver knows of. An earlier release sends and reads them in the first receipt only.
+	// The moves that the receiver knows of.
 	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
-	// In the first receipt only. An earlier release drops pieces.
-	TakesPieces bool `protobuf:"varint,2,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
-	// In the first receipt only. An earlier release refuses that lane, and counts no parcels.
-	HasHeartbeatLane bool `protobuf:"varint,3,opt,name=has_heartbeat_lane,json=hasHeartbeatLane,proto3" json:"has_heartbeat_lane,omitempty"`
 	// How many whole parcels have followed the greeting.
 	Parcels       uint64 `protobuf:"varint,4,opt,name=parcels,proto3" json:"parcels,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -476,20 +472,6 @@ func (x *Receipt) GetMoves() []*Move {
 		return x.Moves
 	}
 	return nil
-}
-
-func (x *Receipt) GetTakesPieces() bool {
-	if x != nil {
-		return x.TakesPieces
-	}
-	return false
-}
-
-func (x *Receipt) GetHasHeartbeatLane() bool {
-	if x != nil {
-		return x.HasHeartbeatLane
-	}
-	return false
 }
 
 func (x *Receipt) GetParcels() uint64 {
@@ -1044,12 +1026,10 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"\x9b\x01\n" +
+	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"V\n" +
 	"\aReceipt\x12%\n" +
-	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12!\n" +
-	"\ftakes_pieces\x18\x02 \x01(\bR\vtakesPieces\x12,\n" +
-	"\x12has_heartbeat_lane\x18\x03 \x01(\bR\x10hasHeartbeatLane\x12\x18\n" +
-	"\aparcels\x18\x04 \x01(\x04R\aparcels\"\x91\x01\n" +
+	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x18\n" +
+	"\aparcels\x18\x04 \x01(\x04R\aparcelsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x91\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

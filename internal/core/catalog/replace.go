@@ -39,11 +39,10 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	}
 	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
 	c.hiddenWork += scan.work()
-	now, unsure := scan.versions, false
 	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
-	now, unsure = t.withEmptied(r, &scan)
+	now, unsure := t.withEmptied(r, &scan)
 	for i, read := range r.GetRead() {
 		cell := rules.CellRead(read)
 		switch {

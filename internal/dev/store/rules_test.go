@@ -23,19 +23,6 @@ func crcOf(data string) string {
 	return base64.StdEncoding.EncodeToString(sum.Sum(nil))
 }
 
-func TestAReadBackReadsTheFileWhateverElseTheRequestHas(t *testing.T) {
-	server := storetest.Start(t)
-	ask(t, signed(t, server, http.MethodPut, "/a", []byte("sound"), "X-Amz-Checksum-Crc32c", crcOf("sound")))
-	if err := os.WriteFile(filepath.Join(server.Dir, storetest.Bucket, "a"), []byte("rotten"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	request := signed(t, server, http.MethodHead, "/a", nil, "Tamp-Read-Back", "1", "X-Amz-Checksum-Mode", "ENABLED")
-	request.Header.Set("X-Forwarded-For", "127.0.0.1")
-	if got := ask(t, request).header.Get("X-Amz-Checksum-Crc32c"); got != crcOf("rotten") {
-		t.Errorf("got %q, and the recorded checksum is %q", got, crcOf("sound"))
-	}
-}
-
 func TestACopyOntoItselfRecordsTheTrueChecksum(t *testing.T) {
 	server := storetest.Start(t)
 	checksum := func() string {

@@ -145,7 +145,6 @@ func serve(ctx context.Context, cfg Config, address string, files *backend) erro
 			s3api.WithOnListen(ready),
 			s3api.WithMiddleware("/", receiveBody),
 			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),
-			s3api.WithMiddleware("/", noteReadBack),
 		},
 	})
 }

@@ -78,67 +78,6 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{0}
 }
 
-type ReplicaState int32
-
-const (
-	ReplicaState_REPLICA_STATE_UNSPECIFIED ReplicaState = 0
-	ReplicaState_REPLICA_STATE_RECOVERING  ReplicaState = 1
-	ReplicaState_REPLICA_STATE_FOLLOWER    ReplicaState = 2
-	ReplicaState_REPLICA_STATE_CANDIDATE   ReplicaState = 3
-	ReplicaState_REPLICA_STATE_LEADER      ReplicaState = 4
-	ReplicaState_REPLICA_STATE_ARRIVING    ReplicaState = 5
-	ReplicaState_REPLICA_STATE_DEPARTED    ReplicaState = 6
-)
-
-// Enum value maps for ReplicaState.
-var (
-	ReplicaState_name = map[int32]string{
-		0: "REPLICA_STATE_UNSPECIFIED",
-		1: "REPLICA_STATE_RECOVERING",
-		2: "REPLICA_STATE_FOLLOWER",
-		3: "REPLICA_STATE_CANDIDATE",
-		4: "REPLICA_STATE_LEADER",
-		5: "REPLICA_STATE_ARRIVING",
-		6: "REPLICA_STATE_DEPARTED",
-	}
-	ReplicaState_value = map[string]int32{
-		"REPLICA_STATE_UNSPECIFIED": 0,
-		"REPLICA_STATE_RECOVERING":  1,
-		"REPLICA_STATE_FOLLOWER":    2,
-		"REPLICA_STATE_CANDIDATE":   3,
-		"REPLICA_STATE_LEADER":      4,
-		"REPLICA_STATE_ARRIVING":    5,
-		"REPLICA_STATE_DEPARTED":    6,
-	}
-)
-
-func (x ReplicaState) Enum() *ReplicaState {
-	p := new(ReplicaState)
-	*p = x
-	return p
-}
-
-func (x ReplicaState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReplicaState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[1].Descriptor()
-}
-
-func (ReplicaState) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[1]
-}
-
-func (x ReplicaState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReplicaState.Descriptor instead.
-func (ReplicaState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{1}
-}
-
 type ReleaseCause int32
 
 const (
@@ -181,11 +120,11 @@ func (x ReleaseCause) String() string {
 }
 
 func (ReleaseCause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[2].Descriptor()
+	return file_internal_legacy_api_api_proto_enumTypes[1].Descriptor()
 }
 
 func (ReleaseCause) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[2]
+	return &file_internal_legacy_api_api_proto_enumTypes[1]
 }
 
 func (x ReleaseCause) Number() protoreflect.EnumNumber {
@@ -194,7 +133,7 @@ func (x ReleaseCause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseCause.Descriptor instead.
 func (ReleaseCause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{2}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{1}
 }
 
 type VerdictKind int32
@@ -251,11 +190,11 @@ func (x VerdictKind) String() string {
 }
 
 func (VerdictKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[3].Descriptor()
+	return file_internal_legacy_api_api_proto_enumTypes[2].Descriptor()
 }
 
 func (VerdictKind) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[3]
+	return &file_internal_legacy_api_api_proto_enumTypes[2]
 }
 
 func (x VerdictKind) Number() protoreflect.EnumNumber {
@@ -264,7 +203,7 @@ func (x VerdictKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VerdictKind.Descriptor instead.
 func (VerdictKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{3}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{2}
 }
 
 type RefusalCode int32
@@ -318,11 +257,11 @@ func (x RefusalCode) String() string {
 }
 
 func (RefusalCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[4].Descriptor()
+	return file_internal_legacy_api_api_proto_enumTypes[3].Descriptor()
 }
 
 func (RefusalCode) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[4]
+	return &file_internal_legacy_api_api_proto_enumTypes[3]
 }
 
 func (x RefusalCode) Number() protoreflect.EnumNumber {
@@ -331,7 +270,7 @@ func (x RefusalCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalCode.Descriptor instead.
 func (RefusalCode) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{4}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{3}
 }
 
 type MemberState int32
@@ -367,11 +306,11 @@ func (x MemberState) String() string {
 }
 
 func (MemberState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[5].Descriptor()
+	return file_internal_legacy_api_api_proto_enumTypes[4].Descriptor()
 }
 
 func (MemberState) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[5]
+	return &file_internal_legacy_api_api_proto_enumTypes[4]
 }
 
 func (x MemberState) Number() protoreflect.EnumNumber {
@@ -380,7 +319,7 @@ func (x MemberState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberState.Descriptor instead.
 func (MemberState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{5}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{4}
 }
 
 type MergeRule int32
@@ -413,11 +352,11 @@ func (x MergeRule) String() string {
 }
 
 func (MergeRule) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[6].Descriptor()
+	return file_internal_legacy_api_api_proto_enumTypes[5].Descriptor()
 }
 
 func (MergeRule) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[6]
+	return &file_internal_legacy_api_api_proto_enumTypes[5]
 }
 
 func (x MergeRule) Number() protoreflect.EnumNumber {
@@ -426,117 +365,7 @@ func (x MergeRule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeRule.Descriptor instead.
 func (MergeRule) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{6}
-}
-
-type RunState int32
-
-const (
-	RunState_RUN_STATE_UNSPECIFIED RunState = 0
-	RunState_RUN_STATE_FREE        RunState = 1
-	RunState_RUN_STATE_FULL        RunState = 2
-	RunState_RUN_STATE_MERGING     RunState = 3
-	RunState_RUN_STATE_WAITING     RunState = 4
-	RunState_RUN_STATE_QUARANTINED RunState = 5
-)
-
-// Enum value maps for RunState.
-var (
-	RunState_name = map[int32]string{
-		0: "RUN_STATE_UNSPECIFIED",
-		1: "RUN_STATE_FREE",
-		2: "RUN_STATE_FULL",
-		3: "RUN_STATE_MERGING",
-		4: "RUN_STATE_WAITING",
-		5: "RUN_STATE_QUARANTINED",
-	}
-	RunState_value = map[string]int32{
-		"RUN_STATE_UNSPECIFIED": 0,
-		"RUN_STATE_FREE":        1,
-		"RUN_STATE_FULL":        2,
-		"RUN_STATE_MERGING":     3,
-		"RUN_STATE_WAITING":     4,
-		"RUN_STATE_QUARANTINED": 5,
-	}
-)
-
-func (x RunState) Enum() *RunState {
-	p := new(RunState)
-	*p = x
-	return p
-}
-
-func (x RunState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RunState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[7].Descriptor()
-}
-
-func (RunState) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[7]
-}
-
-func (x RunState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RunState.Descriptor instead.
-func (RunState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{7}
-}
-
-type JobState int32
-
-const (
-	JobState_JOB_STATE_UNSPECIFIED JobState = 0
-	JobState_JOB_STATE_RUNNING     JobState = 1
-	JobState_JOB_STATE_WAITING     JobState = 2
-	JobState_JOB_STATE_QUARANTINED JobState = 3
-)
-
-// Enum value maps for JobState.
-var (
-	JobState_name = map[int32]string{
-		0: "JOB_STATE_UNSPECIFIED",
-		1: "JOB_STATE_RUNNING",
-		2: "JOB_STATE_WAITING",
-		3: "JOB_STATE_QUARANTINED",
-	}
-	JobState_value = map[string]int32{
-		"JOB_STATE_UNSPECIFIED": 0,
-		"JOB_STATE_RUNNING":     1,
-		"JOB_STATE_WAITING":     2,
-		"JOB_STATE_QUARANTINED": 3,
-	}
-)
-
-func (x JobState) Enum() *JobState {
-	p := new(JobState)
-	*p = x
-	return p
-}
-
-func (x JobState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (JobState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_legacy_api_api_proto_enumTypes[8].Descriptor()
-}
-
-func (JobState) Type() protoreflect.EnumType {
-	return &file_internal_legacy_api_api_proto_enumTypes[8]
-}
-
-func (x JobState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use JobState.Descriptor instead.
-func (JobState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{5}
 }
 
 type Credential struct {
@@ -927,82 +756,6 @@ func (x *ImportRequest) GetTakeOverVersion() uint64 {
 	return 0
 }
 
-type Unneeded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Dropped       bool                   `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Paths         []string               `protobuf:"bytes,4,rep,name=paths,proto3" json:"paths,omitempty"`
-	Through       uint64                 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Unneeded) Reset() {
-	*x = Unneeded{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Unneeded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Unneeded) ProtoMessage() {}
-
-func (x *Unneeded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Unneeded.ProtoReflect.Descriptor instead.
-func (*Unneeded) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Unneeded) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *Unneeded) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Unneeded) GetDropped() bool {
-	if x != nil {
-		return x.Dropped
-	}
-	return false
-}
-
-func (x *Unneeded) GetPaths() []string {
-	if x != nil {
-		return x.Paths
-	}
-	return nil
-}
-
-func (x *Unneeded) GetThrough() uint64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
 type ReleaseUnneededRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1013,7 +766,7 @@ type ReleaseUnneededRequest struct {
 
 func (x *ReleaseUnneededRequest) Reset() {
 	*x = ReleaseUnneededRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[6]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +778,7 @@ func (x *ReleaseUnneededRequest) String() string {
 func (*ReleaseUnneededRequest) ProtoMessage() {}
 
 func (x *ReleaseUnneededRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[6]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +791,7 @@ func (x *ReleaseUnneededRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseUnneededRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseUnneededRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{6}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReleaseUnneededRequest) GetId() uint64 {
@@ -1065,7 +818,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[7]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +830,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[7]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +843,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{7}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitJobRequest) GetTable() string {
@@ -1120,7 +873,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[8]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +885,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[8]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +898,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Store) GetEndpoint() string {
@@ -1206,7 +959,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[9]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +971,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[9]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +984,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{9}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetLeaseMs() uint64 {
@@ -1350,7 +1103,7 @@ type StoreMove struct {
 
 func (x *StoreMove) Reset() {
 	*x = StoreMove{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[10]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1115,7 @@ func (x *StoreMove) String() string {
 func (*StoreMove) ProtoMessage() {}
 
 func (x *StoreMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[10]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1128,7 @@ func (x *StoreMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMove.ProtoReflect.Descriptor instead.
 func (*StoreMove) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{10}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreMove) GetRevision() uint64 {
@@ -1408,7 +1161,7 @@ type BuildList struct {
 
 func (x *BuildList) Reset() {
 	*x = BuildList{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[11]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1173,7 @@ func (x *BuildList) String() string {
 func (*BuildList) ProtoMessage() {}
 
 func (x *BuildList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[11]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1186,7 @@ func (x *BuildList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildList.ProtoReflect.Descriptor instead.
 func (*BuildList) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{11}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuildList) GetBuilds() []string {
@@ -1461,7 +1214,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[12]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1226,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[12]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1239,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{12}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Genesis) GetClusterId() uint64 {
@@ -1559,626 +1312,6 @@ func (x *Genesis) GetLevel() uint32 {
 	return 0
 }
 
-type ShardStatus struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Shard                uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	State                ReplicaState           `protobuf:"varint,2,opt,name=state,proto3,enum=tamp.legacy.api.ReplicaState" json:"state,omitempty"`
-	Leader               uint64                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term                 uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	AppliedIndex         uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	WaitingFor           []uint64               `protobuf:"varint,6,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Tables               uint64                 `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
-	Files                uint64                 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
-	BacklogRuns          uint64                 `protobuf:"varint,9,opt,name=backlog_runs,json=backlogRuns,proto3" json:"backlog_runs,omitempty"`
-	GarbageFiles         uint64                 `protobuf:"varint,10,opt,name=garbage_files,json=garbageFiles,proto3" json:"garbage_files,omitempty"`
-	HeldFiles            uint64                 `protobuf:"varint,11,opt,name=held_files,json=heldFiles,proto3" json:"held_files,omitempty"`
-	OpenLeases           uint64                 `protobuf:"varint,12,opt,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
-	RunningJobs          uint64                 `protobuf:"varint,13,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
-	WaitingJobs          uint64                 `protobuf:"varint,14,opt,name=waiting_jobs,json=waitingJobs,proto3" json:"waiting_jobs,omitempty"`
-	QuarantinedRuns      uint64                 `protobuf:"varint,15,opt,name=quarantined_runs,json=quarantinedRuns,proto3" json:"quarantined_runs,omitempty"`
-	CommittedJobs        uint64                 `protobuf:"varint,16,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
-	RetiredFiles         uint64                 `protobuf:"varint,17,opt,name=retired_files,json=retiredFiles,proto3" json:"retired_files,omitempty"`
-	ExpiredLeases        uint64                 `protobuf:"varint,18,opt,name=expired_leases,json=expiredLeases,proto3" json:"expired_leases,omitempty"`
-	IngestedBytes        uint64                 `protobuf:"varint,19,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
-	MergedBytes          uint64                 `protobuf:"varint,20,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
-	Throttled            string                 `protobuf:"bytes,21,opt,name=throttled,proto3" json:"throttled,omitempty"`
-	AppliedEntries       uint64                 `protobuf:"varint,22,opt,name=applied_entries,json=appliedEntries,proto3" json:"applied_entries,omitempty"`
-	AppliedCommands      uint64                 `protobuf:"varint,23,opt,name=applied_commands,json=appliedCommands,proto3" json:"applied_commands,omitempty"`
-	ThrottledCalls       uint64                 `protobuf:"varint,24,opt,name=throttled_calls,json=throttledCalls,proto3" json:"throttled_calls,omitempty"`
-	Syncs                uint64                 `protobuf:"varint,25,opt,name=syncs,proto3" json:"syncs,omitempty"`
-	Snapshots            uint64                 `protobuf:"varint,26,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	TimeMs               uint64                 `protobuf:"varint,27,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Incarnation          uint32                 `protobuf:"fixed32,28,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Recovery             string                 `protobuf:"bytes,29,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	BackupFiles          uint64                 `protobuf:"varint,50,opt,name=backup_files,json=backupFiles,proto3" json:"backup_files,omitempty"`
-	BackupUnixMs         uint64                 `protobuf:"varint,51,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
-	BackupFailure        string                 `protobuf:"bytes,52,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
-	BackupDueUnixMs      uint64                 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
-	StoreTrouble         string                 `protobuf:"bytes,100,opt,name=store_trouble,json=storeTrouble,proto3" json:"store_trouble,omitempty"`
-	Replaying            bool                   `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
-	MergingPausedTables  uint64                 `protobuf:"varint,121,opt,name=merging_paused_tables,json=mergingPausedTables,proto3" json:"merging_paused_tables,omitempty"`
-	DeletingPausedTables uint64                 `protobuf:"varint,122,opt,name=deleting_paused_tables,json=deletingPausedTables,proto3" json:"deleting_paused_tables,omitempty"`
-	RestingBacklogRuns   uint64                 `protobuf:"varint,123,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
-	Bytes                uint64                 `protobuf:"varint,70,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	OverlaidRows         uint64                 `protobuf:"varint,71,opt,name=overlaid_rows,json=overlaidRows,proto3" json:"overlaid_rows,omitempty"`
-	GarbageBytes         uint64                 `protobuf:"varint,72,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	BackupBytes          uint64                 `protobuf:"varint,73,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"`
-	ReadyJobs            uint64                 `protobuf:"varint,74,opt,name=ready_jobs,json=readyJobs,proto3" json:"ready_jobs,omitempty"`
-	ReadyBytes           uint64                 `protobuf:"varint,75,opt,name=ready_bytes,json=readyBytes,proto3" json:"ready_bytes,omitempty"`
-	Ready                []*ReadyWork           `protobuf:"bytes,76,rep,name=ready,proto3" json:"ready,omitempty"`
-	FailingJobs          uint64                 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
-	JobsPerSecond        float64                `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
-	DrainPerSecond       float64                `protobuf:"fixed64,32,opt,name=drain_per_second,json=drainPerSecond,proto3" json:"drain_per_second,omitempty"`
-	KeepingUp            []uint64               `protobuf:"varint,33,rep,packed,name=keeping_up,json=keepingUp,proto3" json:"keeping_up,omitempty"`
-	DiskWaitMs           uint64                 `protobuf:"varint,34,opt,name=disk_wait_ms,json=diskWaitMs,proto3" json:"disk_wait_ms,omitempty"`
-	AgeMs                uint64                 `protobuf:"varint,35,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	ReadyFormats         []string               `protobuf:"bytes,36,rep,name=ready_formats,json=readyFormats,proto3" json:"ready_formats,omitempty"`
-	GarbageOverdueMs     uint64                 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
-	StalledRetentions    uint64                 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
-	Checkpoints          []*Checkpoint          `protobuf:"bytes,60,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Diverged             []uint64               `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
-	Level                uint32                 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
-	Seat                 uint64                 `protobuf:"varint,140,opt,name=seat,proto3" json:"seat,omitempty"`
-	SeatEpoch            uint64                 `protobuf:"varint,141,opt,name=seat_epoch,json=seatEpoch,proto3" json:"seat_epoch,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *ShardStatus) Reset() {
-	*x = ShardStatus{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardStatus) ProtoMessage() {}
-
-func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
-func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ShardStatus) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetState() ReplicaState {
-	if x != nil {
-		return x.State
-	}
-	return ReplicaState_REPLICA_STATE_UNSPECIFIED
-}
-
-func (x *ShardStatus) GetLeader() uint64 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetAppliedIndex() uint64 {
-	if x != nil {
-		return x.AppliedIndex
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetWaitingFor() []uint64 {
-	if x != nil {
-		return x.WaitingFor
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetTables() uint64 {
-	if x != nil {
-		return x.Tables
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetFiles() uint64 {
-	if x != nil {
-		return x.Files
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetBacklogRuns() uint64 {
-	if x != nil {
-		return x.BacklogRuns
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetGarbageFiles() uint64 {
-	if x != nil {
-		return x.GarbageFiles
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetHeldFiles() uint64 {
-	if x != nil {
-		return x.HeldFiles
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetOpenLeases() uint64 {
-	if x != nil {
-		return x.OpenLeases
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetRunningJobs() uint64 {
-	if x != nil {
-		return x.RunningJobs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetWaitingJobs() uint64 {
-	if x != nil {
-		return x.WaitingJobs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetQuarantinedRuns() uint64 {
-	if x != nil {
-		return x.QuarantinedRuns
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetCommittedJobs() uint64 {
-	if x != nil {
-		return x.CommittedJobs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetRetiredFiles() uint64 {
-	if x != nil {
-		return x.RetiredFiles
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetExpiredLeases() uint64 {
-	if x != nil {
-		return x.ExpiredLeases
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetIngestedBytes() uint64 {
-	if x != nil {
-		return x.IngestedBytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetMergedBytes() uint64 {
-	if x != nil {
-		return x.MergedBytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetThrottled() string {
-	if x != nil {
-		return x.Throttled
-	}
-	return ""
-}
-
-func (x *ShardStatus) GetAppliedEntries() uint64 {
-	if x != nil {
-		return x.AppliedEntries
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetAppliedCommands() uint64 {
-	if x != nil {
-		return x.AppliedCommands
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetThrottledCalls() uint64 {
-	if x != nil {
-		return x.ThrottledCalls
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetSyncs() uint64 {
-	if x != nil {
-		return x.Syncs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetSnapshots() uint64 {
-	if x != nil {
-		return x.Snapshots
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetTimeMs() uint64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetIncarnation() uint32 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetRecovery() string {
-	if x != nil {
-		return x.Recovery
-	}
-	return ""
-}
-
-func (x *ShardStatus) GetBackupFiles() uint64 {
-	if x != nil {
-		return x.BackupFiles
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetBackupUnixMs() uint64 {
-	if x != nil {
-		return x.BackupUnixMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetBackupFailure() string {
-	if x != nil {
-		return x.BackupFailure
-	}
-	return ""
-}
-
-func (x *ShardStatus) GetBackupDueUnixMs() uint64 {
-	if x != nil {
-		return x.BackupDueUnixMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetStoreTrouble() string {
-	if x != nil {
-		return x.StoreTrouble
-	}
-	return ""
-}
-
-func (x *ShardStatus) GetReplaying() bool {
-	if x != nil {
-		return x.Replaying
-	}
-	return false
-}
-
-func (x *ShardStatus) GetMergingPausedTables() uint64 {
-	if x != nil {
-		return x.MergingPausedTables
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetDeletingPausedTables() uint64 {
-	if x != nil {
-		return x.DeletingPausedTables
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetRestingBacklogRuns() uint64 {
-	if x != nil {
-		return x.RestingBacklogRuns
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetOverlaidRows() uint64 {
-	if x != nil {
-		return x.OverlaidRows
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetGarbageBytes() uint64 {
-	if x != nil {
-		return x.GarbageBytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetBackupBytes() uint64 {
-	if x != nil {
-		return x.BackupBytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetReadyJobs() uint64 {
-	if x != nil {
-		return x.ReadyJobs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetReadyBytes() uint64 {
-	if x != nil {
-		return x.ReadyBytes
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetReady() []*ReadyWork {
-	if x != nil {
-		return x.Ready
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetFailingJobs() uint64 {
-	if x != nil {
-		return x.FailingJobs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetJobsPerSecond() float64 {
-	if x != nil {
-		return x.JobsPerSecond
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetDrainPerSecond() float64 {
-	if x != nil {
-		return x.DrainPerSecond
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetKeepingUp() []uint64 {
-	if x != nil {
-		return x.KeepingUp
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetDiskWaitMs() uint64 {
-	if x != nil {
-		return x.DiskWaitMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetAgeMs() uint64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetReadyFormats() []string {
-	if x != nil {
-		return x.ReadyFormats
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetGarbageOverdueMs() uint64 {
-	if x != nil {
-		return x.GarbageOverdueMs
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetStalledRetentions() uint64 {
-	if x != nil {
-		return x.StalledRetentions
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetCheckpoints() []*Checkpoint {
-	if x != nil {
-		return x.Checkpoints
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetDiverged() []uint64 {
-	if x != nil {
-		return x.Diverged
-	}
-	return nil
-}
-
-func (x *ShardStatus) GetLevel() uint32 {
-	if x != nil {
-		return x.Level
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetSeat() uint64 {
-	if x != nil {
-		return x.Seat
-	}
-	return 0
-}
-
-func (x *ShardStatus) GetSeatEpoch() uint64 {
-	if x != nil {
-		return x.SeatEpoch
-	}
-	return 0
-}
-
-type ReadyWork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
-	Jobs          uint64                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadyWork) Reset() {
-	*x = ReadyWork{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadyWork) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadyWork) ProtoMessage() {}
-
-func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
-func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ReadyWork) GetFormat() string {
-	if x != nil {
-		return x.Format
-	}
-	return ""
-}
-
-func (x *ReadyWork) GetJobs() uint64 {
-	if x != nil {
-		return x.Jobs
-	}
-	return 0
-}
-
-func (x *ReadyWork) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Checkpoint) Reset() {
-	*x = Checkpoint{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Checkpoint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Checkpoint) ProtoMessage() {}
-
-func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
-func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Checkpoint) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Checkpoint) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint32                 `protobuf:"fixed32,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -2192,7 +1325,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[16]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +1337,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[16]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +1350,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{16}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Token) GetIncarnation() uint32 {
@@ -2275,7 +1408,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[17]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +1420,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[17]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +1433,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{17}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetToken() *Token {
@@ -2401,7 +1534,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[18]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +1546,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[18]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +1559,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{18}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Job) GetId() uint64 {
@@ -2480,7 +1613,7 @@ type BeginIngestRequest struct {
 
 func (x *BeginIngestRequest) Reset() {
 	*x = BeginIngestRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[19]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +1625,7 @@ func (x *BeginIngestRequest) String() string {
 func (*BeginIngestRequest) ProtoMessage() {}
 
 func (x *BeginIngestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[19]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +1638,7 @@ func (x *BeginIngestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginIngestRequest.ProtoReflect.Descriptor instead.
 func (*BeginIngestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{19}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginIngestRequest) GetTable() string {
@@ -2525,7 +1658,7 @@ type TakeBlockRequest struct {
 
 func (x *TakeBlockRequest) Reset() {
 	*x = TakeBlockRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[20]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +1670,7 @@ func (x *TakeBlockRequest) String() string {
 func (*TakeBlockRequest) ProtoMessage() {}
 
 func (x *TakeBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[20]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +1683,7 @@ func (x *TakeBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeBlockRequest.ProtoReflect.Descriptor instead.
 func (*TakeBlockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TakeBlockRequest) GetShard() uint32 {
@@ -2576,7 +1709,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[21]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +1721,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[21]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +1734,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{21}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinRequest) GetTable() string {
@@ -2626,7 +1759,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[22]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +1771,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[22]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +1784,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{22}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PollRequest) GetFormats() []string {
@@ -2713,7 +1846,7 @@ type DeclineRequest struct {
 
 func (x *DeclineRequest) Reset() {
 	*x = DeclineRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[23]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +1858,7 @@ func (x *DeclineRequest) String() string {
 func (*DeclineRequest) ProtoMessage() {}
 
 func (x *DeclineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[23]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +1871,7 @@ func (x *DeclineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclineRequest.ProtoReflect.Descriptor instead.
 func (*DeclineRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{23}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeclineRequest) GetSession() uint64 {
@@ -2765,7 +1898,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[24]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +1910,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[24]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +1923,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{24}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RenewRequest) GetToken() *Token {
@@ -2819,7 +1952,7 @@ type Drops struct {
 
 func (x *Drops) Reset() {
 	*x = Drops{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[25]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +1964,7 @@ func (x *Drops) String() string {
 func (*Drops) ProtoMessage() {}
 
 func (x *Drops) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[25]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +1977,7 @@ func (x *Drops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drops.ProtoReflect.Descriptor instead.
 func (*Drops) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{25}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Drops) GetOverwritten() uint64 {
@@ -2875,98 +2008,6 @@ func (x *Drops) GetColumnDigest() uint64 {
 	return 0
 }
 
-type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Runs          []*Run                 `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
-	Drops         *Drops                 `protobuf:"bytes,3,opt,name=drops,proto3" json:"drops,omitempty"`
-	Producer      string                 `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Replaces      string                 `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Replace       *Replacement           `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitRequest) Reset() {
-	*x = CommitRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitRequest) ProtoMessage() {}
-
-func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
-func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *CommitRequest) GetToken() *Token {
-	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetRuns() []*Run {
-	if x != nil {
-		return x.Runs
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetDrops() *Drops {
-	if x != nil {
-		return x.Drops
-	}
-	return nil
-}
-
-func (x *CommitRequest) GetProducer() string {
-	if x != nil {
-		return x.Producer
-	}
-	return ""
-}
-
-func (x *CommitRequest) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *CommitRequest) GetReplaces() string {
-	if x != nil {
-		return x.Replaces
-	}
-	return ""
-}
-
-func (x *CommitRequest) GetReplace() *Replacement {
-	if x != nil {
-		return x.Replace
-	}
-	return nil
-}
-
 type Replacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TableId       uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -2980,7 +2021,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[27]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +2033,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[27]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +2046,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{27}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replacement) GetTableId() uint64 {
@@ -3054,7 +2095,7 @@ type CellVersion struct {
 
 func (x *CellVersion) Reset() {
 	*x = CellVersion{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[28]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +2107,7 @@ func (x *CellVersion) String() string {
 func (*CellVersion) ProtoMessage() {}
 
 func (x *CellVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[28]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +2120,7 @@ func (x *CellVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellVersion.ProtoReflect.Descriptor instead.
 func (*CellVersion) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{28}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CellVersion) GetPartition() string {
@@ -3115,7 +2156,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[29]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +2168,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[29]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +2181,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{29}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReleaseRequest) GetToken() *Token {
@@ -3183,7 +2224,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[30]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +2236,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[30]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +2249,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{30}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Verdict) GetKind() VerdictKind {
@@ -3252,7 +2293,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[31]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +2305,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[31]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +2318,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{31}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refusal) GetCode() RefusalCode {
@@ -3328,7 +2369,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[32]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +2381,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[32]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +2394,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{32}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetId() uint64 {
@@ -3403,7 +2444,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[33]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +2456,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[33]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +2469,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{33}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -3468,7 +2509,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[34]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +2521,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[34]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +2534,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{34}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardPlacement) GetSeats() []*Seat {
@@ -3516,7 +2557,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[35]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +2569,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[35]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +2582,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{35}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -3596,7 +2637,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[36]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +2649,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[36]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +2662,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{36}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Policy) GetFanIn() uint32 {
@@ -3701,7 +2742,7 @@ type TableSpec struct {
 
 func (x *TableSpec) Reset() {
 	*x = TableSpec{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[37]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +2754,7 @@ func (x *TableSpec) String() string {
 func (*TableSpec) ProtoMessage() {}
 
 func (x *TableSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[37]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +2767,7 @@ func (x *TableSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSpec.ProtoReflect.Descriptor instead.
 func (*TableSpec) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{37}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TableSpec) GetName() string {
@@ -3808,7 +2849,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[38]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +2861,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[38]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +2874,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{38}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Table) GetId() uint64 {
@@ -4051,7 +3092,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[39]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +3104,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[39]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +3117,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{39}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Retention) GetSeconds() uint64 {
@@ -4119,7 +3160,7 @@ type Sequence struct {
 
 func (x *Sequence) Reset() {
 	*x = Sequence{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[40]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +3172,7 @@ func (x *Sequence) String() string {
 func (*Sequence) ProtoMessage() {}
 
 func (x *Sequence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[40]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +3185,7 @@ func (x *Sequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequence.ProtoReflect.Descriptor instead.
 func (*Sequence) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{40}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Sequence) GetProducer() string {
@@ -4187,7 +3228,7 @@ type Cells struct {
 
 func (x *Cells) Reset() {
 	*x = Cells{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[41]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +3240,7 @@ func (x *Cells) String() string {
 func (*Cells) ProtoMessage() {}
 
 func (x *Cells) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[41]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +3253,7 @@ func (x *Cells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cells.ProtoReflect.Descriptor instead.
 func (*Cells) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{41}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Cells) GetPartition() string {
@@ -4262,7 +3303,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[42]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +3315,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[42]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +3328,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{42}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *File) GetPath() string {
@@ -4381,7 +3422,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[43]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +3434,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[43]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +3447,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{43}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Run) GetPartition() string {
@@ -4451,218 +3492,6 @@ func (x *Run) GetWritten() uint64 {
 	return 0
 }
 
-type Sketch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CellCount     uint64                 `protobuf:"varint,1,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
-	BandDepths    []uint64               `protobuf:"varint,2,rep,packed,name=band_depths,json=bandDepths,proto3" json:"band_depths,omitempty"`
-	CellsPerBand  uint64                 `protobuf:"varint,3,opt,name=cells_per_band,json=cellsPerBand,proto3" json:"cells_per_band,omitempty"`
-	Cells         []*CellSketch          `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sketch) Reset() {
-	*x = Sketch{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sketch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sketch) ProtoMessage() {}
-
-func (x *Sketch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
-func (*Sketch) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *Sketch) GetCellCount() uint64 {
-	if x != nil {
-		return x.CellCount
-	}
-	return 0
-}
-
-func (x *Sketch) GetBandDepths() []uint64 {
-	if x != nil {
-		return x.BandDepths
-	}
-	return nil
-}
-
-func (x *Sketch) GetCellsPerBand() uint64 {
-	if x != nil {
-		return x.CellsPerBand
-	}
-	return 0
-}
-
-func (x *Sketch) GetCells() []*CellSketch {
-	if x != nil {
-		return x.Cells
-	}
-	return nil
-}
-
-type CellSketch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Window        int64                  `protobuf:"varint,2,opt,name=window,proto3" json:"window,omitempty"`
-	Depth         uint64                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Runs          []*RunSketch           `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CellSketch) Reset() {
-	*x = CellSketch{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CellSketch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CellSketch) ProtoMessage() {}
-
-func (x *CellSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CellSketch.ProtoReflect.Descriptor instead.
-func (*CellSketch) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *CellSketch) GetPartition() string {
-	if x != nil {
-		return x.Partition
-	}
-	return ""
-}
-
-func (x *CellSketch) GetWindow() int64 {
-	if x != nil {
-		return x.Window
-	}
-	return 0
-}
-
-func (x *CellSketch) GetDepth() uint64 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
-}
-
-func (x *CellSketch) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *CellSketch) GetRuns() []*RunSketch {
-	if x != nil {
-		return x.Runs
-	}
-	return nil
-}
-
-type RunSketch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Files         uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
-	State         RunState               `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.legacy.api.RunState" json:"state,omitempty"`
-	Job           uint64                 `protobuf:"varint,4,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RunSketch) Reset() {
-	*x = RunSketch{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RunSketch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RunSketch) ProtoMessage() {}
-
-func (x *RunSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RunSketch.ProtoReflect.Descriptor instead.
-func (*RunSketch) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *RunSketch) GetBytes() uint64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *RunSketch) GetFiles() uint64 {
-	if x != nil {
-		return x.Files
-	}
-	return 0
-}
-
-func (x *RunSketch) GetState() RunState {
-	if x != nil {
-		return x.State
-	}
-	return RunState_RUN_STATE_UNSPECIFIED
-}
-
-func (x *RunSketch) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
 type ListFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -4683,7 +3512,7 @@ type ListFilesRequest struct {
 
 func (x *ListFilesRequest) Reset() {
 	*x = ListFilesRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[47]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +3524,7 @@ func (x *ListFilesRequest) String() string {
 func (*ListFilesRequest) ProtoMessage() {}
 
 func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[47]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +3537,7 @@ func (x *ListFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFilesRequest.ProtoReflect.Descriptor instead.
 func (*ListFilesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{47}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListFilesRequest) GetTable() string {
@@ -4806,7 +3635,7 @@ type CreateTableRequest struct {
 
 func (x *CreateTableRequest) Reset() {
 	*x = CreateTableRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[48]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +3647,7 @@ func (x *CreateTableRequest) String() string {
 func (*CreateTableRequest) ProtoMessage() {}
 
 func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[48]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +3660,7 @@ func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTableRequest.ProtoReflect.Descriptor instead.
 func (*CreateTableRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{48}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateTableRequest) GetSpec() *TableSpec {
@@ -4877,7 +3706,7 @@ type AlterTableRequest struct {
 
 func (x *AlterTableRequest) Reset() {
 	*x = AlterTableRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[49]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +3718,7 @@ func (x *AlterTableRequest) String() string {
 func (*AlterTableRequest) ProtoMessage() {}
 
 func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[49]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +3731,7 @@ func (x *AlterTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterTableRequest.ProtoReflect.Descriptor instead.
 func (*AlterTableRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{49}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AlterTableRequest) GetTable() string {
@@ -5015,7 +3844,7 @@ type FileRemoval struct {
 
 func (x *FileRemoval) Reset() {
 	*x = FileRemoval{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[50]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +3856,7 @@ func (x *FileRemoval) String() string {
 func (*FileRemoval) ProtoMessage() {}
 
 func (x *FileRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[50]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +3869,7 @@ func (x *FileRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRemoval.ProtoReflect.Descriptor instead.
 func (*FileRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{50}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FileRemoval) GetPath() string {
@@ -5082,7 +3911,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[51]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5094,7 +3923,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[51]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +3936,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{51}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -5131,182 +3960,6 @@ func (x *DropTableRequest) GetIfEmpty() bool {
 	return false
 }
 
-type ListJobsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Failing       bool                   `protobuf:"varint,2,opt,name=failing,proto3" json:"failing,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Build         string                 `protobuf:"bytes,4,opt,name=build,proto3" json:"build,omitempty"`
-	Prefix        string                 `protobuf:"bytes,120,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListJobsRequest) Reset() {
-	*x = ListJobsRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[52]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListJobsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListJobsRequest) ProtoMessage() {}
-
-func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[52]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
-func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{52}
-}
-
-func (x *ListJobsRequest) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *ListJobsRequest) GetFailing() bool {
-	if x != nil {
-		return x.Failing
-	}
-	return false
-}
-
-func (x *ListJobsRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *ListJobsRequest) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *ListJobsRequest) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-type JobStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Job           *Job                   `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
-	State         JobState               `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.legacy.api.JobState" json:"state,omitempty"`
-	Worker        string                 `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	Build         string                 `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
-	Failures      uint32                 `protobuf:"varint,6,opt,name=failures,proto3" json:"failures,omitempty"`
-	LastFailure   string                 `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
-	BadPath       string                 `protobuf:"bytes,8,opt,name=bad_path,json=badPath,proto3" json:"bad_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JobStatus) Reset() {
-	*x = JobStatus{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[53]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JobStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JobStatus) ProtoMessage() {}
-
-func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[53]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
-func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *JobStatus) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *JobStatus) GetJob() *Job {
-	if x != nil {
-		return x.Job
-	}
-	return nil
-}
-
-func (x *JobStatus) GetState() JobState {
-	if x != nil {
-		return x.State
-	}
-	return JobState_JOB_STATE_UNSPECIFIED
-}
-
-func (x *JobStatus) GetWorker() string {
-	if x != nil {
-		return x.Worker
-	}
-	return ""
-}
-
-func (x *JobStatus) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *JobStatus) GetFailures() uint32 {
-	if x != nil {
-		return x.Failures
-	}
-	return 0
-}
-
-func (x *JobStatus) GetLastFailure() string {
-	if x != nil {
-		return x.LastFailure
-	}
-	return ""
-}
-
-func (x *JobStatus) GetBadPath() string {
-	if x != nil {
-		return x.BadPath
-	}
-	return ""
-}
-
 type CancelJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -5317,7 +3970,7 @@ type CancelJobRequest struct {
 
 func (x *CancelJobRequest) Reset() {
 	*x = CancelJobRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[54]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +3982,7 @@ func (x *CancelJobRequest) String() string {
 func (*CancelJobRequest) ProtoMessage() {}
 
 func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[54]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +3995,7 @@ func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
 func (*CancelJobRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{54}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CancelJobRequest) GetTable() string {
@@ -5369,7 +4022,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_internal_legacy_api_api_proto_msgTypes[55]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5381,7 +4034,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_legacy_api_api_proto_msgTypes[55]
+	mi := &file_internal_legacy_api_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5394,7 +4047,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{55}
+	return file_internal_legacy_api_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfigureRequest) GetSettings() *Settings {
@@ -5449,13 +4102,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\x04undo\x18\a \x01(\bR\x04undo\x12\x12\n" +
 	"\x04name\x18\b \x01(\tR\x04name\x12/\n" +
 	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01B\x14\n" +
-	"\x12_take_over_version\"z\n" +
-	"\bUnneeded\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
-	"\adropped\x18\x03 \x01(\bR\adropped\x12\x14\n" +
-	"\x05paths\x18\x04 \x03(\tR\x05paths\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"B\n" +
+	"\x12_take_over_version\"B\n" +
 	"\x16ReleaseUnneededRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"V\n" +
@@ -5507,84 +4154,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"\xbb\x10\n" +
-	"\vShardStatus\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x1d.tamp.legacy.api.ReplicaStateR\x05state\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1f\n" +
-	"\vwaiting_for\x18\x06 \x03(\x04R\n" +
-	"waitingFor\x12\x16\n" +
-	"\x06tables\x18\a \x01(\x04R\x06tables\x12\x14\n" +
-	"\x05files\x18\b \x01(\x04R\x05files\x12!\n" +
-	"\fbacklog_runs\x18\t \x01(\x04R\vbacklogRuns\x12#\n" +
-	"\rgarbage_files\x18\n" +
-	" \x01(\x04R\fgarbageFiles\x12\x1d\n" +
-	"\n" +
-	"held_files\x18\v \x01(\x04R\theldFiles\x12\x1f\n" +
-	"\vopen_leases\x18\f \x01(\x04R\n" +
-	"openLeases\x12!\n" +
-	"\frunning_jobs\x18\r \x01(\x04R\vrunningJobs\x12!\n" +
-	"\fwaiting_jobs\x18\x0e \x01(\x04R\vwaitingJobs\x12)\n" +
-	"\x10quarantined_runs\x18\x0f \x01(\x04R\x0fquarantinedRuns\x12%\n" +
-	"\x0ecommitted_jobs\x18\x10 \x01(\x04R\rcommittedJobs\x12#\n" +
-	"\rretired_files\x18\x11 \x01(\x04R\fretiredFiles\x12%\n" +
-	"\x0eexpired_leases\x18\x12 \x01(\x04R\rexpiredLeases\x12%\n" +
-	"\x0eingested_bytes\x18\x13 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x14 \x01(\x04R\vmergedBytes\x12\x1c\n" +
-	"\tthrottled\x18\x15 \x01(\tR\tthrottled\x12'\n" +
-	"\x0fapplied_entries\x18\x16 \x01(\x04R\x0eappliedEntries\x12)\n" +
-	"\x10applied_commands\x18\x17 \x01(\x04R\x0fappliedCommands\x12'\n" +
-	"\x0fthrottled_calls\x18\x18 \x01(\x04R\x0ethrottledCalls\x12\x14\n" +
-	"\x05syncs\x18\x19 \x01(\x04R\x05syncs\x12\x1c\n" +
-	"\tsnapshots\x18\x1a \x01(\x04R\tsnapshots\x12\x17\n" +
-	"\atime_ms\x18\x1b \x01(\x04R\x06timeMs\x12 \n" +
-	"\vincarnation\x18\x1c \x01(\aR\vincarnation\x12\x1a\n" +
-	"\brecovery\x18\x1d \x01(\tR\brecovery\x12!\n" +
-	"\fbackup_files\x182 \x01(\x04R\vbackupFiles\x12$\n" +
-	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
-	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
-	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12#\n" +
-	"\rstore_trouble\x18d \x01(\tR\fstoreTrouble\x12\x1c\n" +
-	"\treplaying\x18x \x01(\bR\treplaying\x122\n" +
-	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
-	"\x16deleting_paused_tables\x18z \x01(\x04R\x14deletingPausedTables\x120\n" +
-	"\x14resting_backlog_runs\x18{ \x01(\x04R\x12restingBacklogRuns\x12\x14\n" +
-	"\x05bytes\x18F \x01(\x04R\x05bytes\x12#\n" +
-	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
-	"\rgarbage_bytes\x18H \x01(\x04R\fgarbageBytes\x12!\n" +
-	"\fbackup_bytes\x18I \x01(\x04R\vbackupBytes\x12\x1d\n" +
-	"\n" +
-	"ready_jobs\x18J \x01(\x04R\treadyJobs\x12\x1f\n" +
-	"\vready_bytes\x18K \x01(\x04R\n" +
-	"readyBytes\x120\n" +
-	"\x05ready\x18L \x03(\v2\x1a.tamp.legacy.api.ReadyWorkR\x05ready\x12!\n" +
-	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
-	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
-	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
-	"\n" +
-	"keeping_up\x18! \x03(\x04R\tkeepingUp\x12 \n" +
-	"\fdisk_wait_ms\x18\" \x01(\x04R\n" +
-	"diskWaitMs\x12\x15\n" +
-	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
-	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
-	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
-	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12=\n" +
-	"\vcheckpoints\x18< \x03(\v2\x1b.tamp.legacy.api.CheckpointR\vcheckpoints\x12\x1a\n" +
-	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
-	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
-	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
-	"\n" +
-	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpoch\"M\n" +
-	"\tReadyWork\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
-	"\n" +
-	"Checkpoint\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x90\x01\n" +
+	"\x05level\x18e \x01(\rR\x05level\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -5641,15 +4211,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xa1\x02\n" +
-	"\rCommitRequest\x12,\n" +
-	"\x05token\x18\x01 \x01(\v2\x16.tamp.legacy.api.TokenR\x05token\x12(\n" +
-	"\x04runs\x18\x02 \x03(\v2\x14.tamp.legacy.api.RunR\x04runs\x12,\n" +
-	"\x05drops\x18\x03 \x01(\v2\x16.tamp.legacy.api.DropsR\x05drops\x12\x1a\n" +
-	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplaces\x126\n" +
-	"\areplace\x18\a \x01(\v2\x1c.tamp.legacy.api.ReplacementR\areplace\"\xd5\x01\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xd5\x01\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12,\n" +
@@ -5799,26 +4361,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x03(\v2\x15.tamp.legacy.api.FileR\x05files\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05build\x18\x05 \x01(\tR\x05build\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x04R\awritten\"\xa1\x01\n" +
-	"\x06Sketch\x12\x1d\n" +
-	"\n" +
-	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +
-	"\vband_depths\x18\x02 \x03(\x04R\n" +
-	"bandDepths\x12$\n" +
-	"\x0ecells_per_band\x18\x03 \x01(\x04R\fcellsPerBand\x121\n" +
-	"\x05cells\x18\x04 \x03(\v2\x1b.tamp.legacy.api.CellSketchR\x05cells\"\x9e\x01\n" +
-	"\n" +
-	"CellSketch\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
-	"\x05depth\x18\x03 \x01(\x04R\x05depth\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12.\n" +
-	"\x04runs\x18\x05 \x03(\v2\x1a.tamp.legacy.api.RunSketchR\x04runs\"z\n" +
-	"\tRunSketch\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
-	"\x05files\x18\x02 \x01(\x04R\x05files\x12/\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x19.tamp.legacy.api.RunStateR\x05state\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\x04R\x03job\"\xb0\x03\n" +
+	"\awritten\x18\x06 \x01(\x04R\awritten\"\xb0\x03\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -5879,22 +4422,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
-	"\bif_empty\x18Z \x01(\bR\aifEmpty\"\x85\x01\n" +
-	"\x0fListJobsRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
-	"\afailing\x18\x02 \x01(\bR\afailing\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05build\x18\x04 \x01(\tR\x05build\x12\x16\n" +
-	"\x06prefix\x18x \x01(\tR\x06prefix\"\x82\x02\n" +
-	"\tJobStatus\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12&\n" +
-	"\x03job\x18\x02 \x01(\v2\x14.tamp.legacy.api.JobR\x03job\x12/\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x19.tamp.legacy.api.JobStateR\x05state\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05build\x18\x05 \x01(\tR\x05build\x12\x1a\n" +
-	"\bfailures\x18\x06 \x01(\rR\bfailures\x12!\n" +
-	"\flast_failure\x18\a \x01(\tR\vlastFailure\x12\x19\n" +
-	"\bbad_path\x18\b \x01(\tR\abadPath\":\n" +
+	"\bif_empty\x18Z \x01(\bR\aifEmpty\":\n" +
 	"\x10CancelJobRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\"l\n" +
@@ -5907,15 +4435,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\vROLE_WRITER\x10\x02\x12\x0f\n" +
 	"\vROLE_WORKER\x10\x03\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x04*\xd6\x01\n" +
-	"\fReplicaState\x12\x1d\n" +
-	"\x19REPLICA_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
-	"\x18REPLICA_STATE_RECOVERING\x10\x01\x12\x1a\n" +
-	"\x16REPLICA_STATE_FOLLOWER\x10\x02\x12\x1b\n" +
-	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
-	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
-	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xc6\x01\n" +
+	"ROLE_ADMIN\x10\x04*\xc6\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +
@@ -5950,19 +4470,7 @@ const file_internal_legacy_api_api_proto_rawDesc = "" +
 	"\x14MEMBER_STATE_REMOVED\x10\x02*C\n" +
 	"\tMergeRule\x12\x1a\n" +
 	"\x16MERGE_RULE_NEWEST_WINS\x10\x00\x12\x1a\n" +
-	"\x16MERGE_RULE_APPEND_ONLY\x10\x01*\x96\x01\n" +
-	"\bRunState\x12\x19\n" +
-	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
-	"\x0eRUN_STATE_FREE\x10\x01\x12\x12\n" +
-	"\x0eRUN_STATE_FULL\x10\x02\x12\x15\n" +
-	"\x11RUN_STATE_MERGING\x10\x03\x12\x15\n" +
-	"\x11RUN_STATE_WAITING\x10\x04\x12\x19\n" +
-	"\x15RUN_STATE_QUARANTINED\x10\x05*n\n" +
-	"\bJobState\x12\x19\n" +
-	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
-	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x03B1Z/github.com/quarrystone/tamp/internal/legacy/apib\x06proto3"
+	"\x16MERGE_RULE_APPEND_ONLY\x10\x01B1Z/github.com/quarrystone/tamp/internal/legacy/apib\x06proto3"
 
 var (
 	file_internal_legacy_api_api_proto_rawDescOnce sync.Once
@@ -5976,134 +4484,109 @@ func file_internal_legacy_api_api_proto_rawDescGZIP() []byte {
 	return file_internal_legacy_api_api_proto_rawDescData
 }
 
-var file_internal_legacy_api_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_legacy_api_api_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_legacy_api_api_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_internal_legacy_api_api_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_legacy_api_api_proto_goTypes = []any{
 	(Role)(0),                       // 0: tamp.legacy.api.Role
-	(ReplicaState)(0),               // 1: tamp.legacy.api.ReplicaState
-	(ReleaseCause)(0),               // 2: tamp.legacy.api.ReleaseCause
-	(VerdictKind)(0),                // 3: tamp.legacy.api.VerdictKind
-	(RefusalCode)(0),                // 4: tamp.legacy.api.RefusalCode
-	(MemberState)(0),                // 5: tamp.legacy.api.MemberState
-	(MergeRule)(0),                  // 6: tamp.legacy.api.MergeRule
-	(RunState)(0),                   // 7: tamp.legacy.api.RunState
-	(JobState)(0),                   // 8: tamp.legacy.api.JobState
-	(*Credential)(nil),              // 9: tamp.legacy.api.Credential
-	(*CreateCredentialRequest)(nil), // 10: tamp.legacy.api.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 11: tamp.legacy.api.RevokeCredentialRequest
-	(*CredentialList)(nil),          // 12: tamp.legacy.api.CredentialList
-	(*ImportRequest)(nil),           // 13: tamp.legacy.api.ImportRequest
-	(*Unneeded)(nil),                // 14: tamp.legacy.api.Unneeded
-	(*ReleaseUnneededRequest)(nil),  // 15: tamp.legacy.api.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 16: tamp.legacy.api.SubmitJobRequest
-	(*Store)(nil),                   // 17: tamp.legacy.api.Store
-	(*Settings)(nil),                // 18: tamp.legacy.api.Settings
-	(*StoreMove)(nil),               // 19: tamp.legacy.api.StoreMove
-	(*BuildList)(nil),               // 20: tamp.legacy.api.BuildList
-	(*Genesis)(nil),                 // 21: tamp.legacy.api.Genesis
-	(*ShardStatus)(nil),             // 22: tamp.legacy.api.ShardStatus
-	(*ReadyWork)(nil),               // 23: tamp.legacy.api.ReadyWork
-	(*Checkpoint)(nil),              // 24: tamp.legacy.api.Checkpoint
-	(*Token)(nil),                   // 25: tamp.legacy.api.Token
-	(*Lease)(nil),                   // 26: tamp.legacy.api.Lease
-	(*Job)(nil),                     // 27: tamp.legacy.api.Job
-	(*BeginIngestRequest)(nil),      // 28: tamp.legacy.api.BeginIngestRequest
-	(*TakeBlockRequest)(nil),        // 29: tamp.legacy.api.TakeBlockRequest
-	(*PinRequest)(nil),              // 30: tamp.legacy.api.PinRequest
-	(*PollRequest)(nil),             // 31: tamp.legacy.api.PollRequest
-	(*DeclineRequest)(nil),          // 32: tamp.legacy.api.DeclineRequest
-	(*RenewRequest)(nil),            // 33: tamp.legacy.api.RenewRequest
-	(*Drops)(nil),                   // 34: tamp.legacy.api.Drops
-	(*CommitRequest)(nil),           // 35: tamp.legacy.api.CommitRequest
-	(*Replacement)(nil),             // 36: tamp.legacy.api.Replacement
-	(*CellVersion)(nil),             // 37: tamp.legacy.api.CellVersion
-	(*ReleaseRequest)(nil),          // 38: tamp.legacy.api.ReleaseRequest
-	(*Verdict)(nil),                 // 39: tamp.legacy.api.Verdict
-	(*Refusal)(nil),                 // 40: tamp.legacy.api.Refusal
-	(*Member)(nil),                  // 41: tamp.legacy.api.Member
-	(*Placement)(nil),               // 42: tamp.legacy.api.Placement
-	(*ShardPlacement)(nil),          // 43: tamp.legacy.api.ShardPlacement
-	(*Seat)(nil),                    // 44: tamp.legacy.api.Seat
-	(*Policy)(nil),                  // 45: tamp.legacy.api.Policy
-	(*TableSpec)(nil),               // 46: tamp.legacy.api.TableSpec
-	(*Table)(nil),                   // 47: tamp.legacy.api.Table
-	(*Retention)(nil),               // 48: tamp.legacy.api.Retention
-	(*Sequence)(nil),                // 49: tamp.legacy.api.Sequence
-	(*Cells)(nil),                   // 50: tamp.legacy.api.Cells
-	(*File)(nil),                    // 51: tamp.legacy.api.File
-	(*Run)(nil),                     // 52: tamp.legacy.api.Run
-	(*Sketch)(nil),                  // 53: tamp.legacy.api.Sketch
-	(*CellSketch)(nil),              // 54: tamp.legacy.api.CellSketch
-	(*RunSketch)(nil),               // 55: tamp.legacy.api.RunSketch
-	(*ListFilesRequest)(nil),        // 56: tamp.legacy.api.ListFilesRequest
-	(*CreateTableRequest)(nil),      // 57: tamp.legacy.api.CreateTableRequest
-	(*AlterTableRequest)(nil),       // 58: tamp.legacy.api.AlterTableRequest
-	(*FileRemoval)(nil),             // 59: tamp.legacy.api.FileRemoval
-	(*DropTableRequest)(nil),        // 60: tamp.legacy.api.DropTableRequest
-	(*ListJobsRequest)(nil),         // 61: tamp.legacy.api.ListJobsRequest
-	(*JobStatus)(nil),               // 62: tamp.legacy.api.JobStatus
-	(*CancelJobRequest)(nil),        // 63: tamp.legacy.api.CancelJobRequest
-	(*ConfigureRequest)(nil),        // 64: tamp.legacy.api.ConfigureRequest
+	(ReleaseCause)(0),               // 1: tamp.legacy.api.ReleaseCause
+	(VerdictKind)(0),                // 2: tamp.legacy.api.VerdictKind
+	(RefusalCode)(0),                // 3: tamp.legacy.api.RefusalCode
+	(MemberState)(0),                // 4: tamp.legacy.api.MemberState
+	(MergeRule)(0),                  // 5: tamp.legacy.api.MergeRule
+	(*Credential)(nil),              // 6: tamp.legacy.api.Credential
+	(*CreateCredentialRequest)(nil), // 7: tamp.legacy.api.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 8: tamp.legacy.api.RevokeCredentialRequest
+	(*CredentialList)(nil),          // 9: tamp.legacy.api.CredentialList
+	(*ImportRequest)(nil),           // 10: tamp.legacy.api.ImportRequest
+	(*ReleaseUnneededRequest)(nil),  // 11: tamp.legacy.api.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 12: tamp.legacy.api.SubmitJobRequest
+	(*Store)(nil),                   // 13: tamp.legacy.api.Store
+	(*Settings)(nil),                // 14: tamp.legacy.api.Settings
+	(*StoreMove)(nil),               // 15: tamp.legacy.api.StoreMove
+	(*BuildList)(nil),               // 16: tamp.legacy.api.BuildList
+	(*Genesis)(nil),                 // 17: tamp.legacy.api.Genesis
+	(*Token)(nil),                   // 18: tamp.legacy.api.Token
+	(*Lease)(nil),                   // 19: tamp.legacy.api.Lease
+	(*Job)(nil),                     // 20: tamp.legacy.api.Job
+	(*BeginIngestRequest)(nil),      // 21: tamp.legacy.api.BeginIngestRequest
+	(*TakeBlockRequest)(nil),        // 22: tamp.legacy.api.TakeBlockRequest
+	(*PinRequest)(nil),              // 23: tamp.legacy.api.PinRequest
+	(*PollRequest)(nil),             // 24: tamp.legacy.api.PollRequest
+	(*DeclineRequest)(nil),          // 25: tamp.legacy.api.DeclineRequest
+	(*RenewRequest)(nil),            // 26: tamp.legacy.api.RenewRequest
+	(*Drops)(nil),                   // 27: tamp.legacy.api.Drops
+	(*Replacement)(nil),             // 28: tamp.legacy.api.Replacement
+	(*CellVersion)(nil),             // 29: tamp.legacy.api.CellVersion
+	(*ReleaseRequest)(nil),          // 30: tamp.legacy.api.ReleaseRequest
+	(*Verdict)(nil),                 // 31: tamp.legacy.api.Verdict
+	(*Refusal)(nil),                 // 32: tamp.legacy.api.Refusal
+	(*Member)(nil),                  // 33: tamp.legacy.api.Member
+	(*Placement)(nil),               // 34: tamp.legacy.api.Placement
+	(*ShardPlacement)(nil),          // 35: tamp.legacy.api.ShardPlacement
+	(*Seat)(nil),                    // 36: tamp.legacy.api.Seat
+	(*Policy)(nil),                  // 37: tamp.legacy.api.Policy
+	(*TableSpec)(nil),               // 38: tamp.legacy.api.TableSpec
+	(*Table)(nil),                   // 39: tamp.legacy.api.Table
+	(*Retention)(nil),               // 40: tamp.legacy.api.Retention
+	(*Sequence)(nil),                // 41: tamp.legacy.api.Sequence
+	(*Cells)(nil),                   // 42: tamp.legacy.api.Cells
+	(*File)(nil),                    // 43: tamp.legacy.api.File
+	(*Run)(nil),                     // 44: tamp.legacy.api.Run
+	(*ListFilesRequest)(nil),        // 45: tamp.legacy.api.ListFilesRequest
+	(*CreateTableRequest)(nil),      // 46: tamp.legacy.api.CreateTableRequest
+	(*AlterTableRequest)(nil),       // 47: tamp.legacy.api.AlterTableRequest
+	(*FileRemoval)(nil),             // 48: tamp.legacy.api.FileRemoval
+	(*DropTableRequest)(nil),        // 49: tamp.legacy.api.DropTableRequest
+	(*CancelJobRequest)(nil),        // 50: tamp.legacy.api.CancelJobRequest
+	(*ConfigureRequest)(nil),        // 51: tamp.legacy.api.ConfigureRequest
 }
 var file_internal_legacy_api_api_proto_depIdxs = []int32{
 	0,  // 0: tamp.legacy.api.Credential.role:type_name -> tamp.legacy.api.Role
 	0,  // 1: tamp.legacy.api.CreateCredentialRequest.role:type_name -> tamp.legacy.api.Role
-	9,  // 2: tamp.legacy.api.CredentialList.credentials:type_name -> tamp.legacy.api.Credential
-	52, // 3: tamp.legacy.api.ImportRequest.runs:type_name -> tamp.legacy.api.Run
-	49, // 4: tamp.legacy.api.ImportRequest.sequences:type_name -> tamp.legacy.api.Sequence
-	52, // 5: tamp.legacy.api.SubmitJobRequest.inputs:type_name -> tamp.legacy.api.Run
-	17, // 6: tamp.legacy.api.Settings.store:type_name -> tamp.legacy.api.Store
-	20, // 7: tamp.legacy.api.Settings.blocked:type_name -> tamp.legacy.api.BuildList
-	19, // 8: tamp.legacy.api.Settings.store_move:type_name -> tamp.legacy.api.StoreMove
-	17, // 9: tamp.legacy.api.StoreMove.from:type_name -> tamp.legacy.api.Store
-	41, // 10: tamp.legacy.api.Genesis.members:type_name -> tamp.legacy.api.Member
-	18, // 11: tamp.legacy.api.Genesis.settings:type_name -> tamp.legacy.api.Settings
-	1,  // 12: tamp.legacy.api.ShardStatus.state:type_name -> tamp.legacy.api.ReplicaState
-	23, // 13: tamp.legacy.api.ShardStatus.ready:type_name -> tamp.legacy.api.ReadyWork
-	24, // 14: tamp.legacy.api.ShardStatus.checkpoints:type_name -> tamp.legacy.api.Checkpoint
-	25, // 15: tamp.legacy.api.Lease.token:type_name -> tamp.legacy.api.Token
-	46, // 16: tamp.legacy.api.Lease.table:type_name -> tamp.legacy.api.TableSpec
-	27, // 17: tamp.legacy.api.Lease.job:type_name -> tamp.legacy.api.Job
-	17, // 18: tamp.legacy.api.Lease.store:type_name -> tamp.legacy.api.Store
-	52, // 19: tamp.legacy.api.Job.inputs:type_name -> tamp.legacy.api.Run
-	25, // 20: tamp.legacy.api.RenewRequest.token:type_name -> tamp.legacy.api.Token
-	25, // 21: tamp.legacy.api.CommitRequest.token:type_name -> tamp.legacy.api.Token
-	52, // 22: tamp.legacy.api.CommitRequest.runs:type_name -> tamp.legacy.api.Run
-	34, // 23: tamp.legacy.api.CommitRequest.drops:type_name -> tamp.legacy.api.Drops
-	36, // 24: tamp.legacy.api.CommitRequest.replace:type_name -> tamp.legacy.api.Replacement
-	50, // 25: tamp.legacy.api.Replacement.cells:type_name -> tamp.legacy.api.Cells
-	37, // 26: tamp.legacy.api.Replacement.read:type_name -> tamp.legacy.api.CellVersion
-	25, // 27: tamp.legacy.api.ReleaseRequest.token:type_name -> tamp.legacy.api.Token
-	2,  // 28: tamp.legacy.api.ReleaseRequest.cause:type_name -> tamp.legacy.api.ReleaseCause
-	3,  // 29: tamp.legacy.api.Verdict.kind:type_name -> tamp.legacy.api.VerdictKind
-	4,  // 30: tamp.legacy.api.Refusal.code:type_name -> tamp.legacy.api.RefusalCode
-	5,  // 31: tamp.legacy.api.Member.state:type_name -> tamp.legacy.api.MemberState
-	41, // 32: tamp.legacy.api.Placement.members:type_name -> tamp.legacy.api.Member
-	43, // 33: tamp.legacy.api.Placement.shards:type_name -> tamp.legacy.api.ShardPlacement
-	44, // 34: tamp.legacy.api.ShardPlacement.seats:type_name -> tamp.legacy.api.Seat
-	6,  // 35: tamp.legacy.api.TableSpec.merge_rule:type_name -> tamp.legacy.api.MergeRule
-	45, // 36: tamp.legacy.api.TableSpec.policy:type_name -> tamp.legacy.api.Policy
-	46, // 37: tamp.legacy.api.Table.spec:type_name -> tamp.legacy.api.TableSpec
-	48, // 38: tamp.legacy.api.Table.retention:type_name -> tamp.legacy.api.Retention
-	51, // 39: tamp.legacy.api.Run.files:type_name -> tamp.legacy.api.File
-	54, // 40: tamp.legacy.api.Sketch.cells:type_name -> tamp.legacy.api.CellSketch
-	55, // 41: tamp.legacy.api.CellSketch.runs:type_name -> tamp.legacy.api.RunSketch
-	7,  // 42: tamp.legacy.api.RunSketch.state:type_name -> tamp.legacy.api.RunState
-	46, // 43: tamp.legacy.api.CreateTableRequest.spec:type_name -> tamp.legacy.api.TableSpec
-	45, // 44: tamp.legacy.api.AlterTableRequest.policy:type_name -> tamp.legacy.api.Policy
-	48, // 45: tamp.legacy.api.AlterTableRequest.retention:type_name -> tamp.legacy.api.Retention
-	50, // 46: tamp.legacy.api.AlterTableRequest.drop:type_name -> tamp.legacy.api.Cells
-	59, // 47: tamp.legacy.api.AlterTableRequest.remove:type_name -> tamp.legacy.api.FileRemoval
-	50, // 48: tamp.legacy.api.AlterTableRequest.merge:type_name -> tamp.legacy.api.Cells
-	50, // 49: tamp.legacy.api.FileRemoval.in:type_name -> tamp.legacy.api.Cells
-	27, // 50: tamp.legacy.api.JobStatus.job:type_name -> tamp.legacy.api.Job
-	8,  // 51: tamp.legacy.api.JobStatus.state:type_name -> tamp.legacy.api.JobState
-	18, // 52: tamp.legacy.api.ConfigureRequest.settings:type_name -> tamp.legacy.api.Settings
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	6,  // 2: tamp.legacy.api.CredentialList.credentials:type_name -> tamp.legacy.api.Credential
+	44, // 3: tamp.legacy.api.ImportRequest.runs:type_name -> tamp.legacy.api.Run
+	41, // 4: tamp.legacy.api.ImportRequest.sequences:type_name -> tamp.legacy.api.Sequence
+	44, // 5: tamp.legacy.api.SubmitJobRequest.inputs:type_name -> tamp.legacy.api.Run
+	13, // 6: tamp.legacy.api.Settings.store:type_name -> tamp.legacy.api.Store
+	16, // 7: tamp.legacy.api.Settings.blocked:type_name -> tamp.legacy.api.BuildList
+	15, // 8: tamp.legacy.api.Settings.store_move:type_name -> tamp.legacy.api.StoreMove
+	13, // 9: tamp.legacy.api.StoreMove.from:type_name -> tamp.legacy.api.Store
+	33, // 10: tamp.legacy.api.Genesis.members:type_name -> tamp.legacy.api.Member
+	14, // 11: tamp.legacy.api.Genesis.settings:type_name -> tamp.legacy.api.Settings
+	18, // 12: tamp.legacy.api.Lease.token:type_name -> tamp.legacy.api.Token
+	38, // 13: tamp.legacy.api.Lease.table:type_name -> tamp.legacy.api.TableSpec
+	20, // 14: tamp.legacy.api.Lease.job:type_name -> tamp.legacy.api.Job
+	13, // 15: tamp.legacy.api.Lease.store:type_name -> tamp.legacy.api.Store
+	44, // 16: tamp.legacy.api.Job.inputs:type_name -> tamp.legacy.api.Run
+	18, // 17: tamp.legacy.api.RenewRequest.token:type_name -> tamp.legacy.api.Token
+	42, // 18: tamp.legacy.api.Replacement.cells:type_name -> tamp.legacy.api.Cells
+	29, // 19: tamp.legacy.api.Replacement.read:type_name -> tamp.legacy.api.CellVersion
+	18, // 20: tamp.legacy.api.ReleaseRequest.token:type_name -> tamp.legacy.api.Token
+	1,  // 21: tamp.legacy.api.ReleaseRequest.cause:type_name -> tamp.legacy.api.ReleaseCause
+	2,  // 22: tamp.legacy.api.Verdict.kind:type_name -> tamp.legacy.api.VerdictKind
+	3,  // 23: tamp.legacy.api.Refusal.code:type_name -> tamp.legacy.api.RefusalCode
+	4,  // 24: tamp.legacy.api.Member.state:type_name -> tamp.legacy.api.MemberState
+	33, // 25: tamp.legacy.api.Placement.members:type_name -> tamp.legacy.api.Member
+	35, // 26: tamp.legacy.api.Placement.shards:type_name -> tamp.legacy.api.ShardPlacement
+	36, // 27: tamp.legacy.api.ShardPlacement.seats:type_name -> tamp.legacy.api.Seat
+	5,  // 28: tamp.legacy.api.TableSpec.merge_rule:type_name -> tamp.legacy.api.MergeRule
+	37, // 29: tamp.legacy.api.TableSpec.policy:type_name -> tamp.legacy.api.Policy
+	38, // 30: tamp.legacy.api.Table.spec:type_name -> tamp.legacy.api.TableSpec
+	40, // 31: tamp.legacy.api.Table.retention:type_name -> tamp.legacy.api.Retention
+	43, // 32: tamp.legacy.api.Run.files:type_name -> tamp.legacy.api.File
+	38, // 33: tamp.legacy.api.CreateTableRequest.spec:type_name -> tamp.legacy.api.TableSpec
+	37, // 34: tamp.legacy.api.AlterTableRequest.policy:type_name -> tamp.legacy.api.Policy
+	40, // 35: tamp.legacy.api.AlterTableRequest.retention:type_name -> tamp.legacy.api.Retention
+	42, // 36: tamp.legacy.api.AlterTableRequest.drop:type_name -> tamp.legacy.api.Cells
+	48, // 37: tamp.legacy.api.AlterTableRequest.remove:type_name -> tamp.legacy.api.FileRemoval
+	42, // 38: tamp.legacy.api.AlterTableRequest.merge:type_name -> tamp.legacy.api.Cells
+	42, // 39: tamp.legacy.api.FileRemoval.in:type_name -> tamp.legacy.api.Cells
+	14, // 40: tamp.legacy.api.ConfigureRequest.settings:type_name -> tamp.legacy.api.Settings
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_legacy_api_api_proto_init() }
@@ -6112,21 +4595,21 @@ func file_internal_legacy_api_api_proto_init() {
 		return
 	}
 	file_internal_legacy_api_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[31].OneofWrappers = []any{}
 	file_internal_legacy_api_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_legacy_api_api_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_legacy_api_api_proto_msgTypes[41].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[42].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[47].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[48].OneofWrappers = []any{}
-	file_internal_legacy_api_api_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_legacy_api_api_proto_rawDesc), len(file_internal_legacy_api_api_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   56,
+			NumEnums:      6,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,16 +101,6 @@ func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Ou
 	return outcome
 }
 
-// EndedIncarnations returns the values of Credential.Incarnation with which no more credentials will be made.
-// It has none until history is lost.
-func (c *Catalog) EndedIncarnations() []uint32 {
-	ended := slices.Clone(c.incarnations[:len(c.incarnations)-1])
-	if len(ended) > 0 && c.AtLevel2() {
-		ended = append(ended, 0)
-	}
-	return ended
-}
-
 // reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and
 // files that look like garbage may be all that is left of acknowledged rows.
 func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {

@@ -120,14 +120,3 @@ func (t *tableState) onlyMovesCutoff(req *tampv1.AlterTableRequest) bool {
 	moved.Cutoff = req.GetRetention().GetCutoff()
 	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: uint64(t.table), Revision: t.revision, Retention: moved})
 }
-
-// Forced reports whether an operator has asked for the run at a place to be merged without waiting.
-// A job's run takes its oldest input's place, so the request holds until one run is left.
-func (t *tableState) Forced(at Place) bool {
-	for _, f := range t.forced {
-		if at.Position <= Position(f.GetThrough()) && at.In(f.GetCells()) {
-			return true
-		}
-	}
-	return false
-}

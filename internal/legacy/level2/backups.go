@@ -2,8 +2,6 @@ package level2
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -13,8 +11,6 @@ import (
 )
 
 const (
-	// BackupShard holds the register of backups.
-	BackupShard = 0
 	// ForgottenFailure stands for the reason why a backup failed, once a later one is complete.
 	ForgottenFailure = "see the coordinators' logs"
 
@@ -30,21 +26,6 @@ type backups struct {
 	opening uint64
 	// The state as of the newest hold, while its backup runs. A replica that loaded a later snapshot has none.
 	frozen io.WriterTo
-}
-
-// Backups returns the shard's part in backups. It never changes.
-func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
-
-// HasFiles reports whether any table has a live file.
-func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
-
-// FrozenForBackup returns what the running backup saves of this shard, or nil if this replica does not have it
-// or is still Freezing.
-func (c *Catalog) FrozenForBackup() io.WriterTo {
-	if c.Freezing() {
-		return nil
-	}
-	return c.backups.frozen
 }
 
 // Freezing reports whether what a backup saves needs more entries to be complete. The leader should log some.
@@ -184,36 +165,4 @@ func (c *Catalog) openHolds() {
 	if len(opened) > 0 && RunningBackup(b.Backups) != nil {
 		b.frozen = c.beginFreeze()
 	}
-}
-
-// Restore turns a catalog loaded from a backup into the first state of a new cluster. The holds stay,
-// that backup's own among them, so the new cluster does not break the backups that it descends from.
-func (c *Catalog) Restore(genesis *tampv1.Genesis) error {
-	incarnation := rules.FirstIncarnation(genesis, c.shard)
-	if slices.Contains(c.incarnations, incarnation) {
-		return errors.New("the new incarnation is one that the old cluster had; init again with another")
-	}
-	settings := overlay(c.cluster.Settings, genesis.GetSettings())
-	if settings.GetRoot() != c.Settings().GetRoot() {
-		return fmt.Errorf("the backup names files under the root %q, not %q", c.Settings().GetRoot(), settings.GetRoot())
-	}
-	// Stamps are kept under the id of the cluster, which is a new one.
-	c.cluster.Settings, c.stamps = settings, nil
-	settings.StoreMove = nil // It was the old cluster's.
-	c.setCluster(c.cluster.Merge(&wire.ClusterRecord{Level: genesis.GetLevel()}, c.shard))
-	c.placement = nil // Its members are those of its genesis.
-	c.reincarnate(&wire.Reincarnate{Incarnation: incarnation})
-	for _, old := range c.credentials.List.GetCredentials() {
-		if !old.Revoked && !genesis.GetKeepCredentials() {
-			c.credentials.Revoke(old.Name)
-		}
-	}
-	b := clone(c.backups.Backups)
-	for _, h := range b.Holds {
-		// From now on the store alone says whether each exists.
-		h.State = wire.BackupState_BACKUP_STATE_COMPLETE
-	}
-	b.Failure = ""
-	c.backups.Backups = b
-	return nil
 }

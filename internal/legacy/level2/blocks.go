@@ -89,22 +89,6 @@ func (s *blockSet) count(b *block, tokens int) {
 	}
 }
 
-// UnspentTokens returns how many tokens of blocks may yet begin an ingest: in all, and of one owner.
-func (c *Catalog) UnspentTokens(owner uint64) (all, ofOwner int) {
-	return c.blocks.unspent, c.blocks.byOwner.Get(owner)
-}
-
-// Epoch changes whenever what a holder of blocks remembers of this shard's tables may have become wrong.
-func (c *Catalog) Epoch() uint64 { return c.epoch }
-
-// KeptOpenBy returns the counter whose expiry would close a token: its block's if it is unspent, and otherwise its own.
-func (c *Catalog) KeptOpenBy(counter uint64) uint64 {
-	if b := c.blocks.find(counter); b != nil && c.isUnspent(counter) {
-		return b.counter
-	}
-	return counter
-}
-
 // isUnspent is for a counter in an open block.
 func (c *Catalog) isUnspent(counter uint64) bool {
 	return c.leases.find(counter) == nil && c.verdicts.lookUp(counter).end() == endUnknown

@@ -113,26 +113,11 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 	}
 }
 
-// Shard returns the number of the shard whose state this is.
-func (c *Catalog) Shard() uint32 { return c.shard }
-
-// TimeMs returns shard time: that of the last entry.
-func (c *Catalog) TimeMs() int64 { return c.timeMs }
-
-// AgeMs returns the time on the clock by which runs age, as of the last entry.
-func (c *Catalog) AgeMs() int64 { return c.ageMs }
-
 // Incarnation returns the current incarnation.
 func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnations)-1] }
 
 // Settings returns the settings in force. They must not be changed.
 func (c *Catalog) Settings() *tampv1.Settings { return c.cluster.Settings }
-
-// Table returns the table of that name, or nil.
-func (c *Catalog) Table(name string) *Table { return c.byName[name] }
-
-// TableByID returns a table, dropped or not, or nil.
-func (c *Catalog) TableByID(id TableID) *Table { return c.tables.Get(id) }
 
 // TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
 func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {
@@ -140,13 +125,3 @@ func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {
 		c.tablesInOrder.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
 	}
 }
-
-// RetainingAfter is TablesAfter for the tables that have a retention.
-func (c *Catalog) RetainingAfter(id TableID) func(yield func(*Table) bool) {
-	return func(yield func(*Table) bool) {
-		c.retaining.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
-	}
-}
-
-// GarbageFiles returns the number of replaced files that are not yet deleted.
-func (c *Catalog) GarbageFiles() uint64 { return uint64(c.gauges.garbage) }

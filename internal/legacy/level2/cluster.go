@@ -8,26 +8,11 @@ import (
 	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
 )
 
-const (
-	// ClusterShard decides the cluster record and the placement.
-	ClusterShard = cluster.Shard
-	// CredentialShard decides the credentials.
-	CredentialShard = cluster.Shard
-)
-
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
 func (c *Catalog) Cluster() *wire.ClusterRecord {
 	record, accepted := c.cluster.Message(), c.Settings().GetStoreAccepted()
 	record.AcceptanceLapsed = accepted != 0 && accepted <= c.starts.GetStoreAccepted()
 	return record
-}
-
-// Credentials returns the list, which may be nil. It must not be changed.
-func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials.List }
-
-// NeedsCopy reports whether a record would change this shard's.
-func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
-	return c.cluster.Merge(record, c.shard) != c.cluster
 }
 
 // copyCluster takes another shard's record. An acceptance that a cold start has ended there does not begin here:
@@ -87,9 +72,6 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 	c.cluster = next
 	return &wire.Outcome{Cluster: c.Cluster()}
 }
-
-// Placement returns the latest placement that shard 0 has decided, or nil if it has decided none. It must not be changed.
-func (c *Catalog) Placement() *tampv1.Placement { return c.placement }
 
 // place takes the first placement that is proposed for each version. Its proposer made it from the version before, which
 // members keep on their own disks, so versions do not go back even if an override makes this shard forget some.

@@ -22,24 +22,6 @@ const (
 	maxSkippedRanges = 256
 )
 
-// KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
-func (c *Catalog) KnowsLives(lives []uint64) bool {
-	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
-}
-
-// AfterColdStart reports whether the shard is within a minute of a cold start, in shard time.
-// It offers nothing for deleting meanwhile, and must write no stamp.
-func (c *Catalog) AfterColdStart() bool { return c.timeMs < c.starts.GetPausedUntilMs() }
-
-// ColdStartName returns a number that tells the last cold start from others, also from those of the shard's copies.
-func (c *Catalog) ColdStartName() uint32 {
-	var skippedTo uint64
-	if ranges := c.starts.GetSkipped(); len(ranges) > 0 {
-		skippedTo = ranges[len(ranges)-1].Last
-	}
-	return uint32(mix(uint64(c.starts.GetPausedUntilMs()), skippedTo))
-}
-
 func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 	cold := c.isColdStart(req.GetLives())
 	// A snapshot may share the old record.
@@ -81,10 +63,4 @@ func (c *Catalog) skipTokens(count uint64) {
 	if ranges := c.starts.Skipped; len(ranges) > maxSkippedRanges {
 		ranges[1].First, c.starts.Skipped = ranges[0].First, ranges[1:]
 	}
-}
-
-// issuedTokens says which counters the shard has given out. It never changes.
-type issuedTokens struct {
-	last    uint64
-	skipped []*wire.TokenRange
 }

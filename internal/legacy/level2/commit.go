@@ -60,7 +60,6 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		return fault
 	}
 
-	c.reportEnd(j, AttemptEnd{Committed: true})
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)
 	}

@@ -30,9 +30,6 @@ func flagBits(flags ...bool) (word uint64) {
 	return word
 }
 
-// Diverged returns the members whose replicas were last found to differ from the others.
-func (c *Catalog) Diverged() []uint64 { return c.divergence.GetMembers() }
-
 func (c *Catalog) noteDivergence(found *wire.Divergence) *wire.Outcome {
 	if found.GetCheckpoint() >= c.divergence.GetCheckpoint() {
 		c.divergence = found

@@ -33,12 +33,6 @@ func addCount[K comparable](counts map[K]int, key K, n int) {
 	}
 }
 
-// ClientLeases returns how many ingests and pins are open: in all, of one table, and of one credential.
-func (c *Catalog) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwner int) {
-	h := &c.leases.holders
-	return h.total, h.byTable[table], h.byOwner[owner]
-}
-
 // storeMoved ends every attempt and ingest. Their holders upload to the old store, where nobody would find the files.
 func (c *Catalog) storeMoved() {
 	c.closeAllBlocks()
@@ -57,6 +51,3 @@ func (c *Catalog) storeMayHaveMoved() bool {
 func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
 
 const fencedReason = "the store is being moved, and the new one would lack these files"
-
-// Files returns the number of the table's live files.
-func (t *tableState) Files() uint64 { return t.size.files }

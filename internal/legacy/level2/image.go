@@ -17,27 +17,10 @@ func (t *Table) Image() *Image {
 	return t.image
 }
 
-// ImageFor returns an Image that is good only for listings with a filter. It may lack runs of other cells.
-func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
-	if t.image != nil {
-		return t.image
-	}
-	runs, whole := t.runs.FrozenIn(cellsOf(filter))
-	image := t.imageWith(runs)
-	if whole {
-		t.image = image
-	}
-	return image
-}
-
 func (t *Table) imageWith(runs runstore.List) *Image {
 	image := &Image{t.tableState}
 	image.runs, image.producers = runs, t.producers.Copy()
 	return image
-}
-
-func cellsOf(filter *tampv1.ListFilesRequest) *tampv1.Cells {
-	return &tampv1.Cells{Partition: filter.Partition, MinWindow: filter.MinWindow, MaxWindow: filter.MaxWindow}
 }
 
 // runsIn yields the runs of some cells. The Run is reused.

@@ -2,7 +2,6 @@ package level2
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
@@ -24,7 +23,6 @@ type Job struct {
 	attempts          uint32
 	worker, build     string
 	lease             *lease // Nil while it waits.
-	grantedMs         int64  // When its last attempt began. It is not saved, since only the leader that granted it asks.
 	bytes             uint64
 	listed            int // Its index in its table's jobList.
 	positions         []Position
@@ -42,12 +40,6 @@ type Job struct {
 // Positions returns the positions of the job's inputs. They must not be changed.
 func (j *Job) Positions() []Position { return j.positions }
 
-// Merge returns the merge that the job is a part of, or nil.
-func (j *Job) Merge() *Merge { return j.merge }
-
-// HasCutKeys reports whether the job needs a worker that honours cuts.
-func (j *Job) HasCutKeys() bool { return len(j.part.GetCutKeys()) > 0 }
-
 // Indivisible reports whether the job cannot be split: it is one run or, in a merge, one file.
 func (j *Job) Indivisible() bool {
 	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).files == 1)
@@ -61,15 +53,6 @@ func (j *Job) output(files int) Place {
 	return j.spans[0].FirstPlace()
 }
 
-// Bytes returns the size of the job's inputs.
-func (j *Job) Bytes() uint64 { return j.bytes }
-
-// Worker returns the name of the worker of the job's last attempt.
-func (j *Job) Worker() string { return j.worker }
-
-// LeaseRanOut reports whether the job's last failure was a lease that expired.
-func (j *Job) LeaseRanOut() bool { return j.Trouble.GetReason() == expiryReason }
-
 // spec returns the table's spec as the job's next attempt should see it.
 func (j *Job) spec() *tampv1.TableSpec {
 	widenings := j.Trouble.GetOversized()
@@ -79,29 +62,6 @@ func (j *Job) spec() *tampv1.TableSpec {
 	spec := clone(j.Table.spec)
 	spec.Policy.TargetFileBytes = min(spec.Policy.TargetFileBytes, 1<<40) << (widenBits * widenings)
 	return spec
-}
-
-// An AttemptEnd says how an attempt ended.
-type AttemptEnd struct {
-	Committed bool
-	// Why it did not commit. A cancelled attempt counts as handed back.
-	Cause  tampv1.ReleaseCause
-	TookMs int64
-}
-
-// Failed reports whether anything went wrong.
-func (e AttemptEnd) Failed() bool { return e.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK }
-
-func (c *Catalog) reportEnd(j *Job, end AttemptEnd) {
-	end.TookMs = c.timeMs - j.grantedMs
-}
-
-// Waiting returns the job with this id if it needs an attempt, or nil.
-func (c *Catalog) Waiting(id JobID) *Job { return c.waiting[id] }
-
-// WaitingJobs returns the jobs that need an attempt, oldest first.
-func (c *Catalog) WaitingJobs() []*Job {
-	return slices.SortedFunc(maps.Values(c.waiting), byJobID)
 }
 
 func byJobID(a, b *Job) int { return cmp.Compare(a.ID, b.ID) }
@@ -135,7 +95,6 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return NoJob()
 	}
 	j.attempts++
-	j.grantedMs = c.timeMs
 	j.worker, j.build = g.GetWorker(), g.GetBuild()
 	j.ownLease = lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim}
 	return c.openLease(&j.ownLease)
@@ -242,7 +201,6 @@ func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
 func (c *Catalog) closeAttempt(j *Job) {
 	if j.lease != nil {
 		c.closeLease(j.lease, lateVerdict)
-		c.reportEnd(j, AttemptEnd{})
 	}
 }
 
@@ -289,25 +247,3 @@ func (c *Catalog) wait(j *Job) {
 }
 
 func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID) }
-
-// status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
-func (j *Job) status() func() *tampv1.JobStatus {
-	s := &tampv1.JobStatus{
-		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
-		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
-		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
-	}
-	if j.lease != nil {
-		s.State = tampv1.JobState_JOB_STATE_RUNNING
-	} else if j.Trouble.GetQuarantined() {
-		s.State = tampv1.JobState_JOB_STATE_QUARANTINED
-	}
-	if blames := j.Trouble.GetBlames(); len(blames) > 0 {
-		s.BadPath = blames[len(blames)-1].GetPath()
-	}
-	inputs, root, table := j.inputs, j.Table.root, j.Table.table
-	return func() *tampv1.JobStatus {
-		s.Job.Inputs = Unpack(inputs, root, table)
-		return s
-	}
-}

@@ -31,27 +31,6 @@ type lease struct {
 // OpenLeases returns the number of open leases.
 func (c *Catalog) OpenLeases() int { return c.leases.byCounter.Len() }
 
-// Overdue returns the counters of the leases and blocks whose deadline is at or before a time, rising.
-func (c *Catalog) Overdue(timeMs int64) []uint64 {
-	counters := c.leases.overdue(timeMs)
-	c.blocks.byDeadline.Scan(func(b timed) bool {
-		if b.timeMs <= timeMs {
-			counters = append(counters, b.id)
-		}
-		return b.timeMs <= timeMs
-	})
-	slices.Sort(counters)
-	return counters
-}
-
-// TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
-func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
-	if l := c.leases.find(token.Counter); l != nil {
-		return l.table.table, l.job != nil
-	}
-	return token.Table, false
-}
-
 // Granted returns the open lease that a claim already has, or nil.
 func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 	l := c.leases.findClaim(claim)
@@ -62,18 +41,6 @@ func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 		return notOwner()
 	}
 	return c.describeLease(l)
-}
-
-// Committed returns the outcome of a result whose token has committed, which no later entry changes. For any
-// other command it returns nil.
-func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
-	token, _ := cmd.Token()
-	if cmd.GetResult() == "" || token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
-		return nil
-	}
-	var result wire.Result
-	result.Unpack(cmd.GetResult())
-	return c.commit(0, &result)
 }
 
 func (c *Catalog) openLease(l *lease) *wire.Outcome {
@@ -100,8 +67,6 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 		c.suspects.Insert(l.table.table)
 	}
 	c.verdicts.record(l.counter, v, c.timeMs)
-	if v.end() != endCommitted && l.job == nil {
-	}
 	if l.block != nil {
 		c.spend(l.block)
 		return

@@ -1,8 +1,6 @@
 package level2
 
 import (
-	"math"
-
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 )
 
@@ -72,19 +70,4 @@ func (s *leaseSet) remove(l *lease) {
 	} else {
 		s.byClaim.Set(l.claim.hash(), first)
 	}
-}
-
-// overdue returns the counters of the leases whose deadline is at or before a time, in no order.
-func (s *leaseSet) overdue(timeMs int64) (counters []uint64) {
-	if timeMs < s.earliestMs {
-		return nil
-	}
-	s.earliestMs = math.MaxInt64
-	for counter, l := range s.byCounter.All {
-		s.earliestMs = min(s.earliestMs, l.deadlineMs)
-		if l.deadlineMs <= timeMs {
-			counters = append(counters, counter)
-		}
-	}
-	return counters
 }

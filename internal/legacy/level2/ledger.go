@@ -13,9 +13,6 @@ import (
 	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
 )
 
-// LedgerShard knows every imported path of the cluster. Each other shard knows its own.
-const LedgerShard = 0
-
 const (
 	ledgerEntryBytes  = 24
 	ledgerPageEntries = 4096

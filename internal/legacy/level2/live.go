@@ -70,11 +70,6 @@ func (t *tableState) TooLarge(bytes uint64, packedBytes int) bool {
 	return bytes >= t.cached.fullRunBytes || packedBytes*int(t.cached.fanIn) > rules.MaxJobPackedBytes
 }
 
-// Outweighs reports whether an old run is over some times the size of newer ones, by the table's merge rule.
-func (t *tableState) Outweighs(old, newer Weight, times uint64) bool {
-	return old.Outweighs(newer, times, t.NewestWins())
-}
-
 // markHidingDeleted keeps a purge due for the outputs of a job that could not drop tombstones. A newer row may have
 // overwritten one there, and the row that it deleted is then still in an older run, though no tombstone is left.
 func markHidingDeleted(inputs string, outputs []File, overwrote bool) {

@@ -36,9 +36,6 @@ func (m *Merge) ID() JobID {
 	return JobID(m.saved.GetId())
 }
 
-// State returns the merge's record. It must not be changed.
-func (m *Merge) State() *wire.SavedMerge { return m.saved }
-
 // Span returns the positions that the merge holds.
 func (m *Merge) Span() Span {
 	positions := m.saved.GetPositions()
@@ -50,11 +47,6 @@ func (m *Merge) Runs() []Run { return m.Table.runs.Around(m.Span(), 0, nil) }
 
 // BetweenRounds reports whether the merge waits for its next step.
 func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
-
-// HasRunningPart reports whether a worker has a lease on one of the merge's jobs.
-func (m *Merge) HasRunningPart() bool {
-	return slices.ContainsFunc(m.jobs, func(j *Job) bool { return j.lease != nil })
-}
 
 // onlyJoinsFiles reports whether the merge is of one run, to make fewer files of it. One that isolates a bad file has had no round.
 func (m *Merge) onlyJoinsFiles() bool {

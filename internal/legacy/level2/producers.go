@@ -191,18 +191,6 @@ func loadProducer(saved *wire.Producer) producer {
 // Sequence returns a producer's last committed sequence, or 0.
 func (t *tableState) Sequence(name string) uint64 { return t.producer(name).sequence }
 
-// Sequences yields every producer's last committed sequence, by name.
-func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
-	im.eachProducer(func(name string, p producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.sequence}) })
-}
-
-// Producers is Sequences with what a replay is compared with, for an import.
-func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
-	im.eachProducer(func(name string, p producer) bool {
-		return yield(&tampv1.Sequence{Producer: name, Last: p.sequence, First: []byte(p.first), Recent: []byte(p.recent)})
-	})
-}
-
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
 func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0

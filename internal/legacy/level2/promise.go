@@ -7,9 +7,6 @@ import "github.com/quarrystone/tamp/internal/legacy/level2/wire"
 //
 // Reads are not logged. So a shard logs once, before it first tells a follower the delay, that it does so.
 
-// MayPromiseDelay reports whether a follower may be told the delete delay. If not, log a PromiseDelay first.
-func (c *Catalog) MayPromiseDelay() bool { return c.promise.GetMade() || !c.AtLevel2() }
-
 func (c *Catalog) promiseDelay() *wire.Outcome {
 	c.promise = clone(c.promise)
 	c.promise.Made = true

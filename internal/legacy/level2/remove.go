@@ -20,9 +20,6 @@ const (
 	namedPaths = 10
 )
 
-// Retention returns how long the table keeps its windows, or nil.
-func (t *tableState) Retention() *tampv1.Retention { return t.retention }
-
 func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 	if r.GetSeconds() == 0 {
 		t.retention = nil
@@ -114,13 +111,6 @@ func (im *Image) runWith(path string, cells *tampv1.Cells) (found Run) {
 		return found.Record == ""
 	})
 	return found
-}
-
-// Locate returns the one cell in which a removal need look for a path, whether or not the path is live.
-// It reads every run, so it must not be called on the shard's loop.
-func (im *Image) Locate(path string) *tampv1.Cells {
-	cell := im.runWith(path, &tampv1.Cells{}).Detached()
-	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
 }
 
 // hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.

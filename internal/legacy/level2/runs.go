@@ -19,6 +19,5 @@ type (
 	Origin     = runstore.Origin
 	Successor  = runstore.Successor
 	Facts      = runstore.Facts
-	Weight     = runstore.Weight
 	Tombstones = runstore.Tombstones
 )

@@ -29,14 +29,6 @@ type frozen struct {
 // tablesPerStep take about a millisecond to prepare.
 const tablesPerStep = 512
 
-// Prepare does a step of Freeze's work ahead of it, and reports whether none is left. Each call also
-// covers the tables that changed since the last, so it gets there however fast they change.
-func (c *Catalog) Prepare() (done bool) {
-	c.staleGoal = max(0, cmp.Or(c.staleGoal, len(c.stale))-tablesPerStep)
-	c.makeImages(len(c.stale) - c.staleGoal)
-	return c.staleGoal == 0
-}
-
 // makeImages takes the tables that changed first.
 func (c *Catalog) makeImages(n int) {
 	for _, t := range c.stale[:n] {

@@ -9,16 +9,6 @@ import (
 // A shard logs the name of each stamp before it writes it to the store, and then logs that it is written.
 // Package stamp explains what that proves. Every step here is safe against any delay or repetition.
 
-// Stamps returns what the shard knows of its stamps, which may be nil. It never changes.
-func (c *Catalog) Stamps() *wire.Stamps { return c.stamps }
-
-// Incarnations returns every incarnation that the shard has had, in this cluster and in those that it was
-// restored from, oldest first. It must not be changed.
-func (c *Catalog) Incarnations() []uint32 { return c.incarnations }
-
-// LastCounter returns the counter of the last token that the shard has issued.
-func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
-
 // EverStamped reports whether the shard has named a stamp, in this cluster.
 func (c *Catalog) EverStamped() bool {
 	return c.stamps.GetWritten() != nil || c.stamps.GetNamed() != nil
@@ -30,33 +20,9 @@ func (c *Catalog) StampsAreCurrent() bool {
 	return c.EverStamped() && c.stamps.Incarnation == c.Incarnation() && c.stamps.StoreAccepted == c.Settings().GetStoreAccepted()
 }
 
-// AcceptanceWaits reports whether an operator has given the shard a store, in which its stamps have yet to start.
-// A cold start ends that: the operator may have meant the cluster of which this one is a copy.
-func (c *Catalog) AcceptanceWaits() bool {
-	accepted := c.Settings().GetStoreAccepted()
-	return c.stamps.GetStoreAccepted() != accepted && (accepted > max(c.starts.GetStoreAccepted(), c.acceptedAtColdStart) || c.LostHistory())
-}
-
 // LostHistory reports whether the shard was overridden or restored, and has yet to learn from the store what it may have forgotten.
 func (c *Catalog) LostHistory() bool {
 	return c.Settings().GetStore().GetEndpoint() != "" && len(c.incarnations) > 1 && (!c.EverStamped() || c.stamps.Incarnation != c.Incarnation())
-}
-
-// RefuseWhileForgetful returns the refusal of a command that must wait until the shard knows which tables were exported
-// in the history that it lost, or nil. The loss has closed every lease, so no earlier write can commit.
-func (c *Catalog) RefuseWhileForgetful(cmd *wire.Command) *wire.Outcome {
-	if !c.LostHistory() {
-		return nil
-	}
-	// A table is dropped only once its deleting is resumed.
-	alter := cmd.GetAlterTable()
-	changes := alter != nil && (alter.Drop != nil || alter.Remove != nil || alter.DeletingPaused != nil && !*alter.DeletingPaused || alter.Exported != nil && !*alter.Exported)
-	if !changes && cmd.GetBeginIngest() == nil && cmd.GetTakeBlock() == nil && cmd.GetImport() == nil {
-		return nil
-	}
-	const retryAfterMs = 200
-	return wire.Throttle(retryAfterMs, "after a restore or an override, the shard must first read from the store which tables were exported: "+
-		`if this lasts, see "tamp status", and check that the coordinators reach the store`)
 }
 
 // TiedToStore reports whether the shard has a stamp by which to know its store. Until then nothing may be deleted.

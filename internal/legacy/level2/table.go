@@ -101,55 +101,19 @@ func (s *size) add(run *Run, facts *Facts) {
 
 var firstPlace = Place{Cell: Cell{Window: math.MinInt64}}
 
-// ID returns the table's id.
-func (t *tableState) ID() TableID { return t.table }
-
-// Spec returns the table's spec, with defaults filled in. It must not be changed.
-func (t *tableState) Spec() *tampv1.TableSpec { return t.spec }
-
-// FanIn returns that of the table's policy, without reading the spec.
-func (t *tableState) FanIn() uint64 { return uint64(t.cached.fanIn) }
-
-// Dropped reports whether only the table's garbage is left.
-func (t *tableState) Dropped() bool { return t.dropped }
-
 // Merging reports whether the table's jobs may start.
 func (t *tableState) Merging() bool { return !t.mergingPaused && !t.dropped }
 
 // Backlog returns about how many runs merging will still remove.
 func (t *tableState) Backlog() uint64 { return backlog(t.pairs, t.quarantined) }
 
-// AddSizes adds the table's part to the sizes in a shard's status.
-func (t *tableState) AddSizes(to *tampv1.ShardStatus) {
-	to.Bytes += t.size.bytes
-	to.OverlaidRows += t.size.overlaidRows
-	to.GarbageBytes += t.garbage.Totals().Bytes
-	to.BackupBytes += t.keptBytes
-}
-
-// Bytes returns the size of the table's live files.
-func (t *tableState) Bytes() uint64 { return t.size.bytes }
-
 // A quarantined run cannot join either neighbour.
 func backlog(pairs, quarantined int64) uint64 { return uint64(max(0, pairs-2*quarantined)) }
-
-// Runs yields every live run, in a listing's order. The Run is reused.
-func (t *tableState) Runs(yield func(*Run) bool) {
-	for run := range t.runs.Stored(firstPlace) {
-		if t.Live(run) && !yield(run) {
-			return
-		}
-	}
-}
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
 func (t *Table) Around(s Span, margin int, buf []Run) []Run {
 	return t.runs.Around(s, margin, buf)
 }
-
-// StoredFrom yields the runs at or after a place, in a listing's order. So that a caller can bound its work,
-// it also yields the dropped runs that are not tidied yet. The Run is reused.
-func (t *tableState) StoredFrom(at Place) func(yield func(*Run) bool) { return t.runs.Stored(at) }
 
 // Live reports whether a run from StoredFrom has not been dropped.
 func (t *tableState) Live(run *Run) bool { return run.Position > t.runs.MarkedThrough(run.Cell) }
@@ -168,25 +132,6 @@ func (t *Table) Newest(cell Cell) (Facts, bool) {
 	}
 	return runs[len(runs)-1].Facts(), true
 }
-
-// IsOldest reports whether no run of its cell is before a place.
-func (t *Table) IsOldest(at Place) bool {
-	for run := range t.RunsIn(at.Cell) {
-		return !run.Less(at)
-	}
-	return true
-}
-
-// OpenMerges returns how many merges in parts the table has.
-func (t *Table) OpenMerges() int { return len(t.merges) }
-
-// Quarantined reports whether the run at a position is quarantined, or has a file that is.
-func (t *Table) Quarantined(position Position) bool {
-	return t.quarantined > 0 && t.quarantinedRuns.Has(position)
-}
-
-// Reserved reports whether a job holds the run at a position.
-func (t *Table) Reserved(position Position) bool { return t.reserved.Has(position) }
 
 // Info describes the table at once. While it has marks, the totals still count the runs under them: see Descriptions.
 func (t *Table) Info() *tampv1.Table { return t.storedInfo() }
@@ -310,6 +255,3 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 	c.newRuns = runs
 	return runs
 }
-
-// Revision returns the number that rises each time the table is altered.
-func (t *tableState) Revision() uint64 { return t.revision }

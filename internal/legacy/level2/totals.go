@@ -55,32 +55,6 @@ func countMarked(runs *runstore.List, newestWins bool) (sum tally) {
 	return sum
 }
 
-// Info describes the table. While it has marks this may take as long as reading the dropped runs.
-func (im *Image) Info() *tampv1.Table {
-	info := im.storedInfo()
-	im.leaveOutMarked(info)()
-	return info
-}
-
-// leaveOutMarked returns a function that moves the marked runs from a description's live files to its garbage.
-func (t *tableState) leaveOutMarked(info *tampv1.Table) func() {
-	marked, stored, quarantined := t.marked, tally{t.size, t.pairs}, t.quarantined
-	return func() {
-		if marked.count == nil {
-			return
-		}
-		hidden := marked.count().minus(marked.tidied)
-		live := stored.minus(hidden)
-		info.Runs, info.Files, info.Bytes, info.Rows = live.runs, live.files, live.bytes, live.rows
-		info.UntimedRuns, info.OverlaidRows, info.BacklogRuns = live.untimedRuns, live.overlaidRows, backlog(live.pairs, quarantined)
-		info.GarbageFiles += hidden.files
-		info.GarbageBytes += hidden.bytes
-	}
-}
-
-// Descriptions lets a reader describe tables on the shard's loop, and leave the slow part until it is off the loop.
-type Descriptions struct{ unfinished []func() }
-
 // judgeEmpty returns nil if the table has no live run. If it has some, it returns a conflict. While that cannot be
 // told, it has the client try again.
 func (t *tableState) judgeEmpty(conflict string) *wire.Outcome {

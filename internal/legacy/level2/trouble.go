@@ -43,7 +43,6 @@ func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest)
 	trouble.Cause = why.GetCause()
 	c.startWait(trouble)
 	c.setTrouble(j, trouble)
-	c.reportEnd(j, AttemptEnd{Cause: why.GetCause()})
 	c.wait(j)
 }
 
@@ -53,9 +52,6 @@ func (c *Catalog) startWait(trouble *wire.Trouble) {
 		trouble.WaitsSinceMs = max(c.ageMs, 1)
 	}
 }
-
-// HasQuarantine reports whether any run is quarantined.
-func (c *Catalog) HasQuarantine() bool { return c.gauges.quarantined > 0 }
 
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) Position {

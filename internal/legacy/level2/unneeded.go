@@ -60,30 +60,3 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 	}
 	return &wire.Outcome{Table: t.Info(), Unfinished: through < req.GetThrough()}
 }
-
-// WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
-func (c *Catalog) WithUnneeded(after TableID) func(yield func(*Table) bool) {
-	return func(yield func(*Table) bool) {
-		c.withUnneeded.Ascend(after+1, func(_ TableID, t *Table) bool { return yield(t) })
-	}
-}
-
-// Unneeded yields the table's unneeded objects, oldest first, in parts of about so many bytes.
-func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool) {
-	return func(yield func(*tampv1.Unneeded) bool) {
-		var paths []string
-		size := 0
-		for number, body := range im.unneeded.Packed {
-			for _, path := range garbage.Parse(body).Files {
-				paths = append(paths, path)
-			}
-			size += len(body)
-			if size >= partBytes || number == im.unneeded.Last() {
-				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: uint64(im.table), Dropped: im.dropped, Paths: paths, Through: number}) {
-					return
-				}
-				paths, size = nil, 0
-			}
-		}
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/legacy/pebblelog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,13 +28,15 @@ func writeMember(t *testing.T, fs vfs.FS, identity *wire.Identity) {
 	writeFile(t, fs, "/data/member", framed.Bytes())
 }
 
+const oldEntryRecord, oldStateRecord = 0, 1
+
 // writeOldFolder makes a folder of level 0. Package compat has one that the release itself wrote.
 func writeOldFolder(t *testing.T, fs vfs.FS, identity *wire.Identity, boots []replica.Boot) {
 	writeMember(t, fs, identity)
 	for shard, boot := range boots {
 		dir := folderOn(fs).oldLogDir(uint32(shard))
 		must(t, makeDir(fs, dir))
-		db, err := pebble.Open(dir, &pebble.Options{FS: fs, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks})
+		db, err := pebble.Open(dir, &pebble.Options{FS: fs, Logger: pebblelog.QuietLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks})
 		must(t, err)
 		last := boot.State.GetSnapshot().GetIndex()
 		for _, e := range boot.Entries {

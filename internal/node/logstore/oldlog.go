@@ -1,99 +1,23 @@
 package logstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/legacy/pebblelog"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// At level 0 each shard had a Pebble store as its log, with these records. Numbers are big-endian.
-//
-//	index uint64, 0  ->  term uint64, data
-//	index uint64, 1  ->  format version uint32, DiskState
-//
-// Each write put its state right after the last entry, and the last state counts.
-const (
-	oldEntryRecord = 0
-	oldStateRecord = 1
-	oldKeyBytes    = 9
-)
-
+// At level 0 each shard had a log of its own, which package pebblelog reads.
 func (f *Folder) oldLogDir(shard uint32) string { return f.fs.PathJoin(f.shardDir(shard), logName) }
 
-// readOldLog changes nothing, so that the release which wrote the log can still open it.
 func (f *Folder) readOldLog(shard uint32) (replica.Boot, error) {
-	dir := f.oldLogDir(shard)
-	names, err := f.fs.List(dir)
-	if len(names) == 0 {
-		return replica.Boot{}, unlessMissing(err)
+	boot, err := pebblelog.Read(f.fs, f.oldLogDir(shard))
+	if errors.Is(err, pebblelog.ErrDamaged) {
+		err = corrupt("%w", err)
 	}
-	if err := f.checkNewestWAL(dir, names); err != nil {
-		return replica.Boot{}, err
-	}
-	db, err := pebble.Open(dir, &pebble.Options{
-		FS: f.fs, ReadOnly: true, Logger: quietLogger{},
-		// By default damage ends the process. Here the read that meets it fails.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
-	if err != nil {
-		return replica.Boot{}, fmt.Errorf("open %s: %w", dir, classify(err))
-	}
-	defer db.Close()
-	boot, err := readOldRecords(db)
-	if err != nil {
-		return replica.Boot{}, fmt.Errorf("read %s: %w", dir, err)
-	}
-	return boot, nil
-}
-
-func readOldRecords(db *pebble.DB) (boot replica.Boot, err error) {
-	records, err := db.NewIter(nil)
-	if err != nil {
-		return boot, classify(err)
-	}
-	defer records.Close()
-	var stateAfter uint64
-	for records.First(); records.Valid(); records.Next() {
-		key := records.Key()
-		value, err := records.ValueAndErr()
-		switch {
-		case err != nil:
-			return boot, classify(err)
-		case len(key) == oldKeyBytes && key[8] == oldEntryRecord && len(value) >= 8:
-			boot.Entries = append(boot.Entries, &wire.LogEntry{
-				Index: binary.BigEndian.Uint64(key),
-				Term:  binary.BigEndian.Uint64(value),
-				Data:  append([]byte(nil), value[8:]...),
-			})
-		case len(key) == oldKeyBytes && key[8] == oldStateRecord && len(value) >= 4:
-			stateAfter, boot.State = binary.BigEndian.Uint64(key), &wire.DiskState{}
-			if err := boot.State.UnmarshalVT(value[4:]); err != nil {
-				return boot, corrupt("decode the state: %w", err)
-			}
-		default:
-			return boot, corrupt("record %x is of no known kind", key)
-		}
-	}
-	if err := records.Error(); err != nil {
-		return boot, classify(err)
-	}
-	last := boot.State.GetSnapshot().GetIndex()
-	for _, e := range boot.Entries {
-		last++
-		if e.Index != last {
-			return boot, corrupt("found entry %d where %d belongs", e.Index, last)
-		}
-	}
-	if len(boot.Entries) > 0 && last != stateAfter || last < boot.State.GetCommit() {
-		return boot, corrupt("the entries end at %d, but the state was written after %d", last, stateAfter)
-	}
-	return boot, nil
+	return boot, err
 }
 
 // readOldMarker returns a replica's sync marker of level 0, or nil.
@@ -104,21 +28,3 @@ func (m *Markers) readOldMarker(identity *wire.Identity, shard uint32) (*wire.Sy
 	}
 	return &wire.SyncMarker{Boot: pairs[0][0], Syncs: pairs[0][1]}, nil
 }
-
-// classify sorts a failure to read a Pebble store. Pebble does not mark every kind of damage as
-// corruption, so whatever the operating system did not refuse counts as such.
-func classify(err error) error {
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
-		return err
-	}
-	return corrupt("%w", err)
-}
-
-// quietLogger drops Pebble's messages, since what matters reaches the caller as an error.
-type quietLogger struct{}
-
-func (quietLogger) Infof(string, ...any)  {}
-func (quietLogger) Errorf(string, ...any) {}
-
-// Fatalf must not return.
-func (quietLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrystone/tamp/internal/legacy/pebblelog"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -19,7 +20,7 @@ const oldEntries = 200
 func writeOldLog(t *testing.T, disk *vfs.MemFS, restarts int) (wal string) {
 	const dir = "/data/shard-0/log"
 	must(t, makeDir(disk, dir))
-	options := &pebble.Options{FS: disk, Logger: quietLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks}
+	options := &pebble.Options{FS: disk, Logger: pebblelog.QuietLogger{}, FormatMajorVersion: pebble.FormatWALSyncChunks}
 	db, err := pebble.Open(dir, options)
 	for range restarts {
 		must(t, errors.Join(err, db.Close()))

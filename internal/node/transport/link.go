@@ -197,8 +197,8 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 		accepted()
 		l.connected.Store(true)
 		defer l.connected.Store(false)
-		wg.Go(func() { l.send(ctx, stream, largestWhole(first.TakesPieces)) })
-		if l.heartbeats != nil && first.HasHeartbeatLane {
+		wg.Go(func() { l.send(ctx, stream) })
+		if l.heartbeats != nil {
 			l.heartbeats.discardQueue()
 			wg.Go(func() { l.heartbeats.run(ctx, func(bool) {}) })
 		}
@@ -238,10 +238,10 @@ func (l *link) watch(ctx context.Context, address string) error {
 	}
 }
 
-func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient, wholeBytes int) {
+func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
 	for {
 		for parcel := l.take(); parcel != nil; parcel = l.take() {
-			if sendParcel(stream.Send, parcel, wholeBytes) != nil {
+			if sendParcel(stream.Send, parcel) != nil {
 				return
 			}
 		}

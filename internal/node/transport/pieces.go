@@ -13,16 +13,8 @@ import (
 // A receipt can follow each piece, so a link of 300 kbit/s does not seem silent, nor one of 1 Mbit/s stuck.
 const pieceBytes = 32 << 10
 
-// largestWhole returns the size above which a connection sends a parcel in pieces.
-func largestWhole(takesPieces bool) int {
-	if takesPieces {
-		return pieceBytes
-	}
-	return wire.MaxMessageBytes
-}
-
-func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel, wholeBytes int) error {
-	if parcel.SizeVT() <= wholeBytes {
+func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
+	if parcel.SizeVT() <= pieceBytes {
 		return send(parcel)
 	}
 	data, err := parcel.MarshalVT()

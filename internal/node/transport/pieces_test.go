@@ -27,7 +27,7 @@ func TestAMessageOfAnySizeArrives(t *testing.T) {
 			err = stream.Send(&wire.Parcel{Greeting: greeting, Lane: wire.Lane_LANE_DOOR})
 		}
 		if err == nil {
-			err = sendParcel(stream.Send, parcel, wire.MaxMessageBytes)
+			err = sendParcel(stream.Send, parcel)
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -134,7 +134,7 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 		pieces    assembly
 		parcels   uint64
 	)
-	receipt := &wire.Receipt{TakesPieces: true, HasHeartbeatLane: true}
+	receipt := &wire.Receipt{}
 	for {
 		if time.Since(confirmed) >= receiptEvery {
 			if err := t.checkNotReplaced(caller); err != nil {
@@ -174,11 +174,7 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		}
 		address := t.cfg.Addresses.Address(m.Id)
 		if found := t.processAt(ctx, address, m.Id); found != 0 && found != request.Process {
-			refusal := status.Newf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
-			if detailed, err := refusal.WithDetails(&wire.Process{ClusterId: t.cfg.Genesis.ClusterId, Member: m.Id, Id: found}); err == nil {
-				refusal = detailed
-			}
-			return nil, refusal.Err()
+			return nil, status.Errorf(codes.AlreadyExists, "member %s is running at %s; give --name the name of the member that this node replaces", m.Name, address)
 		}
 		return &wire.JoinResponse{
 			Genesis: t.cfg.Genesis, Id: m.Id, Founded: s.receiver.Founded(m.Id), Founding: s.receiver.Founding(m.Id),
@@ -186,11 +182,6 @@ func (s *Service) Join(ctx context.Context, request *wire.JoinRequest) (*wire.Jo
 		}, nil
 	}
 	return nil, status.Errorf(codes.NotFound, "that node has no peer named %.64q; if this node is new, run `tamp node add`, and otherwise give --name the name of the member that it replaces", request.Name)
-}
-
-// FoundAnotherProcess reports whether a refusal of a Join is certain. An earlier release names no process, and may have found the asker.
-func FoundAnotherProcess(err error) bool {
-	return status.Code(err) == codes.AlreadyExists && len(status.Convert(err).Details()) > 0
 }
 
 // Identify implements wire.PeerServer.

@@ -88,7 +88,7 @@ func TestHeartbeatsWaitBehindEntriesThatHaveLongBeenLate(t *testing.T) {
 	l := newLink(nil, wire.Lane_LANE_REPLICA, nil)
 	l.heartbeats = newLink(nil, wire.Lane_LANE_HEARTBEAT, nil)
 	if l.forHeartbeats() != l {
-		t.Fatal("a heartbeat took a lane that an earlier release refuses")
+		t.Fatal("a heartbeat took a lane that is not connected")
 	}
 	l.heartbeats.connected.Store(true)
 	ownLaneAfter := func(pings, behind int) bool {

@@ -27,7 +27,7 @@ func (s *script) blocks(round string) {
 	}
 	written := s.apply(result(&tampv1.CommitRequest{Token: token(1), Runs: runOf(token(1), 1), Producer: "p", Sequence: 1})).GetVerdict().GetVersion()
 	s.apply(result(&tampv1.CommitRequest{Token: token(2), Runs: runOf(token(2), 2), Producer: "p", Sequence: 2, Replace: &tampv1.Replacement{
-		TableId: id, Incarnation: block.Incarnation, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 1, Written: written}},
+		TableId: id, Incarnation: block.Incarnation, KeysStay: true, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 1, Written: written}},
 	}}))
 	s.do(`renew {token {%v}}`, token(3))
 	// A replacement in several partitions, with a run that is too large for an ordinary job.
@@ -35,7 +35,7 @@ func (s *script) blocks(round string) {
 	wide[1].Partition, wide[1].Files[0].Bytes = "eu", 1<<30
 	wide[1].Files[0].Path += "2"
 	s.apply(result(&tampv1.CommitRequest{Token: token(4), Runs: wide, Replace: &tampv1.Replacement{
-		TableId: id, Incarnation: block.Incarnation, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 2, Written: written + 1}},
+		TableId: id, Incarnation: block.Incarnation, KeysStay: true, Cells: &tampv1.Cells{}, Read: []*tampv1.CellVersion{{Window: 2, Written: written + 1}},
 	}}))
 }
 

@@ -11,7 +11,7 @@ func TestRollingUpgrades(t *testing.T) {
 		t.Error(failure.Err, " -tags nextlevel")
 	}
 	for _, state := range []string{
-		"fault: restart at the release of level 2", "upgrade cut short", "upgrade finished among faults",
+		"fault: restart at the release of level 3", "upgrade cut short", "upgrade finished among faults",
 		"new command refused at the old level", "new command applied",
 	} {
 		if summary.Reached[state] == 0 {

@@ -88,10 +88,6 @@ func (s *Service) answerCalls(ctx context.Context, calls []door.Call, answers []
 	for i, outcome := range outcomes {
 		answers[places[i]] = door.AnswerOf(outcome, new(catalog.InputEncoder))
 		answers[places[i]].Id = 0
-		// The second release's Python package takes a kind that it does not know for no verdict, and would repeat for ever.
-		if verdict := outcome.GetVerdict(); verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED {
-			answers[places[i]].Refusal = &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, Reason: verdict.GetReason()}
-		}
 	}
 	return err
 }

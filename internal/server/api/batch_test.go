@@ -52,8 +52,7 @@ func TestABatchAlsoRefusesASequenceThatIsUsed(t *testing.T) {
 		return must(n.Batch(t.Context(), &tampv1.BatchRequest{Calls: []*tampv1.Call{{Request: call}}}))(t).Answers[0]
 	}
 	first, repeat := commit(), commit()
-	if first.Refusal != nil || repeat.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED ||
-		repeat.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT || repeat.GetRefusal().GetReason() != repeat.Verdict.Reason {
+	if first.Refusal != nil || repeat.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED || repeat.Refusal != nil {
 		t.Errorf("a step got %v, and its repeat %v", first, repeat)
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// otherClocks is a retention.Witnesses. A member of an earlier release gives no time, and does not count.
+// otherClocks is a retention.Witnesses.
 func (s *Service) otherClocks(ctx context.Context) (times []time.Time, asked int) {
 	for _, status := range s.Statuses(ctx) {
 		switch {
 		case status == nil:
 			asked++
-		case status.Id != s.node.ID() && status.UnixMs != 0:
+		case status.Id != s.node.ID():
 			times, asked = append(times, time.UnixMilli(status.UnixMs)), asked+1
 		}
 	}

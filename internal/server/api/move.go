@@ -153,9 +153,9 @@ func (s *Service) clusterRecord(ctx context.Context) (*wire.ClusterRecord, error
 }
 
 // describeMove adds to a change what must be decided along with it, since the node may die, or either store fail, before any note is written.
-func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Settings, moves, asCopy bool) error {
+func describeMove(seen, change *tampv1.Settings, moves, asCopy bool) {
 	if !moves && !asCopy {
-		return nil
+		return
 	}
 	change.StoreMove = &tampv1.StoreMove{}
 	if moves {
@@ -164,7 +164,6 @@ func (s *Service) describeMove(ctx context.Context, seen, change *tampv1.Setting
 	if asCopy {
 		change.StoreMove.AsCopy = change.StoreAccepted
 	}
-	return nil
 }
 
 // RepeatLeftNote reports whether the store that the last move left has its note now, or needs none. No client can make this call.

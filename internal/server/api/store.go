@@ -277,7 +277,8 @@ func (s *Service) vetStore(ctx context.Context, req *tampv1.ConfigureRequest) (a
 		asCopy = moves
 	}
 	req.Settings.StoreAccepted = req.Settings.Revision + 1
-	return asCopy, s.describeMove(ctx, seen, req.Settings, moves, asCopy)
+	describeMove(seen, req.Settings, moves, asCopy)
+	return asCopy, nil
 }
 
 type tableVersion struct {

@@ -14,7 +14,7 @@ import (
 // The members answer within a second of each other, so a difference of this much is their clocks'.
 const maxClockDifference = time.Minute
 
-// clockWarnings names the members whose wall clocks are far from the middle one. An earlier release gives no time.
+// clockWarnings names the members whose wall clocks are far from the middle one. One that is down gives no time.
 func (c *cluster) clockWarnings() (warnings []string) {
 	timed := slices.DeleteFunc(slices.Clone(c.Members), func(m *tampv1.MemberStatus) bool { return m.Status.GetUnixMs() == 0 })
 	slices.SortStableFunc(timed, func(a, b *tampv1.MemberStatus) int { return cmp.Compare(a.Status.UnixMs, b.Status.UnixMs) })

@@ -1377,7 +1377,7 @@ type NodeStatus struct {
 	CopiedFolder bool `protobuf:"varint,197,opt,name=copied_folder,json=copiedFolder,proto3" json:"copied_folder,omitempty"`
 	// The time by this node's wall clock.
 	UnixMs int64 `protobuf:"varint,198,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// The members to which this node has had no connection for a second or more. An earlier release names none.
+	// The members to which this node has had no connection for a second or more.
 	Unreached []uint64 `protobuf:"varint,199,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// Those to which it has none now, however briefly.
 	Unconnected []uint64 `protobuf:"varint,196,rep,packed,name=unconnected,proto3" json:"unconnected,omitempty"`

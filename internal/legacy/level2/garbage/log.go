@@ -7,7 +7,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/quarrystone/tamp/internal/core/prefetch"
 	"github.com/quarrystone/tamp/internal/legacy/level2/runstore"
 	"github.com/quarrystone/tamp/internal/legacy/level2/wire"
 )
@@ -55,9 +54,6 @@ func (l *Log) Measure() (t Totals) {
 	}
 	return t
 }
-
-// Digest returns the sum of the hashes of the records that are not held.
-func (l *Log) Digest() uint64 { return l.sum }
 
 // Collected returns the number of the last record that was deleted or held.
 func (l *Log) Collected() uint64 { return l.collected }
@@ -119,12 +115,6 @@ func (l *Log) All(yield func(Record) bool) {
 		}
 	}
 	l.Packed(func(_ uint64, packed string) bool { return yield(Parse(packed)) })
-}
-
-// PrefetchEnd precedes an Append.
-func (l *Log) PrefetchEnd() {
-	const usualRecordBytes = 512
-	prefetch.After(l.tail, usualRecordBytes)
 }
 
 // Append adds a packed record, which has so many files and bytes.

@@ -22,34 +22,15 @@ const (
 	MaxCommitFiles = 10_000
 	// MaxReplacedCells is the most cells that one commit replaces.
 	MaxReplacedCells = 10_000
-	// MaxWaitMs is the longest wait of a poll or a follower.
-	MaxWaitMs = 60_000
 	// MaxBackupsKept is the most backups that the settings may keep.
 	MaxBackupsKept = 1000
 
-	shardBits          = 6
-	maxLabelBytes      = 256
-	maxReasonBytes     = 4096
-	maxOptionsBytes    = 64 << 10
-	maxRememberedBytes = 1024
-	maxRootBytes       = 128
-	maxFileNameBytes   = 64
-	maxPathBytes       = 1024
-	maxKeyBytes        = 4096
-	maxBlobBytes       = 4096
-	maxFormats         = 32 // In a poll.
-	maxFanIn           = 100
-	maxWeight          = 1000
-	maxDeclinedPolls   = 100_000
-	// Small enough that no sum over a job overflows.
-	maxFileCount     = 1 << 44
-	maxDrops         = 1 << 62
-	maxDurationMs    = 366 * 24 * 3_600_000
-	minBackupEveryMs = 1000
-	maxBlockedBuilds = 64
-	// A thousand years.
-	maxRetentionSeconds = 1000 * 366 * 24 * 3600
-	minLeaseMs          = 100
+	shardBits       = 6
+	maxLabelBytes   = 256
+	maxOptionsBytes = 64 << 10
+	maxFanIn        = 100
+	maxWeight       = 1000
+	maxDurationMs   = 366 * 24 * 3_600_000
 )
 
 func atMost[N int | uint32 | uint64](what string, n, limit N) error {

@@ -52,24 +52,8 @@ func FirstIncarnation(genesis *tampv1.Genesis, shard uint32) uint32 {
 	return genesis.GetIncarnation()
 }
 
-// An ObjectName is the parts of a path that Tamp issued.
-type ObjectName struct {
-	Incarnation uint32
-	Table       wire.TableID
-	Counter     uint64
-	Name        string
-}
-
 // ShardOfTableID returns the shard that issued a table id.
 func ShardOfTableID(id wire.TableID) uint32 { return uint32(id & (MaxShards - 1)) }
-
-// inNames has the bytes that a file's name may have. Comparing ranges instead would mispredict on most random names.
-var inNames = func() (allowed [256]bool) {
-	for _, b := range "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-" {
-		allowed[b] = true
-	}
-	return allowed
-}()
 
 // NewTableID returns the id of the table that is a shard's nth, from 1.
 func NewTableID(shard uint32, n uint64) wire.TableID {

@@ -22,10 +22,3 @@ func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
 func CellOf(run *tampv1.Run) runstore.Cell {
 	return runstore.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
 }
-
-const (
-	// A result smaller than this has too few runs to be worth counting.
-	bulkResultBytes = 1 << 10
-	// The runs of a large ingest often open a cell each, which costs as much as this many ordinary commands.
-	bulkRunWork = 3
-)

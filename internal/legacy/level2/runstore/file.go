@@ -65,11 +65,6 @@ const (
 	DeclaredTombstones
 )
 
-// NeedPurge reports whether such tombstones must be purged. Possible ones in a cell's oldest run hide nothing.
-func (k Tombstones) NeedPurge(inOldestRun bool) bool {
-	return k == DeclaredTombstones || (k == PossibleTombstones && !inOldestRun)
-}
-
 // TombstoneKind says what is known of the file's tombstones.
 func (o *Optional) TombstoneKind() Tombstones {
 	switch {

@@ -4,8 +4,6 @@ import (
 	"sync"
 
 	"github.com/tidwall/btree"
-
-	tampv1 "github.com/quarrystone/tamp/internal/legacy/api"
 )
 
 // A frozen list is a copy that never changes, and that any goroutine may read. Taking one copies no run: it shares the
@@ -14,21 +12,6 @@ import (
 
 // Frozen returns a copy of the whole list.
 func (l *List) Frozen() List { return l.frozenWith(l.slabs.all) }
-
-// FrozenIn returns a copy that may lack runs outside some cells, and reports whether it is whole.
-func (l *List) FrozenIn(cells *tampv1.Cells) (frozen List, whole bool) {
-	minWindow, maxWindow := WindowsOf(cells)
-	found := make([]*Slab, 0, 16)
-	for i, window := range l.slabs.windows {
-		if minWindow <= window && window <= maxWindow && l.slabs.all[i].cell.In(cells) {
-			found = append(found, l.slabs.all[i])
-		}
-	}
-	return l.frozenWith(found), len(found) == len(l.slabs.all)
-}
-
-// FrozenOutputs returns a copy that has every job's output, and may lack ingested runs that were not flushed.
-func (l *List) FrozenOutputs() List { return l.frozenWith(l.slabs.merged) }
 
 func (l *List) frozenWith(slabs []*Slab) List {
 	frozen := List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow, frozen: true}

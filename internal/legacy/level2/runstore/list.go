@@ -96,9 +96,6 @@ func NewList() List {
 	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true}), highestWindow: math.MinInt64}
 }
 
-// Digest returns the sum of the hashes of the list's records, wherever they lie.
-func (l *List) Digest() uint64 { return l.sum }
-
 // InCell yields the live runs of one cell, from a position on. The Run is reused.
 func (l *List) InCell(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {

@@ -26,9 +26,6 @@ type Pool struct {
 	runs    []Run // Scratch.
 }
 
-// Len returns the number of slabs in use.
-func (p *Pool) Len() int { return p.byHash.Len() }
-
 // HashCell returns the key of a cell's slab, which is never 0.
 func HashCell(table uint64, cell Cell) uint64 {
 	const odd = 0x9e3779b97f4a7c15
@@ -97,44 +94,6 @@ func (p *Pool) give(s *Slab) {
 	p.byHash.Delete(s.hash)
 	*s = Slab{}
 	p.spare = append(p.spare, s)
-}
-
-// A SlabFetch prefetches a cell's slab. Each step needs what the one before it asked for, so a caller takes each
-// step for many cells before the next.
-type SlabFetch struct {
-	hash uint64
-	slab *Slab
-}
-
-// FetchSlot is the first step.
-func (p *Pool) FetchSlot(table uint64, cell Cell) SlabFetch {
-	hash := HashCell(table, cell)
-	p.byHash.Prefetch(hash)
-	return SlabFetch{hash: hash}
-}
-
-// CellHash returns the cell's HashCell.
-func (f *SlabFetch) CellHash() uint64 { return f.hash }
-
-// FetchSlab is the second step.
-func (p *Pool) FetchSlab(f *SlabFetch) {
-	f.slab = p.byHash.Get(f.hash)
-	prefetch.Object(f.slab)
-}
-
-// FetchRoom is the last step before a run of about this size is added.
-func (f *SlabFetch) FetchRoom(bytes int) {
-	if s := f.slab; s != nil {
-		prefetch.String(s.cell.Partition)
-		prefetch.After(s.packed.String(), min(bytes, MaxPageBytes))
-	}
-}
-
-// FetchRuns is the last step before the runs are read.
-func (f *SlabFetch) FetchRuns() {
-	if f.slab != nil {
-		f.slab.prefetchRuns()
-	}
 }
 
 func (s *Slab) prefetchRuns() {

@@ -47,41 +47,6 @@ func (p *page) firstOutside(cells *tampv1.Cells) string {
 	return ""
 }
 
-// A CellSize gives the number of a cell's runs, and their bytes.
-type CellSize struct {
-	Cell
-	Depth, Bytes uint64
-}
-
-// EachCell visits the cells in order. It compares packed cells, since decoding every run takes about twice as long.
-func (l *List) EachCell(visit func(CellSize)) {
-	var (
-		cell CellSize
-		key  []byte
-	)
-	l.PackedIn(&tampv1.Cells{}, func(packed string) bool {
-		Prefetch(packed)
-		for rest := packed; rest != ""; {
-			r := firstRecord(rest)
-			rest = rest[len(r.s):]
-			if cell.Depth == 0 || !r.skip(key) {
-				if cell.Depth > 0 {
-					visit(cell)
-				}
-				cell = CellSize{Cell: Cell{r.Text(), r.Varint()}}
-				key = appendCell(key[:0], cell.Cell)
-			}
-			r.Uvarint() // The position.
-			cell.Depth++
-			cell.Bytes += r.Uvarint()
-		}
-		return true
-	})
-	if cell.Depth > 0 {
-		visit(cell)
-	}
-}
-
 // FullPages yields all that is in the tree as full pages, so that they do not depend on how this replica's happen
 // to lie. It builds each in buf.
 func (l *List) FullPages(buf []byte, yield func([]byte) bool) {

@@ -32,25 +32,6 @@ func EntryLevel(data []byte) int {
 	return int(data[0])
 }
 
-// framingBytes is at least what an entry's header takes, and what it adds to each command's Size.
-const framingBytes = 24
-
-// EntryBytes is the most that a command adds to an entry.
-func (x *Command) EntryBytes() int { return framingBytes + x.Size() }
-
-// Size is within a few bytes of what a command takes in an entry, and quick to find for a result.
-func (x *Command) Size() int {
-	if result := x.GetResult(); result != "" {
-		return len(result)
-	}
-	return x.SizeVT()
-}
-
-type message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
 // A Step is one command, in the form that is cheapest to apply. Exactly one of Result, Grant and Other is set.
 type Step struct {
 	Owner  uint64

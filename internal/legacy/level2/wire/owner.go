@@ -17,21 +17,3 @@ func CredentialOf(owner uint64) uint64 {
 	}
 	return owner
 }
-
-// SetOwner says who sent a command.
-func (x *Command) SetOwner(owner uint64) {
-	if x.AsksForLease() {
-		x.Owner = owner
-	} else {
-		x.Owner = CredentialOf(owner)
-	}
-}
-
-// AsksForLease reports whether a command asks for an ingest, a pin or a block.
-func (x *Command) AsksForLease() bool {
-	switch x.GetOp().(type) {
-	case *Command_BeginIngest, *Command_Pin, *Command_TakeBlock:
-		return true
-	}
-	return false
-}

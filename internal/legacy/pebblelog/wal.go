@@ -1,11 +1,14 @@
-package logstore
+package pebblelog
 
 import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble takes any bad chunk in the last block of its newest write-ahead log for a torn write, and drops the rest in
@@ -22,20 +25,27 @@ const (
 	walWhole, walFirst, walLongWhole, walLongFirst, walLongLast = 5, 6, 9, 10, 12
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // checkNewestWAL is given the names in a Pebble store's folder.
-func (f *Folder) checkNewestWAL(dir string, names []string) error {
+func checkNewestWAL(fs vfs.FS, dir string, names []string) error {
 	var newest uint64
 	var path string
 	for _, name := range names {
 		digits, isWAL := strings.CutSuffix(name, ".log")
 		if number, err := strconv.ParseUint(digits, 10, 64); isWAL && err == nil && number > newest {
-			newest, path = number, f.fs.PathJoin(dir, name)
+			newest, path = number, fs.PathJoin(dir, name)
 		}
 	}
 	if path == "" {
 		return nil
 	}
-	data, err := readSegment(f.fs, path, nil)
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
 	if err != nil {
 		return err
 	}
