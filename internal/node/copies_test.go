@@ -198,15 +198,15 @@ func TestOnlyAnotherProcessOfTheSameClusterKeepsAPlaceTaken(t *testing.T) {
 	m := asker.Node.member.Load()
 	stranger := &Node{ctx: asker.ctx, cfg: Config{Advertise: "elsewhere:1", DialOptions: asker.cfg.DialOptions}}
 	for name, ask := range map[string]struct {
-		node    *Node
-		cluster uint64
-		taken   bool
+		node             *Node
+		cluster, process uint64
+		taken            bool
 	}{
-		"another process":                        {stranger, m.genesis.ClusterId, true},
-		"another cluster's":                      {stranger, m.genesis.ClusterId + 1, false},
-		"itself, to a peer that is not told who": {asker.Node, m.genesis.ClusterId, false},
+		"another process":   {stranger, m.genesis.ClusterId, 0, true},
+		"another cluster's": {stranger, m.genesis.ClusterId + 1, 0, false},
+		"itself":            {asker.Node, m.genesis.ClusterId, m.transport.Process(m.id), false},
 	} {
-		_, err := ask.node.askWhetherVacant(m.addresses, &tampv1.Genesis{ClusterId: ask.cluster}, m.id, 0)
+		_, err := ask.node.askWhetherVacant(m.addresses, &tampv1.Genesis{ClusterId: ask.cluster}, m.id, ask.process)
 		if taken := err != nil; taken != ask.taken {
 			t.Errorf("%s: %v", name, err)
 		}
