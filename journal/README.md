@@ -90,6 +90,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | --- | --- |
 | [One merge loop](one-merge-loop.md) | What does it cost for all formats to share a loop? |
 | [Merging sstables by blocks](sstables-by-blocks.md) | Why does Tamp read and write Pebble's blocks itself? |
+| [Replacing and listing cells safely](cells-that-lose-rows.md) | Which replacements and ranges can lose a row, if the catalog sees none? |
 | [Merging Parquet by columns](parquet-by-columns.md) | How is Parquet merged without making rows? |
 | [Parquet schemas](parquet-schemas.md) | Where does a schema live, if the coordinator opens no file? |
 | [Parquet marks](parquet-marks.md) | What do a column's values mean, and who checks it? |
@@ -136,6 +137,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
 | [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
+| [How long the checks take](ci-time.md) | How do all checks run at once, and keep their time bounds? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
 
 ## Bugs

@@ -93,7 +93,7 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 			defer pin.Close()
 		}
 		image, err := r.load(ctx, c.Table)
-		if err == nil && (image.Info().GetImporting() || image.Spec().GetRestoring() != "") {
+		if err == nil && image.Phase().Unfinished() != "" {
 			err = errors.New("the table was still being filled then; use a later backup or time")
 		}
 		if err != nil {

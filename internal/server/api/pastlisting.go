@@ -113,8 +113,8 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 }
 
 func (s *Service) sendPast(head *tampv1.Listing, past backup.Past, req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
-	if past.Info().GetImporting() && !req.Unfinished {
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "that is part-way through the table's import; use a later backup or time")
+	if unfinished := past.Phase().Unfinished(); unfinished != "" && !req.Unfinished {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "that is part-way through the table's "+unfinished+"; use a later backup or time")
 	}
 	settings, err := s.currentSettings(stream.Context())
 	if err != nil {
