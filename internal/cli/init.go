@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -63,8 +64,11 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		options.Restore, options.Takeover, timeout = c.Restore, c.request(), time.Hour
 		options.KeepCredentials = c.OldCredentials != nil && *c.OldCredentials == "keep"
 		options.Confirm, options.Waiting = func(plan *tampv1.RestorePlan) error { return c.confirm(out, plan) }, out.sayWaiting
-	} else if c.takeoverFlags != (takeoverFlags{}) {
-		return usagef("--accept-data-loss, --moved-to, --old-store-gone and --allow-missing are for --restore")
+		if options.RestoreAt, err = backup.ParseTime(c.At); err != nil && c.At != "" {
+			return usageError{err}
+		}
+	} else if c.takeoverFlags != (takeoverFlags{}) || c.At != "" {
+		return usagef("--at, --accept-data-loss, --moved-to, --old-store-gone and --allow-missing are for --restore")
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
@@ -103,6 +107,7 @@ func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) err
 
 type restoreFlags struct {
 	Restore        string  `placeholder:"FROM" commandLineOnly:"" help:"Go on from a lost cluster: \"latest\" for the last state that the store has, or a backup's id. It gives the shards, and the settings that you leave out."`
+	At             string  `placeholder:"TIME" commandLineOnly:"" help:"With --restore latest: go back to this time, within the delete delay of the last state, such as 2026-01-02T15:04:05Z."`
 	OldCredentials *string `enum:"keep,revoke" placeholder:"keep|revoke" commandLineOnly:"" help:"Required if the lost cluster had credentials. With keep, those that were revoked stay so."`
 	takeoverFlags
 }

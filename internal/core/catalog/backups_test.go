@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -33,11 +32,34 @@ func (c *backedUp) do(commands ...*wire.Command) *wire.Outcome {
 }
 
 func stepOf(kind wire.BackupStep_Kind, number uint64) *wire.Command {
-	return &wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Number: number, Request: number, WallMs: 1}}}
+	return &wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Id: number, Request: number, WallMs: 1}}}
+}
+
+func linkName(count uint64) string { return fmt.Sprintf("turn-%08x", count) }
+
+func (c *backedUp) ofChain(step *wire.ChainStep) *wire.Command {
+	step.Tenure = c.Chain().GetTenure()
+	return &wire.Command{Op: &wire.Command_Chain{Chain: step}}
+}
+
+// cutAfter names the next link, when the store's head is another.
+func (c *backedUp) cutAfter(parent, head string) *wire.Command {
+	return c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: linkName(c.Chain().Next()), Parent: parent, Head: head}}})
+}
+
+// cutNext names a link whose every ancestor was written.
+func (c *backedUp) cutNext() *wire.Command {
+	return c.cutAfter(c.Chain().LastNamed(), c.Chain().LastNamed())
+}
+
+// backUp returns the commands of an entry, at whose end a new backup has the state.
+func (c *backedUp) backUp() []*wire.Command {
+	id := c.Backups().LastId + 1
+	return []*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, id), stepOf(wire.BackupStep_KIND_COMPLETE, id), c.cutNext()}
 }
 
 func (c *backedUp) end(number uint64) (longest time.Duration) {
-	c.do(stepOf(wire.BackupStep_KIND_EXPIRE, number), stepOf(wire.BackupStep_KIND_FORGET, number))
+	c.do(stepOf(wire.BackupStep_KIND_DELETE, number))
 	for c.Backups().ReleaseFrom != 0 {
 		start := time.Now()
 		c.do(stepOf(wire.BackupStep_KIND_RELEASE, 0))
@@ -109,24 +131,18 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			case n < 8:
 				c.Apply(&wire.Entry{Commands: someResults()})
 			case n == 8:
-				// Results on both sides of the begin share its entry.
-				number := c.Backups().Last + 1
+				// Results on both sides of the begin share its entry, and so do others that of its cut.
+				number := c.Backups().LastId + 1
 				c.do(slices.Concat(someResults(), []*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number)}, someResults())...)
+				c.Catalog = reloaded(t, c.Catalog)
+				c.do(slices.Concat(someResults(), []*wire.Command{c.cutNext()}, someResults())...)
+				named[number], _ = liveIn(c.Catalog)
 				c.Apply(&wire.Entry{Commands: someResults()})
-				var saved bytes.Buffer
-				if _, err := c.FrozenForBackup().WriteTo(&saved); err != nil {
-					t.Fatal(err)
-				}
-				loaded, err := Load(&saved)
-				if err != nil {
-					t.Fatal(err)
-				}
-				named[number], _ = liveIn(loaded)
 				maps.Copy(everLive, named[number])
 				c.do(stepOf(wire.BackupStep_KIND_COMPLETE, number))
 			case step%2 == 0:
 				// A backup that fails in the entry that began it must not hide the holds before it.
-				number := c.Backups().Last + 1
+				number := c.Backups().LastId + 1
 				c.do(slices.Concat([]*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number), stepOf(wire.BackupStep_KIND_FAIL, number)}, someResults())...)
 				c.Apply(&wire.Entry{Commands: someResults()})
 				c.end(number)
@@ -162,7 +178,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 }
 
 func TestALateViewOfTheRegisterNeitherRevivesNorEndsAHold(t *testing.T) {
-	register, follower := newBackedUp(), newBackedUp()
+	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
 	var views []*wire.Command
 	for _, step := range []*wire.Command{
 		stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_FAIL, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1),
@@ -178,7 +194,7 @@ func TestALateViewOfTheRegisterNeitherRevivesNorEndsAHold(t *testing.T) {
 	}
 	follower.do(views[0])
 	for _, c := range []*backedUp{register, follower} {
-		if holds := c.Backups().Holds; len(holds) != 1 || holds[0].Number != 2 || holds[0].State != wire.BackupState_BACKUP_STATE_COMPLETE || c.FrozenForBackup() != nil {
+		if holds := c.Backups().Holds; len(holds) != 1 || holds[0].Id != 2 || holds[0].State != wire.BackupState_BACKUP_STATE_COMPLETE {
 			t.Errorf("holds %v, want only backup 2, complete", holds)
 		}
 	}
@@ -189,7 +205,7 @@ func BenchmarkBackupHold(b *testing.B) {
 	for _, held := range []string{"none", "others", "inputs"} {
 		b.Run(held, func(b *testing.B) {
 			c := newBackedUp()
-			backUp := func() { c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1)) }
+			backUp := func() { c.do(c.backUp()...) }
 			if held == "others" {
 				backUp()
 			}
@@ -218,7 +234,7 @@ func TestABackupFromBeforeAnUndoHoldsObjectsThatAreImportedAgain(t *testing.T) {
 	first := c.Table("t")
 	spec := first.Spec()
 	importInto(first)
-	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+	c.do(c.backUp()...)
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(first.ID()), Undo: true}}})
 	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 	importInto(c.Table("t"))

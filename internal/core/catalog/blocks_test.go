@@ -21,7 +21,7 @@ func TestABackupHoldsOnlyTheTokensOfABlockThatHadCommitted(t *testing.T) {
 	c := newBackedUp()
 	tokens := c.takeTokens(3)
 	c.do(resultOf(tokens[1], 1, 1))
-	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1))
+	c.do(c.backUp()...)
 	c.do(resultOf(tokens[0], 1, 1))
 	c.do(dropOf(c, &tampv1.Cells{MaxWindow: new(int64(0))}))
 	if state := reloaded(t, c.Catalog); state.gauges.kept != 1 || state.GarbageFiles() != 1 {
@@ -38,7 +38,7 @@ func TestABackupKeepsUnspentTokensAsRanges(t *testing.T) {
 			c.do(resultOf(tokens[i], 1, 1))
 		}
 	}
-	c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1))
+	c.do(c.backUp()...)
 	hold := reloaded(t, c.Catalog).Backups().GetHolds()[0]
 	for i, lease := range tokens {
 		if got := committedBefore(hold, lease.GetToken().GetCounter()); got != spent[i] {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -183,21 +182,4 @@ func BenchmarkBulkIngest(b *testing.B) {
 			replay(b, New(0, 1, nil), c.log)
 		})
 	}
-}
-
-// BenchmarkStartOfABackup times the start of a backup, on one shard that has every table and open cell of the cycle.
-func BenchmarkStartOfABackup(b *testing.B) {
-	c := runCycle(20_000, 1, 1)
-	var longest time.Duration
-	for b.Loop() {
-		for range 1000 {
-			c.step(200)
-		}
-		start := time.Now()
-		for c.beginFreeze(); c.Freezing(); start = time.Now() {
-			c.step(200)
-			longest = max(longest, time.Since(start))
-		}
-	}
-	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }

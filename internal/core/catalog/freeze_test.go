@@ -43,23 +43,6 @@ func TestPreparingEndsThoughEveryTableKeepsChanging(t *testing.T) {
 	}
 }
 
-func TestABackupHasTheStateAtItsStartThoughItIsFrozenInSteps(t *testing.T) {
-	c, twin := runCycle(2000, 1, 1), New(0, 1, cycleSettings)
-	c.apply(stepOf(wire.BackupStep_KIND_BEGIN, 1))
-	replay(t, twin, c.log)
-	steps := 0
-	for ; c.FrozenForBackup() == nil; steps++ {
-		if !c.Freezing() {
-			t.Fatal("nothing is being frozen")
-		}
-		c.step(200)
-		c.Prepare() // As a snapshot may, meanwhile.
-	}
-	if steps < 2 || !bytes.Equal(bytesOf(t, c.FrozenForBackup()), snapshotOf(t, twin)) {
-		t.Errorf("the backup took %d steps, or has another state", steps)
-	}
-}
-
 func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	c := New(0, 1, nil)
 	churn(t, c, 1)

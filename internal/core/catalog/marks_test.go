@@ -84,7 +84,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 			}
 			all += len(paths)
 			if random.IntN(6) == 0 {
-				commands = append(commands, stepOf(wire.BackupStep_KIND_BEGIN, c.Backups().Last+1), stepOf(wire.BackupStep_KIND_COMPLETE, c.Backups().Last+1))
+				commands = append(commands, c.backUp()...)
 				for path := range live {
 					backedUp[path] = true
 				}
@@ -101,7 +101,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 					c.Catalog = reloaded(t, c.Catalog)
 					checkTotals(t, c.Table("t"))
 				}
-				if known := len(slices.Collect(c.Table("t").Known)); known != all || (len(commands) > 3 && follower.ChangesOnly) {
+				if known := len(slices.Collect(c.Table("t").Known)); known != all || (len(commands) > 4 && follower.ChangesOnly) {
 					t.Fatalf("seed %d, step %d: the sweep knows %d files of %d, or a follower was not told", seed, step, known, all)
 				}
 			}

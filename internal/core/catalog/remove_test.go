@@ -32,7 +32,7 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 	for _, perCell := range []int{1, 7, 1500} {
 		c := newBackedUp()
 		c.fill(6000, perCell)
-		c.do(stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+		c.do(c.backUp()...)
 		c.fill(6000, perCell)
 		before := c.Follow(c.Table("t"), Cursor{})
 		last := int64(6000/perCell - 2)

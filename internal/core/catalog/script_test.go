@@ -30,17 +30,12 @@ func TestScripts(t *testing.T) {
 			var out strings.Builder
 			switch d.Cmd {
 			case "apply":
-				// No command may change a table before a freeze that is under way has it.
-				before := snapshotOf(t, c)
-				for table := range c.TablesAfter(0) {
-					c.touch(table)
-				}
-				frozen := c.beginFreeze()
+				before, frozen := snapshotOf(t, c), c.Freeze()
 				for _, outcome := range c.Apply(parseEntry(t, d)) {
 					fmt.Fprintln(&out, describe(outcome))
 				}
 				if !bytes.Equal(bytesOf(t, frozen), before) {
-					t.Error("the entry changed a state that was being frozen")
+					t.Error("the entry changed a state that was frozen")
 				}
 				c = reloaded(t, c)
 			case "level1":
