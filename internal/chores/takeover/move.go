@@ -81,16 +81,12 @@ func isMoving(v *view) bool {
 }
 
 func (o Operator) finishMove(ctx context.Context) error {
-	views, err := o.askAll(ctx)
-	if err != nil {
-		return err
-	}
-	switch waiting, lost, err := o.awaitArrivals(ctx, views); {
+	switch waiting, lost, err := o.await(ctx); {
 	case err != nil:
 		return err
 	case lost:
 		return Refusal(`the move is decided, but another copy of this cluster has got to one of the stores first: see "tamp status"`)
-	case waiting != "" || slices.Contains(views, nil):
+	case waiting != "":
 		return fmt.Errorf("the move is decided, and writes wait until it ends: %s", waiting)
 	}
 	return nil

@@ -112,12 +112,22 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 		if s.view, err = p.ask(ctx, v.shard); err != nil {
 			return nil, err
 		}
-		stuck := stage == chainstate.Arriving && p.req.GetAllowMissing() && !v.recovery.GetMissingAllowed()
-		if s.owns(head) && !stuck && !s.rolledBack {
-			return nil, nil
+		if s.owns(head) && !s.rolledBack {
+			if lacking, err := p.wouldGiveUpFiles(ctx, v); err != nil || !lacking {
+				return nil, err
+			}
 		}
 	}
 	return s, p.refuseLeftStore(ctx, s)
+}
+
+// wouldGiveUpFiles finds a shard whose leader may be waiting for files, if the operator allows them to be missing.
+func (p *plan) wouldGiveUpFiles(ctx context.Context, v *view) (bool, error) {
+	if !p.req.GetAllowMissing() || v.recovery.GetMissingAllowed() {
+		return false, nil
+	}
+	check, err := p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: v.shard, Store: p.target.location})
+	return check.GetMissingFiles() > 0, err
 }
 
 func (v *view) owns(head *chain.Head) bool {

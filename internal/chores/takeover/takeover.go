@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -43,7 +42,8 @@ func (o Operator) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*t
 		if err := p.run(ctx, report); err != nil || !req.GetAcceptDataLoss() {
 			return report, err
 		}
-		if lost, err := p.await(ctx, report); err != nil || !lost {
+		var lost bool
+		if report.Waiting, lost, err = o.await(ctx); err != nil || !lost {
 			return report, err
 		}
 	}
@@ -179,8 +179,6 @@ type pieceWriter struct {
 	rest     []byte
 }
 
-var _ io.Writer = (*pieceWriter)(nil)
-
 func (w *pieceWriter) Write(data []byte) (int, error) {
 	for part := range slices.Chunk(data, pieceBytes) {
 		if w.rest = append(w.rest, part...); len(w.rest) >= pieceBytes {
@@ -205,49 +203,50 @@ func (w *pieceWriter) log(step *wire.RecoveryStep) error {
 }
 
 // await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.
-func (p *plan) await(ctx context.Context, report *tampv1.TakeoverReport) (lost bool, err error) {
-	views, err := p.askAll(ctx)
+func (o Operator) await(ctx context.Context) (waiting string, lost bool, err error) {
+	views, err := o.askAll(ctx)
 	if err != nil {
-		return false, err
+		return "", false, err
 	}
-	waiting, lost, err := p.awaitArrivals(ctx, views)
-	report.Waiting = waiting
-	return lost, err
-}
-
-var errLost = errors.New("a shard has lost")
-
-// awaitArrivals returns why some shard is not open yet, or "" once all that have a view are.
-func (o Operator) awaitArrivals(ctx context.Context, views []*view) (waiting string, lost bool, err error) {
 	reasons := make([]string, len(views))
-	err = o.each(len(views), len(views), func(i int) error {
-		for v := views[i]; v != nil; {
-			switch phase := v.chain.Phase(); {
-			case phase == chainstate.Lost:
-				return errLost
-			case reasons[i] != "" || !slices.Contains([]tampv1.ChainPhase{chainstate.Sealed, chainstate.Arriving, chainstate.Halted}, phase):
-				return nil
-			case phase == chainstate.Halted: // It has yet to hear that its sibling has won.
-				if !o.Env.Sleep(ctx, pollEvery) {
-					return ctx.Err()
-				}
-			default:
-				if err := chores.Settle(ctx, o.Cluster, v.shard); err != nil {
-					reasons[i] = reasonOf(err)
-				}
-			}
-			var err error
-			if v, err = o.ask(ctx, v.shard); err != nil {
-				return err
-			}
-			if v.chain.Phase() == chainstate.Open {
-				reasons[i] = ""
-			}
+	err = o.each(len(views), len(views), func(i int) (err error) {
+		if views[i] != nil {
+			reasons[i], err = o.awaitShard(ctx, views[i])
 		}
-		return nil
+		return err
 	})
 	if errors.Is(err, errLost) {
 		return "", true, nil
 	}
 	return cmp.Or(reasons...), false, err
+}
+
+var errLost = errors.New("a shard has lost")
+
+func (o Operator) awaitShard(ctx context.Context, v *view) (waiting string, err error) {
+	for ; err == nil; v, err = o.ask(ctx, v.shard) {
+		switch phase := v.chain.Phase(); {
+		case phase == chainstate.Lost:
+			return "", errLost
+		case phase == chainstate.Halted:
+			// It may have yet to hear that its sibling has won.
+			switch sibling, err := o.ask(ctx, v.chain.GetLostShards()[0]); {
+			case err != nil:
+				return "", ctx.Err() // The report has that one as unreached.
+			case sibling.chain.Phase() == chainstate.Lost:
+				return "", errLost
+			case !o.Env.Sleep(ctx, pollEvery):
+				return "", ctx.Err()
+			}
+		case phase != chainstate.Sealed && phase != chainstate.Arriving:
+			return "", nil
+		case waiting != "":
+			return waiting, nil
+		default:
+			if err := chores.Settle(ctx, o.Cluster, v.shard); err != nil {
+				waiting = reasonOf(err)
+			}
+		}
+	}
+	return "", err
 }

@@ -45,7 +45,7 @@ func TestACopyOfTheDataFoldersLeavesTheStoreAloneUntilATakeover(t *testing.T) {
 	exported, chain := r.export("t1"), "tamp/chain/"
 	originals := r.rehearse()
 	files, links := r.store.files(), r.store.paths(chain)
-	if said := r.tamp("status"); !strings.Contains(said, "the data folders are copies") {
+	if said := r.tamp("status"); !strings.Contains(said, "The data folders are copies") {
 		t.Errorf("status says:\n%s", said)
 	}
 	r.merge("t0")
@@ -252,7 +252,7 @@ func (r *rig) tableID(name string) uint64 {
 	return table.Id
 }
 
-var backupID = regexp.MustCompile(`[0-9a-f]{16}-\d{8}T[0-9.]+Z`)
+var epochBackup = regexp.MustCompile(`(?m)^(\S+) .* from a cold start`)
 
 func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
 	r := start(t, oneNode)
@@ -278,7 +278,7 @@ func TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles(t *testing.T) {
 	r.wantFailure("has lost its store", "verify")
 	r.tamp(takeover()...)
 	r.wantRows("t0", 2)
-	r.tamp("table", "restore", "t1", "--backup", backupID.FindString(r.tamp("backup", "list")))
+	r.tamp("table", "restore", "t1", "--backup", epochBackup.FindStringSubmatch(r.tamp("backup", "list"))[1])
 	r.wantRows("t1", 2)
 }
 

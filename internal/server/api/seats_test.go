@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"strconv"
@@ -86,14 +87,11 @@ func (r *seatRig) Carry(stream wire.Peer_CarryServer) (err error) {
 	return err
 }
 
-// ListTables gives the seat to member 1 in the middle of its answer.
-func (r *seatRig) ListTables(_ *tampv1.ListTablesRequest, stream tampv1.Tamp_ListTablesServer) error {
-	if err := stream.Send(&tampv1.ListTablesResponse{}); err != nil {
-		return err
-	}
+// CheckStore gives the seat to member 1 in place of an answer.
+func (r *seatRig) CheckStore(context.Context, *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
 	r.place(&tampv1.Seat{Id: 1, Holder: 1, Epoch: 1, Former: []uint64{2}}, 0, 1)
 	r.place(&tampv1.Seat{Id: 1, Holder: 1, Epoch: 1}, 1, 0)
-	return stream.Send(&tampv1.ListTablesResponse{Tables: []*tampv1.Table{{Id: 1, Version: 1, Spec: &tampv1.TableSpec{Name: "t"}}}})
+	return nil, statusOfFault(node.ErrNotHosted)
 }
 
 // A member is in this state for a moment when it boots as its move ends.
@@ -110,7 +108,7 @@ func TestAReadOfAShardWhoseOnlyHolderHasNotStartedIsUnavailable(t *testing.T) {
 func TestASeatThatArrivesDuringTheCheckOfAStoreOnlyHasItRepeated(t *testing.T) {
 	r := newSeatRig(t)
 	r.place(&tampv1.Seat{Id: 1, Holder: 2}, 0, 0)
-	if _, err := r.service.liveFiles(t.Context(), 0, map[uint64]tableVersion{}); status.Code(err) != codes.Unavailable {
+	if _, err := r.service.CheckStore(t.Context(), &tampv1.CheckStoreRequest{}); status.Code(err) != codes.Unavailable {
 		t.Errorf("the check gave %v", err)
 	}
 }

@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -35,8 +32,8 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		return nil, err
 	}
 	if req.GetSettings().GetStore().GetEndpoint() != "" {
-		if slices.ContainsFunc(s.Statuses(ctx), (*tampv1.NodeStatus).GetCopiedFolder) {
-			return nil, status.Error(codes.Unavailable, "a member has started on a copy of its data folder, and the cluster has yet to tell whether it is a copy itself")
+		if err := s.knowsIfCopy(ctx); err != nil {
+			return nil, err
 		}
 		settings, err := s.Operator().Move(ctx, req)
 		return settings, statusOfProcedure(ctx, err)

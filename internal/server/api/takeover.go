@@ -15,8 +15,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// An override waits this long for the shards that it has started to elect leaders.
-const electionPatience = 30 * time.Second
+const (
+	// An override waits this long for the shards that it has started to elect leaders.
+	electionPatience = 30 * time.Second
+	// A takeover waits this long for the shards to tell whether they are copies.
+	copiesPatience = 12 * time.Second
+)
 
 // Operator returns the procedures of recovery, as this node runs them.
 func (s *Service) Operator() takeover.Operator {
@@ -38,10 +42,22 @@ func statusOfProcedure(ctx context.Context, err error) error {
 	return statusOfFault(err)
 }
 
+// knowsIfCopy fails for a moment after a member has started on a copy of its data folder.
+func (s *Service) knowsIfCopy(ctx context.Context) error {
+	if slices.ContainsFunc(s.Statuses(ctx), (*tampv1.NodeStatus).GetCopiedFolder) {
+		return status.Error(codes.Unavailable, "a member has started on a copy of its data folder, and the cluster has yet to tell whether it is a copy itself")
+	}
+	return nil
+}
+
 // Takeover implements tampv1.TampServer.
 func (s *Service) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*tampv1.TakeoverReport, error) {
 	if _, err := s.genesis(); err != nil {
 		return nil, err
+	}
+	// With a shard down that can last, and the others need not wait for it.
+	for waited := time.Now(); s.knowsIfCopy(ctx) != nil && time.Since(waited) < copiesPatience && ctx.Err() == nil; {
+		chores.Machine{}.Sleep(ctx, pingInterval)
 	}
 	report, err := s.Operator().Takeover(ctx, req)
 	if err == nil && req.GetAcceptDataLoss() && len(report.GetShards()) > 0 {
