@@ -16,6 +16,8 @@ import (
 // The old fields that no live message has. Whatever level 3 needs of them, convert takes by hand.
 var leftBehind = []string{
 	"CatalogHeader.placement", "CatalogHeader.promise",
+	// It ordered reports that came through doors.
+	"Divergence.checkpoint",
 	// The inheritance has these.
 	"CatalogHeader.stamps", "Starts.skipped", "Starts.paused_until_ms", "Starts.store_accepted",
 	"Settings.store_accepted", "Settings.store_fence", "Settings.store_move",

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/audit"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
@@ -40,7 +39,6 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
 	collectors.Go(func() { moveSeats(ctx, n, service, log) })
-	collectors.Go(func() { audit.Run(ctx, audited{service, n}, n.ID(), n.Genesis().Shards, log) })
 	collectors.Wait()
 	service.CloseStore()
 }
@@ -75,13 +73,3 @@ func (h hosted) Alter(ctx context.Context, req *tampv1.AlterTableRequest) error 
 }
 
 func (h hosted) SetStalled(tables uint64) { h.node.SetStalledRetentions(h.id, tables) }
-
-// audited is an audit.Node.
-type audited struct {
-	*api.Service
-	node *node.Node
-}
-
-func (a audited) Leads(shard uint32) bool { return a.node.Leads(shard) }
-
-func (a audited) Hosts(shard uint32) []uint64 { return a.node.Placement().Hosts(shard) }

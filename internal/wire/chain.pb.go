@@ -331,6 +331,7 @@ type ChainStep struct {
 	//	*ChainStep_Sibling
 	//	*ChainStep_Full
 	//	*ChainStep_Enter
+	//	*ChainStep_Compare
 	Step          isChainStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,6 +471,15 @@ func (x *ChainStep) GetEnter() v1.ChainPhase {
 	return v1.ChainPhase(0)
 }
 
+func (x *ChainStep) GetCompare() bool {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Compare); ok {
+			return x.Compare
+		}
+	}
+	return false
+}
+
 type isChainStep_Step interface {
 	isChainStep_Step()
 }
@@ -517,6 +527,11 @@ type ChainStep_Enter struct {
 	Enter v1.ChainPhase `protobuf:"varint,11,opt,name=enter,proto3,enum=tamp.v1.ChainPhase,oneof"`
 }
 
+type ChainStep_Compare struct {
+	// Every replica takes a digest at the end of the entry.
+	Compare bool `protobuf:"varint,12,opt,name=compare,proto3,oneof"`
+}
+
 func (*ChainStep_Ask) isChainStep_Step() {}
 
 func (*ChainStep_Want) isChainStep_Step() {}
@@ -536,6 +551,8 @@ func (*ChainStep_Sibling) isChainStep_Step() {}
 func (*ChainStep_Full) isChainStep_Step() {}
 
 func (*ChainStep_Enter) isChainStep_Step() {}
+
+func (*ChainStep_Compare) isChainStep_Step() {}
 
 // Names a link, which ends with this entry.
 type Cut struct {
@@ -878,7 +895,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x8b\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa7\x03\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -891,7 +908,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\asibling\x18\t \x01(\v2\x12.tamp.wire.SiblingH\x00R\asibling\x12\x14\n" +
 	"\x04full\x18\n" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
-	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enterB\x06\n" +
+	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
+	"\acompare\x18\f \x01(\bH\x00R\acompareB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -978,6 +996,7 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Sibling)(nil),
 		(*ChainStep_Full)(nil),
 		(*ChainStep_Enter)(nil),
+		(*ChainStep_Compare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -554,6 +554,23 @@ func (m *ChainStep_Enter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x58
 	return len(dAtA) - i, nil
 }
+func (m *ChainStep_Compare) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChainStep_Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Compare {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x60
+	return len(dAtA) - i, nil
+}
 func (m *Cut) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1067,6 +1084,15 @@ func (m *ChainStep_Enter) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.Enter))
+	return n
+}
+func (m *ChainStep_Compare) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *Cut) SizeVT() (n int) {
@@ -2249,6 +2275,27 @@ func (m *ChainStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Step = &ChainStep_Enter{Enter: v}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Step = &ChainStep_Compare{Compare: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -912,9 +912,7 @@ func (x *Reincarnate) GetSuspendCredentials() bool {
 type Divergence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that differ from the others, or none.
-	Members []uint64 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
-	// The checkpoint that was compared. A result of an earlier one than the last is ignored.
-	Checkpoint    uint64 `protobuf:"varint,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Members       []uint64 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,13 +952,6 @@ func (x *Divergence) GetMembers() []uint64 {
 		return x.Members
 	}
 	return nil
-}
-
-func (x *Divergence) GetCheckpoint() uint64 {
-	if x != nil {
-		return x.Checkpoint
-	}
-	return 0
 }
 
 // A leader's first command, if a replica has recovered since the last such. It shows a cold start.
@@ -1129,13 +1120,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"`\n" +
 	"\vReincarnate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12/\n" +
-	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\"F\n" +
+	"\x13suspend_credentials\x18\x02 \x01(\bR\x12suspendCredentials\",\n" +
 	"\n" +
 	"Divergence\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\x04R\amembers\x12\x1e\n" +
-	"\n" +
-	"checkpoint\x18\x02 \x01(\x04R\n" +
-	"checkpoint\"#\n" +
+	"\amembers\x18\x01 \x03(\x04R\amembersJ\x04\b\x02\x10\x03\"#\n" +
 	"\vRecordLives\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\"A\n" +
 	"\rTableRevision\x12\x14\n" +

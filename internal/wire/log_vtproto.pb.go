@@ -1456,11 +1456,6 @@ func (m *Divergence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Checkpoint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.Members) > 0 {
 		var pksize2 int
 		for _, num := range m.Members {
@@ -2292,9 +2287,6 @@ func (m *Divergence) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.Checkpoint != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4789,25 +4781,6 @@ func (m *Divergence) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
-			}
-			m.Checkpoint = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Checkpoint |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex

@@ -255,7 +255,9 @@ type Snapshot struct {
 	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The timeline of the last override entry that it includes.
-	Era           uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	// It goes back to another member's memory, and had not been proved when it was saved.
+	Copied        bool `protobuf:"varint,200,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Snapshot) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Snapshot) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // One seat's time from one recovery to the next. A higher generation supersedes a lower.
@@ -606,14 +615,16 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Resign
 	//	*ReplicaMessage_SeatRequest
 	//	*ReplicaMessage_SeatReply
-	//	*ReplicaMessage_Digest
+	//	*ReplicaMessage_Ballot
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
 	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
 	// The latest generation that the sender knows of each seat, by rising id.
-	Generations   []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
+	Generations []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
+	// With a ballot: the sender's term.
+	BallotTerm    uint64 `protobuf:"varint,201,opt,name=ballot_term,json=ballotTerm,proto3" json:"ballot_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,10 +761,10 @@ func (x *ReplicaMessage) GetSeatReply() *SeatReply {
 	return nil
 }
 
-func (x *ReplicaMessage) GetDigest() *LinkDigest {
+func (x *ReplicaMessage) GetBallot() *Ballot {
 	if x != nil {
-		if x, ok := x.Body.(*ReplicaMessage_Digest); ok {
-			return x.Digest
+		if x, ok := x.Body.(*ReplicaMessage_Ballot); ok {
+			return x.Ballot
 		}
 	}
 	return nil
@@ -778,6 +789,13 @@ func (x *ReplicaMessage) GetGenerations() []*Generation {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *ReplicaMessage) GetBallotTerm() uint64 {
+	if x != nil {
+		return x.BallotTerm
+	}
+	return 0
 }
 
 type isReplicaMessage_Body interface {
@@ -820,8 +838,8 @@ type ReplicaMessage_SeatReply struct {
 	SeatReply *SeatReply `protobuf:"bytes,141,opt,name=seat_reply,json=seatReply,proto3,oneof"`
 }
 
-type ReplicaMessage_Digest struct {
-	Digest *LinkDigest `protobuf:"bytes,200,opt,name=digest,proto3,oneof"`
+type ReplicaMessage_Ballot struct {
+	Ballot *Ballot `protobuf:"bytes,200,opt,name=ballot,proto3,oneof"`
 }
 
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
@@ -842,7 +860,87 @@ func (*ReplicaMessage_SeatRequest) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_SeatReply) isReplicaMessage_Body() {}
 
-func (*ReplicaMessage_Digest) isReplicaMessage_Body() {}
+func (*ReplicaMessage_Ballot) isReplicaMessage_Body() {}
+
+// The digest of a replica's state after one entry. Package shard compares them.
+type Ballot struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Index  uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Digest uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If the entry names a link: its count.
+	Link uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	// The state was copied from another member, or found wrong, and has not been proved since.
+	Voteless bool `protobuf:"varint,4,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	// It is the leader's answer, and has the right digest.
+	Verdict       bool `protobuf:"varint,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ballot) Reset() {
+	*x = Ballot{}
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ballot) ProtoMessage() {}
+
+func (x *Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
+func (*Ballot) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Ballot) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Ballot) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Ballot) GetLink() uint64 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *Ballot) GetVoteless() bool {
+	if x != nil {
+		return x.Voteless
+	}
+	return false
+}
+
+func (x *Ballot) GetVerdict() bool {
+	if x != nil {
+		return x.Verdict
+	}
+	return false
+}
 
 // The fields of a raftpb.Message that travel, with an offer in place of a snapshot's data.
 type RaftMessage struct {
@@ -865,7 +963,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +975,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +988,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -983,7 +1081,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1093,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1106,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOffer) GetTicket() uint64 {
@@ -1036,7 +1134,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1146,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1159,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hello) GetRound() uint64 {
@@ -1094,7 +1192,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1204,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1217,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -1197,7 +1295,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1307,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1320,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -1254,7 +1352,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1364,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1377,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetched) GetId() uint64 {
@@ -1327,7 +1425,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1437,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1450,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetIndex() uint64 {
@@ -1372,7 +1470,7 @@ type Resign struct {
 
 func (x *Resign) Reset() {
 	*x = Resign{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1482,7 @@ func (x *Resign) String() string {
 func (*Resign) ProtoMessage() {}
 
 func (x *Resign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1495,7 @@ func (x *Resign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resign.ProtoReflect.Descriptor instead.
 func (*Resign) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resign) GetTerm() uint64 {
@@ -1427,7 +1525,7 @@ type SeatRequest struct {
 
 func (x *SeatRequest) Reset() {
 	*x = SeatRequest{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1537,7 @@ func (x *SeatRequest) String() string {
 func (*SeatRequest) ProtoMessage() {}
 
 func (x *SeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1550,7 @@ func (x *SeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
 func (*SeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeatRequest) GetEpoch() uint64 {
@@ -1516,7 +1614,7 @@ type SeatReply struct {
 
 func (x *SeatReply) Reset() {
 	*x = SeatReply{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1626,7 @@ func (x *SeatReply) String() string {
 func (*SeatReply) ProtoMessage() {}
 
 func (x *SeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1639,7 @@ func (x *SeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatReply.ProtoReflect.Descriptor instead.
 func (*SeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SeatReply) GetTenure() Tenure {
@@ -1597,20 +1695,21 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\ttamp.wire\x1a\x19internal/wire/chain.proto\"H\n" +
+	"\x1binternal/wire/replica.proto\x12\ttamp.wire\"H\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"p\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x89\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x10\n" +
-	"\x03era\x18\x05 \x01(\x04R\x03era\"\x84\x01\n" +
+	"\x03era\x18\x05 \x01(\x04R\x03era\x12\x17\n" +
+	"\x06copied\x18\xc8\x01 \x01(\bR\x06copied\"\x84\x01\n" +
 	"\n" +
 	"Generation\x12\x1e\n" +
 	"\n" +
@@ -1636,7 +1735,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xbe\x05\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xdc\x05\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1649,13 +1748,21 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06resign\x18\t \x01(\v2\x11.tamp.wire.ResignH\x00R\x06resign\x12<\n" +
 	"\fseat_request\x18\x8c\x01 \x01(\v2\x16.tamp.wire.SeatRequestH\x00R\vseatRequest\x126\n" +
 	"\n" +
-	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x120\n" +
-	"\x06digest\x18\xc8\x01 \x01(\v2\x15.tamp.wire.LinkDigestH\x00R\x06digest\x12\x1c\n" +
+	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12,\n" +
+	"\x06ballot\x18\xc8\x01 \x01(\v2\x11.tamp.wire.BallotH\x00R\x06ballot\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplaying\x12\x1a\n" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
-	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerationsB\x06\n" +
-	"\x04body\"\xe1\x02\n" +
+	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12 \n" +
+	"\vballot_term\x18\xc9\x01 \x01(\x04R\n" +
+	"ballotTermB\x06\n" +
+	"\x04body\"\x80\x01\n" +
+	"\x06Ballot\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\x04R\x04link\x12\x1a\n" +
+	"\bvoteless\x18\x04 \x01(\bR\bvoteless\x12\x18\n" +
+	"\averdict\x18\x05 \x01(\bR\averdict\"\xe1\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1739,7 +1846,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(Tenure)(0),            // 0: tamp.wire.Tenure
 	(Origin)(0),            // 1: tamp.wire.Origin
@@ -1750,17 +1857,17 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*DiskState)(nil),      // 6: tamp.wire.DiskState
 	(*SyncMarker)(nil),     // 7: tamp.wire.SyncMarker
 	(*ReplicaMessage)(nil), // 8: tamp.wire.ReplicaMessage
-	(*RaftMessage)(nil),    // 9: tamp.wire.RaftMessage
-	(*SnapshotOffer)(nil),  // 10: tamp.wire.SnapshotOffer
-	(*Hello)(nil),          // 11: tamp.wire.Hello
-	(*Standing)(nil),       // 12: tamp.wire.Standing
-	(*Fetch)(nil),          // 13: tamp.wire.Fetch
-	(*Fetched)(nil),        // 14: tamp.wire.Fetched
-	(*Hold)(nil),           // 15: tamp.wire.Hold
-	(*Resign)(nil),         // 16: tamp.wire.Resign
-	(*SeatRequest)(nil),    // 17: tamp.wire.SeatRequest
-	(*SeatReply)(nil),      // 18: tamp.wire.SeatReply
-	(*LinkDigest)(nil),     // 19: tamp.wire.LinkDigest
+	(*Ballot)(nil),         // 9: tamp.wire.Ballot
+	(*RaftMessage)(nil),    // 10: tamp.wire.RaftMessage
+	(*SnapshotOffer)(nil),  // 11: tamp.wire.SnapshotOffer
+	(*Hello)(nil),          // 12: tamp.wire.Hello
+	(*Standing)(nil),       // 13: tamp.wire.Standing
+	(*Fetch)(nil),          // 14: tamp.wire.Fetch
+	(*Fetched)(nil),        // 15: tamp.wire.Fetched
+	(*Hold)(nil),           // 16: tamp.wire.Hold
+	(*Resign)(nil),         // 17: tamp.wire.Resign
+	(*SeatRequest)(nil),    // 18: tamp.wire.SeatRequest
+	(*SeatReply)(nil),      // 19: tamp.wire.SeatReply
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
@@ -1771,20 +1878,20 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	0,  // 5: tamp.wire.DiskState.tenure:type_name -> tamp.wire.Tenure
 	5,  // 6: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
 	5,  // 7: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
-	9,  // 8: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	11, // 9: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	12, // 10: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	13, // 11: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	14, // 12: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	15, // 13: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	16, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
-	17, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
-	18, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	19, // 17: tamp.wire.ReplicaMessage.digest:type_name -> tamp.wire.LinkDigest
+	10, // 8: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
+	12, // 9: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	13, // 10: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	14, // 11: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	15, // 12: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	16, // 13: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	17, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	18, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
+	19, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
+	9,  // 17: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
 	5,  // 18: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
 	2,  // 19: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
 	3,  // 20: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	10, // 21: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	11, // 21: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
 	3,  // 22: tamp.wire.Standing.last:type_name -> tamp.wire.Position
 	1,  // 23: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
 	5,  // 24: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
@@ -1792,13 +1899,13 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	5,  // 26: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
 	3,  // 27: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
 	2,  // 28: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	10, // 29: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	11, // 29: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
 	5,  // 30: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
 	5,  // 31: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
 	0,  // 32: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	12, // 33: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	13, // 33: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
 	3,  // 34: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	17, // 35: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	18, // 35: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -1811,7 +1918,6 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
-	file_internal_wire_chain_proto_init()
 	file_internal_wire_replica_proto_msgTypes[6].OneofWrappers = []any{
 		(*ReplicaMessage_Raft)(nil),
 		(*ReplicaMessage_Hello)(nil),
@@ -1822,7 +1928,7 @@ func file_internal_wire_replica_proto_init() {
 		(*ReplicaMessage_Resign)(nil),
 		(*ReplicaMessage_SeatRequest)(nil),
 		(*ReplicaMessage_SeatReply)(nil),
-		(*ReplicaMessage_Digest)(nil),
+		(*ReplicaMessage_Ballot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1830,7 +1936,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

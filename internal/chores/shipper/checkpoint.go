@@ -30,7 +30,7 @@ func (s *Shipper) checkpointIsDue(t *turn) bool {
 	}
 	from := t.path.Checkpoint
 	age := time.Duration(t.clock.nowMs(s.env)-t.checkpointMs) * time.Millisecond
-	return age.Abs() >= s.cfg.CheckpointEvery || len(t.path.Links()) >= s.cfg.CheckpointLinks ||
+	return s.rotten.Load() || age.Abs() >= s.cfg.CheckpointEvery || len(t.path.Links()) >= s.cfg.CheckpointLinks ||
 		t.path.LogBytes() >= max(2*from.Bytes(), leastLogBytes) || t.mine.Turn() >= from.Name().Turn()+checkpointTurns
 }
 

@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -114,7 +115,8 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	var first chain.Checkpoint
 	if s.turn.Load().needsCheckpoint {
 		if !isAgreed(v, d.count) {
-			return waiting{"a checkpoint waits for most replicas to have the same state", poll}
+			// The chain is not to be trusted, or does not reach here.
+			return cmp.Or[error](s.tell(ctx, v.GetTenure(), outbox.Referee{Link: d.count}), waiting{"a checkpoint waits for most replicas to have the same state", poll})
 		}
 		var err error
 		if first, err = at.PutCheckpoint(ctx, d.link, d.state); err != nil {
@@ -125,6 +127,7 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	}
 	s.update(func(t *turn) {
 		t.mine, t.count, t.head, t.path = d.name, d.count, d.link, t.path.Then(d.link)
+		t.first = cmp.Or(t.first, d.count)
 		if d.state != nil {
 			t.checkpointMs = d.header.GetTimeMs()
 		}
@@ -132,7 +135,9 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 			t.path, t.needsCheckpoint = t.path.From(first), false
 		}
 	})
-	s.draft, s.broken = nil, false
+	if s.draft = nil; d.state != nil {
+		s.rotten.Store(false)
+	}
 	s.ballast.fit(v, d.link.Bytes)
 	return s.settle(ctx, v, at)
 }

@@ -47,7 +47,9 @@ func (s *Shipper) ownLook(ctx context.Context, at site) error {
 	}
 	s.noteFaults(listing)
 	if endsTurn(err) {
-		s.broken = s.broken || errors.Is(err, chain.ErrBroken)
+		if errors.Is(err, chain.ErrBroken) {
+			s.rotten.Store(true)
+		}
 		s.endTurn()
 	}
 	return err
@@ -78,7 +80,7 @@ func (s *Shipper) Look(ctx context.Context, decided chainstate.State) error {
 		return err
 	}
 	t := s.turn.Load()
-	if t == nil || t.settled < max(1, decided.GetSettled()) || t.tenure != decided.GetTenure() || t.tenure != v.GetTenure() || !v.MayDelete() {
+	if t == nil || t.settled < max(1, decided.GetSettled()) || t.tenure != decided.GetTenure() || t.tenure != v.GetTenure() || !v.MayDelete() || !isAgreed(v, t.first) {
 		return ErrNoTurn
 	}
 	at, err := s.site(v)

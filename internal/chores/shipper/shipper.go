@@ -49,13 +49,15 @@ type Config struct {
 	// FilesAreThere fails unless the store has every file that the shard needs. It is asked before a turn in a store that is new
 	// to the shard, or has lost links.
 	FilesAreThere func(context.Context) error
+	// Replaying is shared by a node's shards, so that one at a time holds a second catalog in memory.
+	Replaying *atomic.Bool
 	// MayClaim, if it is set, is asked before each claim.
 	MayClaim func(context.Context) error
 }
 
 // DefaultConfig returns the durations of a real node.
 func DefaultConfig() Config {
-	return Config{IdleLook: 30 * time.Second, Watch: 2 * beat, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800}
+	return Config{IdleLook: 30 * time.Second, Watch: 2 * beat, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
 }
 
 // A Shard is a replica whose log can be shipped.
@@ -88,6 +90,8 @@ type Shipper struct {
 	// Only the chore that ships stores a turn. Any other that doubts it asks that chore to look.
 	turn    atomic.Pointer[turn]
 	doubted atomic.Bool
+	// The chain has been seen to be incomplete or damaged, so the next link has a checkpoint.
+	rotten atomic.Bool
 	// That chore hands a state to the one that saves checkpoints, and gets the checkpoint back.
 	unsaved atomic.Pointer[frozenLink]
 	saved   atomic.Pointer[chain.Checkpoint]
@@ -100,9 +104,7 @@ type Shipper struct {
 	askedAt, warnedAt time.Time
 	failures          int
 	failedAt          time.Time
-	// The store has been seen to lack part of the chain, so the next turn starts with a checkpoint.
-	broken bool
-	faults []string
+	faults            []string
 }
 
 // New returns a replica's shipper. It calls open for every use of the store.
@@ -118,6 +120,7 @@ func (s *Shipper) Chores() []chores.Chore {
 	return []chores.Chore{
 		{Name: "shipping the log", Step: s.step, Idle: poll},
 		{Name: "saving a checkpoint", Step: s.saveCheckpoint, Idle: checkpointRest},
+		{Name: "replaying the chain to compare replicas", Step: (&referee{Shipper: s}).step, Idle: refereeRest},
 		{Name: "trimming the chain", Step: (&trimmer{Shipper: s}).step, Idle: trimRest},
 	}
 }
@@ -129,6 +132,7 @@ type view struct {
 	store            *tampv1.Store
 	term             uint64
 	changed, crowded bool
+	referee          outbox.Referee
 	// What status says.
 	trouble string
 	stuck   bool
@@ -137,7 +141,7 @@ type view struct {
 
 func (s *Shipper) view(ctx context.Context) (v view, err error) {
 	err = s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
-		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded(), o.Trouble, o.Stuck, o.Faults}
+		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded(), o.Referee, o.Trouble, o.Stuck, o.Faults}
 	})
 	return v, err
 }

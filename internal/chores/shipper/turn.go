@@ -30,6 +30,8 @@ type turn struct {
 	mine, named chain.Name
 	// The count of mine, or 0 for the claim, and that of the last link which a look has settled.
 	count, settled uint64
+	// The count of its first link. Until that is agreed, nothing vouches for this replica's own state.
+	first uint64
 	// The last link of the chain, and the way to it from a checkpoint.
 	head chain.Link
 	path chain.Path
@@ -95,7 +97,7 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	case s.mayLackFiles(v, head) && !checked:
 		return chain.ErrBroken
 	}
-	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, needsCheckpoint: checked || s.broken || damaged(head.Listing)}
+	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, needsCheckpoint: checked || s.rotten.Load() || damaged(head.Listing)}
 	if from := head.Path.Checkpoint.Name(); from != "" {
 		h, err := at.Header(ctx, from)
 		if _, isDamage := errors.AsType[*chain.Fault](err); err != nil && !isDamage {

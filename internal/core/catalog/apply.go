@@ -93,8 +93,7 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.entries++
-	c.hiddenWork, c.cut = 0, nil
-	c.checkpointBefore(timeMs)
+	c.hiddenWork, c.cut, c.compare = 0, nil, false
 	if timeMs/sweepSlabsEveryMs > c.timeMs/sweepSlabsEveryMs {
 		c.slabPool.BeginSweep()
 	}

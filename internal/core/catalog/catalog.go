@@ -99,6 +99,7 @@ type Catalog struct {
 	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
 	activity       uint64    // See Activity.
 	cut            *wire.Cut // The link that the last entry named, if any.
+	compare        bool      // The last entry asked for a digest.
 
 	adoptions  uint64 // See Adoptions.
 	entries    uint64 // Applied by this process.
@@ -174,10 +175,8 @@ func (c *Catalog) AgeMs() int64 { return c.ageMs }
 func (c *Catalog) HasDeadline() bool {
 	tokensExpire := c.OpenLeases() > 0 || c.blocks.unspent > 0
 	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
-	// Deleting resumes once a new checkpoint shows that replicas agree again.
-	deletingResumes := len(c.Diverged()) > 0
 	verdictsWait := len(c.verdicts.full) > restingVerdictPages
-	return tokensExpire || garbageWaits || verdictsWait || deletingResumes || c.spent.Len() > 0
+	return tokensExpire || garbageWaits || verdictsWait || c.spent.Len() > 0
 }
 
 // Incarnation returns the current incarnation.
@@ -218,7 +217,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
 	s.Chain = c.chainStatus()
-	s.Checkpoints, s.Diverged = c.digests.checkpoints, c.Diverged()
+	s.Diverged = c.Diverged()
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()

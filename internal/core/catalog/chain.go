@@ -48,6 +48,8 @@ func (c *Catalog) wantLink() uint64 {
 func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	before := c.chain
 	switch {
+	case step.GetCompare():
+		c.compare = true
 	case !c.HasStore():
 	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
 	case step.GetWant() && !c.chain.MayShip() && c.chain.Phase() != chainstate.Migrating:
@@ -67,7 +69,6 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 // linkNamed ends the entry that names a link.
 func (c *Catalog) linkNamed(cut *wire.Cut) {
 	c.tagsAtCut(cut)
-	c.digestLink()
 }
 
 func (c *Catalog) linkSettled(link *wire.Settled) {

@@ -53,7 +53,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if Blocked(c.Settings(), j.build) {
 		return c.endLate(l, "an operator has blocked the worker's build")
 	}
-	in, out := c.leaving(j.inputs), sumRuns(packed)
+	in, out := c.leaving(j.checkedInputs()), sumRuns(packed)
 	switch {
 	case out.runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.runs)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -66,19 +64,15 @@ func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
 	}
 }
 
-func TestKnownBugAJobThatWaitsIsGrantedAgainWithAFlippedBit(t *testing.T) {
+func TestAJobThatWaitsIsNotGrantedAgainWithAFlippedBit(t *testing.T) {
 	c, table := withOneTable()
 	at := Place{Position: 1}
 	table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
 	j := c.reserve(table, 1, at.Cell, []Position{1})
 	c.waiting[j.ID], j.inputs = j, strings.Replace(j.inputs, "file-1", "file-3", 1)
-	var wrong error
-	panicOf(func() {
-		if strings.Contains(c.grant(1, &wire.Grant{Table: uint64(table.table), Job: 1}).GetPackedInputs(), "file-3") {
-			wrong = errors.New("the worker is told to merge another file")
-		}
-	})
-	known.Bug(t, wrong)
+	if got := panicOf(func() { c.grant(1, &wire.Grant{Table: uint64(table.table), Job: 1}) }); got != intact.Complaint("a job's inputs") {
+		t.Errorf("the grant ended with %v", got)
+	}
 }
 
 // A name that flips may also send the search for another the wrong way.

@@ -7,38 +7,28 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Replicas apply the same entries, so they hold the same state, unless there is a bug or a fault in memory. A leader
-// whose state is wrong could delete live files. So each replica keeps a digest of its state, and takes a checkpoint
-// of it at the same points of the log, for others to compare.
+// whose state is wrong could delete live files. So each replica keeps a digest of its state, which package shard
+// compares with the others'.
 //
 // The digest is made of sums, of a hash of each run, garbage record, producer, lease and verdict. So it is kept up
 // as they come and go, and a replica that loads a snapshot works out the same one from scratch. It is never stored.
 //
-// It covers all that a snapshot has. What is small, or soon gone, is hashed at each checkpoint in the form in which it is
+// It covers all that a snapshot has. What is small, or soon gone, is hashed each time in the form in which it is
 // saved. Replicas of different releases compare it, so it may change only with the level.
 
-const (
-	// A checkpoint is taken before the first entry of each such period of shard time.
-	checkpointEveryMs = 5000
-	keptCheckpoints   = 4
-	// Each checkpoint also hashes so many tables again, in turn, or damage to one that is idle would never show.
-	revisitedTables = 256
-)
+// FreshDigest also hashes so many tables again, in turn, or damage to one that is idle would never show.
+const revisitedTables = 256
 
 type digests struct {
-	// The sum over the tables, each as of the last checkpoint. Those in changed have moved on since.
-	tables      uint64
-	changed     []*Table
-	revisited   TableID // The last. Replicas differ in this, since a sound table's hash stays the same.
-	leases      uint64
-	checkpoints []*tampv1.Checkpoint // Replaced, never changed.
-	activity    uint64               // The catalog's, at the last checkpoint.
-	buf         []byte
-	// Those at the ends of the latest links, oldest first. Replaced, never changed.
-	links []*wire.LinkDigest
+	// The sum over the tables, each as of the last digest. Those in changed have moved on since.
+	tables    uint64
+	changed   []*Table
+	revisited TableID // The last. Replicas differ in this, since a sound table's hash stays the same.
+	leases    uint64
+	buf       []byte
 }
 
 type savedMessage interface {
@@ -49,7 +39,7 @@ type savedMessage interface {
 
 func init() {
 	register[*wire.Command_Divergence]((*wire.Command).GetDivergence, command[*wire.Divergence]{
-		check: unchecked[*wire.Divergence], apply: (*Catalog).noteDivergence,
+		apply: (*Catalog).noteDivergence,
 	})
 }
 
@@ -155,38 +145,25 @@ func (c *Catalog) Digest() uint64 {
 	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), c.digestOfRest())
 }
 
-// checkpointBefore precedes an entry with this time.
-func (c *Catalog) checkpointBefore(timeMs int64) {
-	number := timeMs / checkpointEveryMs
-	if number <= c.timeMs/checkpointEveryMs {
-		return
-	}
+// FreshDigest is Digest for comparing replicas. It also looks again at some tables that have not changed.
+func (c *Catalog) FreshDigest() uint64 {
 	c.visitChanged()
 	c.revisit()
-	kept := c.digests.checkpoints[max(0, len(c.digests.checkpoints)+1-keptCheckpoints):]
-	c.digests.checkpoints = append(slices.Clip(kept), &tampv1.Checkpoint{Number: uint64(number), Digest: c.Digest()})
-	c.digests.activity = c.activity
+	return c.Digest()
 }
 
-// digestLink ends an entry that names a link.
-func (c *Catalog) digestLink() {
-	kept := c.digests.links[max(0, len(c.digests.links)+1-keptCheckpoints):]
-	c.digests.links = append(slices.Clip(kept), &wire.LinkDigest{Count: c.chain.GetNamed(), Digest: c.Digest()})
+// Compared reports whether every replica takes a digest after the last entry. If that named a link, it gives its count.
+func (c *Catalog) Compared() (link uint64, compared bool) {
+	if c.cut != nil {
+		return c.chain.GetNamed(), true
+	}
+	return 0, c.compare
 }
-
-// LinkDigests returns this replica's digests at the ends of the latest links, oldest first.
-func (c *Catalog) LinkDigests() []*wire.LinkDigest { return c.digests.links }
-
-// OwesCheckpoint reports whether a command has been applied since the last checkpoint. Shard time must then go on
-// to the next, or the replicas of a shard that has fallen quiet would never be compared.
-func (c *Catalog) OwesCheckpoint() bool { return c.digests.activity != c.activity }
 
 // Diverged returns the members whose replicas were last found to differ from the others.
 func (c *Catalog) Diverged() []uint64 { return c.divergence.GetMembers() }
 
 func (c *Catalog) noteDivergence(found *wire.Divergence) *wire.Outcome {
-	if found.GetCheckpoint() >= c.divergence.GetCheckpoint() {
-		c.divergence = found
-	}
+	c.divergence = found
 	return &wire.Outcome{}
 }

@@ -5,21 +5,12 @@ import (
 	"fmt"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func lastCheckpoint(c *Catalog) *tampv1.Checkpoint {
-	c.Apply(&wire.Entry{TimeMs: c.timeMs + checkpointEveryMs})
-	status := &tampv1.ShardStatus{}
-	c.Describe(status)
-	return status.Checkpoints[len(status.Checkpoints)-1]
-}
-
-func TestACheckpointShowsOneChangedByteOfAFilesName(t *testing.T) {
+func TestTheDigestShowsOneChangedByteOfAFilesName(t *testing.T) {
 	c := newBackedUp()
 	c.fill(3000, 100)
 	saved := snapshotOf(t, c.Catalog)
@@ -28,11 +19,11 @@ func TestACheckpointShowsOneChangedByteOfAFilesName(t *testing.T) {
 		t.Fatal(err)
 	}
 	sound := reloaded(t, c.Catalog)
-	want := lastCheckpoint(c.Catalog)
-	if got := lastCheckpoint(sound); !proto.Equal(got, want) {
+	want := c.FreshDigest()
+	if got := sound.FreshDigest(); got != want {
 		t.Errorf("a replica that loaded a snapshot has %v, not %v", got, want)
 	}
-	if got := lastCheckpoint(damaged); got.Number != want.Number || got.Digest == want.Digest {
+	if got := damaged.FreshDigest(); got == want {
 		t.Errorf("a damaged replica has %v, and a sound one %v", got, want)
 	}
 }
@@ -48,7 +39,7 @@ func TestTheDigestShowsADifferenceInALeasesDeadline(t *testing.T) {
 	}
 }
 
-func TestDamageToATableThatIsIdleShowsAtACheckpoint(t *testing.T) {
+func TestDamageToATableThatIsIdleShowsInAFreshDigest(t *testing.T) {
 	c := New(0, 1, nil)
 	for i := range 2 * revisitedTables {
 		applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
@@ -59,7 +50,7 @@ func TestDamageToATableThatIsIdleShowsAtACheckpoint(t *testing.T) {
 			c.Table(name).version ^= 1 << 10
 			var same bool
 			for range 3 {
-				same = proto.Equal(lastCheckpoint(c), lastCheckpoint(sound))
+				same = c.FreshDigest() == sound.FreshDigest()
 			}
 			if same == differs {
 				t.Errorf("with %s damaged: %v, the digests are the same: %v", name, differs, same)
@@ -76,11 +67,10 @@ func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
 		found    *wire.Divergence
 		deleting bool
 	}{
-		{&wire.Divergence{Checkpoint: 5, Members: []uint64{2}}, false},
-		{&wire.Divergence{Checkpoint: 4}, false},
-		{&wire.Divergence{Checkpoint: 6}, true},
+		{&wire.Divergence{Members: []uint64{2}}, false},
+		{&wire.Divergence{}, true},
 	} {
-		applyOne(c, &wire.Command{Op: &wire.Command_Divergence{Divergence: step.found}})
+		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: step.found}}}})
 		c = reloaded(t, c)
 		due, orphans := c.DueGarbage(1), c.Sweep([]TableID{rules.MaxShards}).Orphans([]string{"tamp/00000001/64/1-orphan"})
 		if (len(due) > 0) != step.deleting || (len(orphans) > 0) != step.deleting {

@@ -5,6 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -20,6 +23,7 @@ type Job struct {
 	Trouble *wire.Trouble
 
 	inputs            string // Packed runs.
+	inputsSum         uint64 // See checkedInputs.
 	spans             []Span // More than one only in an append-only table.
 	mayDropTombstones bool
 	attempts          uint32
@@ -43,6 +47,14 @@ type Job struct {
 func init() {
 	register[*wire.Command_Claim]((*wire.Command).GetClaim, command[*wire.Claim]{check: rules.CheckClaim, frequent: true})
 	register[*wire.Command_Grant]((*wire.Command).GetGrant, command[*wire.Grant]{work: (*Catalog).workOfGrant})
+}
+
+func (j *Job) setInputs(packed string) { j.inputs, j.inputsSum = packed, xxhash.Sum64String(packed) }
+
+// checkedInputs is for telling a worker what to merge, and for making garbage of it. A job may have waited in memory for days.
+func (j *Job) checkedInputs() string {
+	intact.Check("a job's inputs", xxhash.Sum64String(j.inputs), j.inputsSum)
+	return j.inputs
 }
 
 // Positions returns the positions of the job's inputs. They must not be changed.
@@ -181,7 +193,7 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 	j.positions, j.spans = append(j.ownPositions[:0], positions...), j.ownSpan[:0]
 	c.hold(t, j.positions)
 	for _, p := range parts {
-		j.inputs += runstore.Join(runs[p.first:p.end])
+		j.setInputs(j.inputs + runstore.Join(runs[p.first:p.end]))
 		for i := p.first; i < p.end; i++ {
 			j.bytes += runs[i].Bytes
 		}

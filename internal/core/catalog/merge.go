@@ -182,9 +182,10 @@ func inOrder(a, b *wire.Part) bool {
 // addPart makes the job of a part, or returns nil if the part is not sound.
 func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
 	j := &Job{
-		ID: id, Table: m.Table, merge: m, part: part, inputs: filesOfPart(part, drafts),
+		ID: id, Table: m.Table, merge: m, part: part,
 		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
 	}
+	j.setInputs(filesOfPart(part, drafts))
 	for run := range runstore.Each(j.inputs) {
 		j.positions, j.bytes = append(j.positions, run.Position), j.bytes+run.Bytes
 	}

@@ -15,7 +15,7 @@ type part interface {
 	save() savedMessage
 	// load fills an empty part from the bytes of such a message. The tables, jobs and leases are loaded by then.
 	load(c *Catalog, saved []byte) error
-	// digest is asked for at each checkpoint. It covers all that save does, and is 0 while the part is empty.
+	// digest is asked for whenever replicas are compared. It covers all that save does, and is 0 while the part is empty.
 	digest(d *digests) uint64
 	// check verifies the part's invariants from scratch.
 	check(c *Catalog) error

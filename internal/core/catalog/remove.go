@@ -209,7 +209,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	}
 	c.closeAttempt(j)
 	if replacesWhole {
-		j.inputs = whole.Record
+		j.setInputs(whole.Record)
 	}
 	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
 	markHidingDeleted(j.inputs, files, false)

@@ -38,12 +38,21 @@ type Outbox struct {
 	named, activity uint64
 	// The state at the last cut, if that asked for it and this replica led.
 	frozen io.WriterTo
+	// Referee is the shipper's latest word on a link whose digest the replicas could not agree.
+	Referee Referee
 	// Term is the last in which this replica led.
 	Term uint64
 	// For status: why the shipper's last step failed, whether that has lasted, and some objects that it passes over.
 	Trouble string
 	Stuck   bool
 	Faults  []string
+}
+
+// A Referee has the digest that replaying the chain gives at the link with some count, or says that there is nothing to replay.
+type Referee struct {
+	Link     uint64
+	Replayed bool
+	Digest   uint64
 }
 
 // A stretch is the entries after one cut, through the next.

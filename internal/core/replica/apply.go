@@ -36,6 +36,8 @@ type applier struct {
 	// restoring says that the machine has yet to be given state, which is as of index.
 	restoring bool
 	state     any
+	// See Replica.Copied.
+	copied bool
 }
 
 // Propose adds an entry to the log. It refuses unless the machine leads, and while leadership is

@@ -92,7 +92,7 @@ func (r *Replica) SnapshotFetched(_ time.Duration, file uint64, snapshot *wire.S
 			r.abandonCopy()
 		}
 	default:
-		snapshot.File = file
+		snapshot.File, snapshot.Copied = file, true
 		f.snapshot, f.state, f.least = snapshot, state, snapshot.GetIndex()
 		if r.copying != nil {
 			r.copying.StartFrom(recovery.PositionOf(snapshot))

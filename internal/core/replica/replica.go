@@ -51,6 +51,8 @@ type Replica struct {
 	// What Flush hands to Env.
 	outbox []envelope
 	chores []func()
+	// ballots wait for TakeBallots.
+	ballots []Ballot
 }
 
 // peer is what a replica knows of another seat, or of a member outside the group.
@@ -83,8 +85,6 @@ type peer struct {
 	// Only on a leader: the last commit index that Raft had for the peer, and the notice of it, if that is held back.
 	toldCommit uint64
 	notice     *pb.Message
-	// digest is the last that the peer sent.
-	digest *wire.LinkDigest
 }
 
 type envelope struct {
@@ -123,7 +123,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.log.commit = max(r.log.commit, state.GetCommit())
 	r.log.handed = r.log.last().Index
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
-	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetEra()}
+	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetEra(), copied: r.log.snapshot.GetCopied()}
 	r.reads.batch = r.random.Uint64()
 	if r.log.snapshot != nil {
 		m.Restore(boot.Snapshot)
@@ -201,8 +201,8 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 		r.hold(p, body.Hold.GetIndex())
 	case *wire.ReplicaMessage_Resign:
 		r.receiveResign(p, body.Resign)
-	case *wire.ReplicaMessage_Digest:
-		p.digest = body.Digest
+	case *wire.ReplicaMessage_Ballot:
+		r.receiveBallot(p, m)
 	}
 }
 

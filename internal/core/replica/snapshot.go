@@ -68,7 +68,7 @@ func (r *Replica) SaveSnapshotSoon() { r.snapshots.requested = r.snapshots.savin
 // freeze returns the machine's state and its place in the log. The state is nil until the machine is ready.
 func (r *Replica) freeze() (*wire.Snapshot, io.WriterTo) {
 	at := r.log.at(r.applier.index)
-	return &wire.Snapshot{Index: at.Index, Term: at.Term, Era: r.applier.timeline}, r.machine.Freeze()
+	return &wire.Snapshot{Index: at.Index, Term: at.Term, Era: r.applier.timeline, Copied: r.applier.copied}, r.machine.Freeze()
 }
 
 // SnapshotSaved ends a SaveSnapshot, with the file's size.
@@ -102,6 +102,7 @@ func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 	r.log.reset(s)
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
+	a.copied = s.GetCopied()
 }
 
 // truncate frees the entries that the snapshot covers and no live member needs. A few more stay,

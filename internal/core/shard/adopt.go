@@ -10,9 +10,9 @@ func (s *Shard) followAdoption(before uint64) {
 		return
 	}
 	s.outbox.Reset(s.catalog)
-	s.agreement, s.dispatcher = agreement{}, dispatch.New(s.catalog)
+	s.agreement, s.dispatcher = agreement{appliedAt: s.now}, dispatch.New(s.catalog)
 	if l := s.leader; l != nil {
-		l.clock, l.decisions = newLeaseClock(s.now, s.catalog.TimeMs()), nil
+		l.clock, l.decisions, l.jury = newLeaseClock(s.now, s.catalog.TimeMs()), nil, jury{}
 		s.dispatcher.SetTime(s.now)
 		s.dispatcher.Lead()
 	}

@@ -48,6 +48,7 @@ type leader struct {
 	unproposed *proposal       // Cut, but refused by the log so far.
 	proposed   []*proposal
 	withheld   []withheld
+	jury       jury
 }
 
 type requestID struct{ door, id uint64 }
@@ -195,7 +196,7 @@ func (l *leader) cut() *proposal {
 	if fresh {
 		requests = l.gather()
 	}
-	needsTime := l.catalog.HasDeadline() || l.cfg.Genesis.GetReplicas() > 1 && l.catalog.OwesCheckpoint()
+	needsTime := l.catalog.HasDeadline()
 	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 )
 
-// A replica whose state was found to differ from a majority's is wrong, by a bug or by faulty memory. It goes on
+// A replica whose state was found to differ from a majority's, or from the chain's, is wrong, by a bug or by faulty memory. It goes on
 // storing the log and voting, which do not rest on its state. But until it agrees again it serves no read, nobody
 // copies its state, and while it leads it takes no command and tries to hand over.
 
@@ -17,7 +17,7 @@ var errOutvoted = fmt.Errorf(`this node's replica differs from the others, see "
 
 func (s *Shard) outvoted() bool {
 	named := s.catalog.Diverged()
-	return slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
+	return s.agreement.damaged || slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
 }
 
 // With no leader for so long, the other disks may be lost, and an override has no better state to go on from.
@@ -35,11 +35,15 @@ func (s *Shard) handOverIfOutvoted() {
 	if !s.outvoted() || s.replica.Status().Leader != 0 {
 		s.othersServedAt = s.now
 	}
-	if s.leader == nil || !s.outvoted() {
+	// It first logs who is wrong, which tells it whom to hand over to.
+	if s.leader == nil || !s.outvoted() || !slices.Contains(s.catalog.Diverged(), s.cfg.Replica.ID) {
 		return
 	}
 	sound := slices.DeleteFunc(s.replica.KeepingUp(), func(member uint64) bool { return slices.Contains(s.catalog.Diverged(), member) })
-	if len(sound) > 0 {
+	// One that is not named may only be a copy which has yet to be compared.
+	if i := slices.IndexFunc(sound, s.leader.jury.wasRight); i >= 0 {
+		s.HandOver(sound[i])
+	} else if len(sound) > 0 && s.leader.jury.latest == nil {
 		s.HandOver(sound[0])
 	}
 }

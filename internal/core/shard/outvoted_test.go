@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -11,43 +12,49 @@ import (
 )
 
 func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
-	g := newTrio()
-	for _, m := range g {
-		m.outcomes = map[uint64]*wire.Outcome{}
-	}
-	named := g.run(5 * time.Second)
-	report := func(leader, checkpoint uint64, members ...uint64) uint64 {
-		g[leader-1].send(&wire.Command{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: members, Checkpoint: checkpoint}}})
-		return g.run(2 * time.Second)
-	}
+	g, damaged, follower := ledTrio()
+	named := damaged.cfg.Replica.ID
 	read := func(member uint64) error {
 		result, m := errors.New("the read did not end"), g[member-1]
 		m.Read(m.now, func(_ *catalog.Catalog, err error) { result = err })
 		g.run(time.Second)
 		return result
 	}
-	leader := report(named, 1, named)
+	damaged.damage()
+	leader := g.run(compareRestingEvery + 2*time.Second)
 	if err := read(named); leader == named || !errors.Is(err, errOutvoted) || read(leader) != nil {
 		t.Fatalf("member %d was named, and member %d leads; its read gives %v", named, leader, err)
 	}
-	// With no majority either way, nothing says which is wrong.
-	if report(leader, 2, named, leader) != leader || read(named) != nil || read(leader) != nil {
-		t.Error("two members that disagree do not both serve")
+	// A restart has mended it.
+	var saved bytes.Buffer
+	_, _ = follower.catalog.Freeze().WriteTo(&saved)
+	mended, err := Decode(&saved)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if report(leader, 3); read(named) != nil {
+	machine{damaged.Shard}.Restore(mended)
+	if g.run(3 * time.Second); read(named) != nil {
 		t.Error("a member that agrees again does not serve")
 	}
 }
 
-func TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan(t *testing.T) {
-	g := newTrio()
+func TestWithNoMajorityEitherWayAllServe(t *testing.T) {
+	g, leader, follower := ledTrio()
+	leader.damage()
+	follower.catalog.Apply(&wire.Entry{Commands: []*wire.Command{createTable("nor this")}})
+	leader.send(createTable("u"))
+	g.run(2*compareRestingEvery + 2*time.Second)
 	for _, m := range g {
-		m.outcomes = map[uint64]*wire.Outcome{}
+		if m.outvoted() || len(m.catalog.Diverged()) < 2 {
+			t.Errorf("member %d is outvoted: %t, and names %v", m.cfg.Replica.ID, m.outvoted(), m.catalog.Diverged())
+		}
 	}
-	leader := g[g.run(5*time.Second)-1]
-	named := g[leader.cfg.Replica.ID%3]
-	leader.send(&wire.Command{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{named.cfg.Replica.ID}, Checkpoint: 1}}})
-	g.run(2 * leaderlessBeforeDonating)
+}
+
+func TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan(t *testing.T) {
+	g, leader, named := ledTrio()
+	named.damage()
+	g.run(compareRestingEvery + 2*leaderlessBeforeDonating)
 	if named.RefuseToDonate() == nil || leader.RefuseToDonate() != nil {
 		t.Errorf("the named member says %v, and the leader %v", named.RefuseToDonate(), leader.RefuseToDonate())
 	}
@@ -65,7 +72,7 @@ func TestKnownBugAReplicaThatDiffersAndLeadsLetsNobodyCatchUp(t *testing.T) {
 	g := newTrio()
 	id := g.run(5 * time.Second)
 	s := g[id-1].Shard
-	s.catalog.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{id}, Checkpoint: 1}}}}})
+	s.catalog.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{id}}}}}})
 	s.now += time.Hour
 	s.handOverIfOutvoted()
 	known.Bug(t, s.RefuseToDonate())

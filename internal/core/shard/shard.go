@@ -133,7 +133,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
 	}
-	s.compareDigests()
+	s.compare()
 	s.handOverIfOutvoted()
 }
 
@@ -212,6 +212,7 @@ type machine struct{ *Shard }
 func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
 	defer m.followAdoption(m.catalog.Adoptions())
+	defer m.voteOnEntry()
 	if m.leader != nil {
 		m.leader.applyNext()
 		m.outbox.Applied(m.now, data, m.catalog, true)
@@ -244,6 +245,7 @@ func (m machine) Restore(decoded any) {
 	}
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)
+	m.agreement = agreement{appliedAt: m.now}
 }
 
 // Lead raises the level one entry early, since a leader plans on the live catalog. That is safe: its term's first

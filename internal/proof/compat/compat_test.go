@@ -219,7 +219,6 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	must(t, c.Check())
 	status := &tampv1.ShardStatus{}
 	c.Describe(status)
-	status.Checkpoints = nil // They are a replica's own, and never stored.
 	out := describeTables(c) + line("settings", c.Settings()) + line("credentials", c.Credentials()) +
 		line("backups", c.Backups()) + line("status", released(status)) + line("time", c.TimeMs(), c.Incarnation())
 	for table := range c.TablesAfter(0) {

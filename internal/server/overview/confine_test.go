@@ -34,7 +34,8 @@ func fill(m protoreflect.Message, text string) {
 func TestEveryTextOfAStatusIsWithheldOrKnownToNameNoTable(t *testing.T) {
 	// These are about members, the store or the caller. A diagnosis is of a table that the caller may name.
 	shown := strings.Fields(`.genesis .settings .caller .build .unfit .warnings .resources .balancer .placement .addresses .zone
-		.shards[0].recovery .moving[0].recovery .detail.diagnosis`)
+		.shards[0].recovery .moving[0].recovery .shards[0].chain.settled_link .moving[0].chain.settled_link .shards[0].chain.rival .moving[0].chain.rival
+		.detail.diagnosis`)
 	node := &tampv1.NodeStatus{}
 	fill(node.ProtoReflect(), "theirs")
 	Confine(node, "ours/")

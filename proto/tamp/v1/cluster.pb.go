@@ -751,8 +751,6 @@ type ShardStatus struct {
 	GarbageOverdueMs uint64 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
 	// Tables whose retention waits for an operator, because the clock is far ahead of their cutoffs. Only the leader knows.
 	StalledRetentions uint64 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
-	// Digests of this replica's state at the last few points of the log where every replica takes one, oldest first.
-	Checkpoints []*Checkpoint `protobuf:"bytes,60,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
 	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	// The level in force, which says what the shard may log and store. 0 while the replica loads.
@@ -1179,13 +1177,6 @@ func (x *ShardStatus) GetStalledRetentions() uint64 {
 	return 0
 }
 
-func (x *ShardStatus) GetCheckpoints() []*Checkpoint {
-	if x != nil {
-		return x.Checkpoints
-	}
-	return nil
-}
-
 func (x *ShardStatus) GetDiverged() []uint64 {
 	if x != nil {
 		return x.Diverged
@@ -1274,59 +1265,6 @@ func (x *ReadyWork) GetBytes() uint64 {
 	return 0
 }
 
-// Two replicas of one shard and incarnation that have the same number must have the same digest.
-type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Checkpoint) Reset() {
-	*x = Checkpoint{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Checkpoint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Checkpoint) ProtoMessage() {}
-
-func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
-func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Checkpoint) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Checkpoint) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
 // The answering node's view. It needs no quorum.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1399,7 +1337,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1349,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1362,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1693,7 +1631,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1643,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1656,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resource) GetName() string {
@@ -1766,7 +1704,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1716,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1729,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1859,7 +1797,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1809,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1822,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -1935,7 +1873,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +1885,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +1898,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -2008,7 +1946,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +1958,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +1971,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Worker) GetName() string {
@@ -2119,7 +2057,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2069,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2082,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -2172,7 +2110,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2122,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2135,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2261,7 +2199,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2211,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2224,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2454,7 +2392,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2404,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2417,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2575,7 +2513,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x12)\n" +
 	"\x10accept_data_loss\x18\xf0\x01 \x01(\bR\x0eacceptDataLoss\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"\xcc\x10\n" +
+	"\x05level\x18e \x01(\rR\x05level\"\x9b\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2639,21 +2577,16 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
-	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x125\n" +
-	"\vcheckpoints\x18< \x03(\v2\x13.tamp.v1.CheckpointR\vcheckpoints\x12\x1a\n" +
+	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12\x1a\n" +
 	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
 	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
 	"\n" +
-	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpochJ\x04\bd\x10e\"M\n" +
+	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpochJ\x04\bd\x10eJ\x04\b<\x10=\"M\n" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"<\n" +
-	"\n" +
-	"Checkpoint\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xb2\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xb2\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
@@ -2809,7 +2742,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
@@ -2820,71 +2753,69 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Genesis)(nil),        // 6: tamp.v1.Genesis
 	(*ShardStatus)(nil),    // 7: tamp.v1.ShardStatus
 	(*ReadyWork)(nil),      // 8: tamp.v1.ReadyWork
-	(*Checkpoint)(nil),     // 9: tamp.v1.Checkpoint
-	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 11: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
-	(*Backlog)(nil),        // 13: tamp.v1.Backlog
-	(*Histogram)(nil),      // 14: tamp.v1.Histogram
-	(*Worker)(nil),         // 15: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 16: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 17: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 18: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
-	(*Member)(nil),         // 20: tamp.v1.Member
-	(*ChainStatus)(nil),    // 21: tamp.v1.ChainStatus
-	(*Credential)(nil),     // 22: tamp.v1.Credential
-	(*History)(nil),        // 23: tamp.v1.History
-	(*BalancerStatus)(nil), // 24: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 25: tamp.v1.Placement
-	(*Table)(nil),          // 26: tamp.v1.Table
+	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 10: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
+	(*Backlog)(nil),        // 12: tamp.v1.Backlog
+	(*Histogram)(nil),      // 13: tamp.v1.Histogram
+	(*Worker)(nil),         // 14: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 16: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
+	(*Member)(nil),         // 19: tamp.v1.Member
+	(*ChainStatus)(nil),    // 20: tamp.v1.ChainStatus
+	(*Credential)(nil),     // 21: tamp.v1.Credential
+	(*History)(nil),        // 22: tamp.v1.History
+	(*BalancerStatus)(nil), // 23: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 24: tamp.v1.Placement
+	(*Table)(nil),          // 25: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
 	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
-	20, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	19, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	0,  // 5: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	21, // 6: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	20, // 6: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
 	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	9,  // 8: tamp.v1.ShardStatus.checkpoints:type_name -> tamp.v1.Checkpoint
-	6,  // 9: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	22, // 10: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 11: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 12: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	23, // 13: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 14: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 15: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	24, // 16: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	25, // 17: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 18: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	15, // 19: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	26, // 20: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	14, // 21: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	14, // 22: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	14, // 23: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	16, // 24: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	13, // 25: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	26, // 26: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 27: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 28: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 29: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 30: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	25, // 31: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 32: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 33: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 34: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	26, // 35: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	23, // 36: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 37: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	24, // 38: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 39: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 8: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	21, // 9: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 10: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	7,  // 11: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	22, // 12: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	11, // 13: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	10, // 14: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	23, // 15: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	24, // 16: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 17: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	14, // 18: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	25, // 19: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	13, // 20: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	13, // 21: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	13, // 22: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	15, // 23: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	12, // 24: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	25, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	24, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	7,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	7,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	25, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	22, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	23, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	9,  // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2905,7 +2836,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type Options struct {
 	Members, Shards uint32
 	// Settings override a delete delay of 3 s, leases of an hour, and one backup a day.
 	Settings *tampv1.Settings
+	// SnapshotFloor is that of replica.Config. If it is low, a member that is replaced has to copy a state.
+	SnapshotFloor uint64
 	// Shipper may change the default config.
 	Shipper func(*shipper.Config)
 	Env     chores.Env
@@ -142,7 +144,7 @@ func (c *Cluster) boot(h *host) {
 	if s := boot.State.GetSnapshot(); s != nil {
 		boot.Snapshot = h.decode(s.GetFile())
 	}
-	cfg := shard.Config{Genesis: c.Genesis, Placement: placement.Initial(c.Genesis), Shard: h.id, Replica: replica.Config{ID: h.member, Seed: rand.Uint64()}}
+	cfg := shard.Config{Genesis: c.Genesis, Placement: placement.Initial(c.Genesis), Shard: h.id, Replica: replica.Config{ID: h.member, Seed: rand.Uint64(), SnapshotFloor: c.options.SnapshotFloor}}
 	h.shard, h.down = shard.New(c.now(), cfg, boot, h), false
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/quarrystone/tamp/internal/core/door"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,10 +23,4 @@ func (s *Service) Statuses(ctx context.Context) []*tampv1.NodeStatus {
 	}
 	asking.Wait()
 	return statuses
-}
-
-// LogDivergence logs the result of comparing a shard's replicas. No client can make this call.
-func (s *Service) LogDivergence(ctx context.Context, shard uint32, found *wire.Divergence) error {
-	_, err := s.perform(ctx, door.Call{Shard: shard, Command: &wire.Command{Op: &wire.Command_Divergence{Divergence: found}}})
-	return err
 }

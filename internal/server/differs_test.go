@@ -1,4 +1,4 @@
-package audit_test
+package server_test
 
 import (
 	"fmt"
