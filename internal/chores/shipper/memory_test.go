@@ -97,6 +97,8 @@ func TestACopyOfADamagedReplicaDoesNotOutvoteTheSoundOne(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		wantNamed(c)
+		// By now a backup holds the first ones.
+		files = c.Ingest(2)
 		c.Merge()
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, files...)
