@@ -783,6 +783,8 @@ type Collected struct {
 	Hold []uint64 `protobuf:"varint,3,rep,packed,name=hold,proto3" json:"hold,omitempty"`
 	// Records that were held and are now deleted.
 	Freed []uint64 `protobuf:"varint,4,rep,packed,name=freed,proto3" json:"freed,omitempty"`
+	// Records that were held, and now wait only for deleting to be resumed. Hold makes such a one held again.
+	Mended []uint64 `protobuf:"varint,200,rep,packed,name=mended,proto3" json:"mended,omitempty"`
 	// The report is ignored in any other: after a loss of history, the numbers may name other records.
 	Incarnation   uint32 `protobuf:"fixed32,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -843,6 +845,13 @@ func (x *Collected) GetHold() []uint64 {
 func (x *Collected) GetFreed() []uint64 {
 	if x != nil {
 		return x.Freed
+	}
+	return nil
+}
+
+func (x *Collected) GetMended() []uint64 {
+	if x != nil {
+		return x.Mended
 	}
 	return nil
 }
@@ -1111,12 +1120,13 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
 	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
-	"\x02opJ\x04\b\x02\x10\x03J\x04\bd\x10e\"\x87\x01\n" +
+	"\x02opJ\x04\b\x02\x10\x03J\x04\bd\x10e\"\xa0\x01\n" +
 	"\tCollected\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04hold\x18\x03 \x03(\x04R\x04hold\x12\x14\n" +
-	"\x05freed\x18\x04 \x03(\x04R\x05freed\x12 \n" +
+	"\x05freed\x18\x04 \x03(\x04R\x05freed\x12\x17\n" +
+	"\x06mended\x18\xc8\x01 \x03(\x04R\x06mended\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\"`\n" +
 	"\vReincarnate\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12/\n" +

@@ -979,9 +979,11 @@ func (x *Producer) GetRecent() []byte {
 }
 
 type HeldGarbage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only a pause of deleting keeps it now.
+	Mended        bool   `protobuf:"varint,200,opt,name=mended,proto3" json:"mended,omitempty"`
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *HeldGarbage) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeldGarbage.ProtoReflect.Descriptor instead.
 func (*HeldGarbage) Descriptor() ([]byte, []int) {
 	return file_internal_wire_snapshot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HeldGarbage) GetMended() bool {
+	if x != nil {
+		return x.Mended
+	}
+	return false
 }
 
 func (x *HeldGarbage) GetNumber() uint64 {
@@ -1128,8 +1137,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\fR\x05first\x12\x16\n" +
-	"\x06recent\x18\x04 \x01(\fR\x06recent\"=\n" +
-	"\vHeldGarbage\x12\x16\n" +
+	"\x06recent\x18\x04 \x01(\fR\x06recent\"V\n" +
+	"\vHeldGarbage\x12\x17\n" +
+	"\x06mended\x18\xc8\x01 \x01(\bR\x06mended\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06recordB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 

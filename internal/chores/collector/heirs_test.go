@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -51,5 +52,36 @@ func TestInputsFollowTheirRowsIntoAnOlderRun(t *testing.T) {
 		w.apply(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: w.info("t").GetId()}}})
 		time.Sleep(time.Minute)
 		w.wantObjects()
+	})
+}
+
+// An export pauses deleting for good.
+func TestFilesStopCountingAsHeldOnceTheCauseIsMendedThoughDeletingIsPaused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		inputs, output := w.ingest("t", 2), w.merge("t")
+		lose := func() { w.with(func() { delete(w.objects, output) }) }
+		lose()
+		time.Sleep(time.Minute)
+		w.pauseDeleting(true)
+		time.Sleep(time.Minute)
+		w.wantGarbage("t", 2, 2)
+		w.put(output)
+		time.Sleep(heldRest + time.Second)
+		w.wantGarbage("t", 2, 0)
+		w.wantObjects(append(inputs, output)...)
+		// They are checked again before they go.
+		lose()
+		w.pauseDeleting(false)
+		time.Sleep(time.Minute)
+		w.wantGarbage("t", 2, 2)
+		w.wantObjects(inputs...)
+		w.put(output)
+		time.Sleep(time.Minute)
+		w.wantGarbage("t", 0, 0)
+		w.look(func(c *catalog.Catalog) {
+			if err := c.Check(); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }

@@ -30,6 +30,8 @@ type removal struct {
 	table *catalog.Garbage
 	// Why its files must stay, if they must.
 	kept error
+	// Deleting is paused in its table.
+	paused bool
 }
 
 // DueRound takes about maxFiles files from the result of Catalog.DueGarbage. Every table gets a share,
@@ -97,9 +99,12 @@ func (r *Round) tables() []catalog.TableID {
 	return slices.Compact(tables)
 }
 
-// leaveOut gives up these tables' removals, of which nothing is then reported.
+// leaveOut gives up these tables' removals, of which nothing is then reported. A retry still reports whether they are sound.
 func (r *Round) leaveOut(tables map[catalog.TableID]bool) {
-	r.removals = slices.DeleteFunc(r.removals, func(rm removal) bool { return tables[rm.table.Table()] })
+	for i := range r.removals {
+		r.removals[i].paused = tables[r.removals[i].table.Table()]
+	}
+	r.removals = slices.DeleteFunc(r.removals, func(rm removal) bool { return rm.paused && !r.retry })
 }
 
 // Outputs returns the live files that must be in the store, with the bytes that were committed, before their inputs go.
@@ -150,7 +155,7 @@ func (r *Round) Deletable(unsound map[string]error) []string {
 				}
 			}
 		}
-		if rm.kept == nil {
+		if rm.kept == nil && !rm.paused {
 			paths = append(paths, rm.Paths...)
 		}
 	}
@@ -168,20 +173,23 @@ func (r *Round) Reports(undeleted map[string]error) []*wire.Collected {
 				rm.kept = err
 			}
 		}
-		if r.retry && rm.kept != nil {
+		if r.retry && rm.kept != nil && !rm.Mended {
 			continue
 		}
 		if len(reports) == 0 || catalog.TableID(reports[len(reports)-1].Table) != rm.table.Table() {
 			reports = append(reports, &wire.Collected{Table: uint64(rm.table.Table()), Incarnation: rm.table.Incarnation()})
 		}
 		report := reports[len(reports)-1]
-		if r.retry {
-			report.Freed = append(report.Freed, rm.Number)
-			continue
+		if !r.retry {
+			report.Through = rm.Number
 		}
-		report.Through = rm.Number
-		if rm.kept != nil {
+		switch {
+		case rm.kept != nil:
 			report.Hold = append(report.Hold, rm.Number)
+		case rm.paused:
+			report.Mended = append(report.Mended, rm.Number)
+		case r.retry:
+			report.Freed = append(report.Freed, rm.Number)
 		}
 	}
 	return reports

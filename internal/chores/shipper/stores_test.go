@@ -7,6 +7,10 @@ import (
 	"testing"
 	"time"
 
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 )
@@ -117,5 +121,23 @@ func TestATableWithAMissingFileLosesNoOrphan(t *testing.T) {
 		c.Ingest(1)
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, inputs...)
+	})
+}
+
+func TestInputsStayWhileOnlyABackupNeedsTheirRowsAndItsFileIsMissing(t *testing.T) {
+	inCluster(t, onebox.Options{Settings: &tampv1.Settings{DeleteDelayMs: 60_000}}, func(c onebox.Table) {
+		inputs, output := c.Ingest(2), c.Merge()
+		if _, err := backup.Create(c.T.Context(), chores.Machine{}, c, backup.Begin(c.Genesis.ClusterId, 1, time.Now())); err != nil {
+			c.T.Fatal(err)
+		}
+		c.Drop()
+		data := c.Store.Copy()[output]
+		c.Store.Edit(func(d onebox.Disk) { delete(d, output) })
+		time.Sleep(aWhile)
+		c.WantFiles(kept, inputs...)
+		c.Store.Edit(func(d onebox.Disk) { d[output] = data })
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+		c.WantFiles(kept, output)
 	})
 }

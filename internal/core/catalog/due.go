@@ -23,6 +23,7 @@ type Garbage struct {
 	outputs     []*tampv1.File
 	outputsFrom Origin
 	lineages    map[Cell]*lineage
+	tagged      *descent
 }
 
 // A Removal is the files that one change removed from a table.
@@ -35,13 +36,15 @@ type Removal struct {
 	Outputs []*tampv1.File
 	// Claimed, if it is set, says why the files must stay all the same.
 	Claimed error
+	// It was held, and its outputs have since been found sound while deleting was paused.
+	Mended bool
 
 	imported    []string
 	heirs       []*tampv1.File
 	overwritten bool
 }
 
-// Heirs returns the live files that may have the rows of outputs that were merged in turn. Paths may go only if these exist too.
+// Heirs returns the live or tagged files that may have the rows of outputs that have left the table. Paths may go only if these exist too.
 func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
 
 // Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
@@ -144,11 +147,11 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 	return overdue
 }
 
-// HeldGarbage returns the tables that have held garbage.
+// HeldGarbage returns the tables that have held garbage. One whose deleting is paused is among them until the causes are mended.
 func (c *Catalog) HeldGarbage() []*Garbage {
 	var held []*Garbage
 	for _, t := range c.holding.Values() {
-		if !t.deletingPaused && !c.deletingStopped() {
+		if (!t.deletingPaused || t.garbage.Totals().HeldFiles > 0) && !c.deletingStopped() {
 			held = append(held, c.garbageOf(t))
 		}
 	}
@@ -176,7 +179,12 @@ func (g *Garbage) Due(yield func(Removal) bool) {
 // Held yields the removals that were kept because their outputs were missing.
 func (g *Garbage) Held(yield func(Removal) bool) {
 	for number, r := range g.image.garbage.Held {
-		if !yield(g.removal(number, r)) {
+		mended := g.image.garbage.Mended(number)
+		if mended && g.image.deletingPaused {
+			continue
+		}
+		removal := g.removal(number, r)
+		if removal.Mended = mended; !yield(removal) {
 			return
 		}
 	}
@@ -200,6 +208,9 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 		g.image.runs.LiveFiles(r.By, func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
 	}
 	removal.Outputs, removal.heirs, removal.overwritten = g.outputs, g.heirsOf(r.By), r.By.In != nil
+	if len(removal.Outputs)+len(removal.heirs) == 0 {
+		removal.heirs = g.taggedHeirsOf(r.By)
+	}
 	return removal
 }
 

@@ -30,11 +30,15 @@ func (c *Catalog) KnowsLives(lives []uint64) bool {
 func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
 
 func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
-	cold := c.isColdStart(req.GetLives())
+	// Their names are random, so they serve as the source of chance.
+	cold, first, random := c.isColdStart(req.GetLives()), c.starts == nil, mix(req.GetLives()...)
 	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: slices.Clone(req.GetLives())}
 	if cold {
-		// Their names are random, so they serve as the source of chance.
-		c.beginEpoch(mix(req.GetLives()...))
+		c.beginEpoch(random)
+	} else if first && c.HasStore() {
+		// A disk that was copied just after init starts in the same way.
+		c.skipTokens(leastSkip + random%skipChoices)
+		c.chain = c.chain.BeginFirstEpoch(c.lastCounter+1, random)
 	}
 	return &wire.Outcome{}
 }

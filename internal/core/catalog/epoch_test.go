@@ -60,3 +60,17 @@ func TestANewIncarnationIsNoColdStart(t *testing.T) {
 		t.Error("an override counts as a cold start")
 	}
 }
+
+func TestTwoStartsOfADiskThatWasCopiedJustAfterInitShareNoName(t *testing.T) {
+	twins := []*Catalog{newBackedUp().Catalog, newBackedUp().Catalog}
+	var paths []string
+	for i, c := range twins {
+		recordLives(c, uint64(i+1))
+		paths = append(paths, abandonIngest(c))
+	}
+	for i, c := range twins {
+		if got := c.Sweep([]TableID{c.Table("t").ID()}).Orphans(paths); paths[0] == paths[1] || !slices.Equal(got, paths[i:i+1]) {
+			t.Errorf("of %v, twin %d sweeps %v", paths, i, got)
+		}
+	}
+}

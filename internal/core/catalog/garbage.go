@@ -112,7 +112,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		c.blockedGarbage.Delete(head)
 	}
 	before := t.garbage.Totals()
-	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed()}
+	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
 	t.garbage.Collect(req, func(r garbage.Record) { c.keepUnneeded(t, r) })
 	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
 	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)

@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -34,8 +36,7 @@ func (g *Garbage) heirsOf(by Successor) (heirs []*tampv1.File) {
 	add := func(run *descent) {
 		if run.latest > by.From.Counter {
 			g.unpack(run)
-			n, _ := slices.BinarySearchFunc(run.counters, by.From.Counter, func(have, want uint64) int { return cmp.Compare(want, have) })
-			heirs = append(heirs, run.files[:n]...)
+			heirs = append(heirs, run.files[:run.since(by.From.Counter+1)]...)
 		}
 	}
 	cell := g.lineageOf(by.At.Cell)
@@ -51,6 +52,28 @@ func (g *Garbage) heirsOf(by Successor) (heirs []*tampv1.File) {
 		}
 	}
 	return heirs
+}
+
+// taggedHeirsOf is for outputs whose rows have left the table. A backup may still need those, in the outputs or in any later file that it keeps.
+func (g *Garbage) taggedHeirsOf(by Successor) []*tampv1.File {
+	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || len(g.image.kept) == 0 {
+		return nil
+	}
+	if g.tagged == nil {
+		var records strings.Builder
+		for _, k := range g.image.kept {
+			_, packed := k.parse()
+			records.WriteString(packed)
+		}
+		g.tagged = &descent{record: records.String()}
+		g.unpack(g.tagged)
+	}
+	return g.tagged.files[:g.tagged.since(by.From.Counter)]
+}
+
+// since counts the files whose token is this one or a later one.
+func (d *descent) since(counter uint64) int {
+	return sort.Search(len(d.counters), func(i int) bool { return d.counters[i] < counter })
 }
 
 func (g *Garbage) lineageOf(cell Cell) *lineage {

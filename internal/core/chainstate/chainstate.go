@@ -145,6 +145,11 @@ func (s State) BeginEpoch(firstCounter, random uint64) State {
 	})
 }
 
+// BeginFirstEpoch is BeginEpoch for a new shard, which has no past to tag, and no twin to wait for.
+func (s State) BeginFirstEpoch(firstCounter, random uint64) State {
+	return s.with(func(c *wire.Chain) { c.Epoch, c.Tenure = &wire.Epoch{FirstCounter: firstCounter}, random })
+}
+
 // Forgive forgets who has lost, for a takeover.
 func (s State) Forgive() State {
 	return s.with(func(c *wire.Chain) { c.Rival, c.LostShards = nil, nil })

@@ -1,6 +1,7 @@
 package garbage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -30,7 +31,7 @@ type Log struct {
 	sum             uint64
 }
 
-// Totals count what a Log has. Files and Bytes include the held records.
+// Totals count what a Log has. Files and Bytes include the held records. HeldFiles leaves out the mended ones.
 type Totals struct{ Files, HeldFiles, Bytes uint64 }
 
 // Resume returns the start of a Log that a snapshot had, to which Append adds the rest.
@@ -48,8 +49,10 @@ func (l *Log) Totals() Totals { return l.totals }
 
 // Measure works the totals out from scratch.
 func (l *Log) Measure() (t Totals) {
-	for _, r := range l.Held {
-		t.HeldFiles += r.CountFiles()
+	for number, r := range l.Held {
+		if !l.Mended(number) {
+			t.HeldFiles += r.CountFiles()
+		}
 	}
 	for r := range l.All {
 		t.Files, t.Bytes = t.Files+r.CountFiles(), t.Bytes+r.Bytes
@@ -76,6 +79,12 @@ func (l *Log) SavedHeld() []*wire.HeldGarbage {
 
 // Holds reports whether any record is held.
 func (l *Log) Holds() bool { return len(l.held) > 0 }
+
+// Mended reports whether a held record's cause has gone.
+func (l *Log) Mended(number uint64) bool {
+	i, found := slices.BinarySearchFunc(l.held, number, func(h *wire.HeldGarbage, n uint64) int { return cmp.Compare(h.GetNumber(), n) })
+	return found && l.held[i].GetMended()
+}
 
 // Packed yields the numbers and the bytes of the records that are not held.
 func (l *Log) Packed(yield func(uint64, string) bool) { l.PackedAfter(0)(yield) }
@@ -165,6 +174,7 @@ func (l *Log) Append(packed []byte, files, bytes uint64) {
 // number, apart from those to hold. It shows deleted each record that leaves the log.
 func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 	hold, freed := slices.Sorted(slices.Values(report.GetHold())), slices.Sorted(slices.Values(report.GetFreed()))
+	mended := slices.Sorted(slices.Values(report.GetMended()))
 	remove := func(r Record) {
 		l.totals.Files -= r.CountFiles()
 		l.totals.Bytes -= r.Bytes
@@ -173,14 +183,26 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 	var held []*wire.HeldGarbage
 	var heldSums []uint32
 	for i, h := range l.held {
-		if _, gone := slices.BinarySearch(freed, h.GetNumber()); !gone {
-			held, heldSums = append(held, h), append(heldSums, l.heldSums[i])
-			continue
+		_, gone := slices.BinarySearch(freed, h.GetNumber())
+		_, flips := slices.BinarySearch(mended, h.GetNumber())
+		if h.GetMended() {
+			_, flips = slices.BinarySearch(hold, h.GetNumber())
 		}
-		l.checkHeld(i)
-		r := Parse(string(h.GetRecord()))
-		l.totals.HeldFiles -= r.CountFiles()
-		remove(r)
+		if gone || flips {
+			l.checkHeld(i)
+			r := Parse(string(h.GetRecord()))
+			if !h.GetMended() {
+				l.totals.HeldFiles -= r.CountFiles()
+			}
+			if gone {
+				remove(r)
+				continue
+			}
+			if h = (&wire.HeldGarbage{Number: h.GetNumber(), Record: h.GetRecord(), Mended: !h.GetMended()}); !h.GetMended() {
+				l.totals.HeldFiles += r.CountFiles()
+			}
+		}
+		held, heldSums = append(held, h), append(heldSums, l.heldSums[i])
 	}
 	l.trim(report.GetThrough(), func(number uint64, packed string) {
 		if _, stays := slices.BinarySearch(hold, number); !stays {
