@@ -178,7 +178,7 @@ type Backups struct {
 	// Only in shard 0: why the latest backup that ended failed, and who asked for it.
 	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	FailedRequest uint64 `protobuf:"fixed64,7,opt,name=failed_request,json=failedRequest,proto3" json:"failed_request,omitempty"`
-	// The highest id heard of. No backup at or below it is ever taken again.
+	// The highest id heard of. A late view of the register brings back no backup at or below it.
 	LastId uint64 `protobuf:"varint,8,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	// If not 0, the holds from this number on keep nothing yet. They come into force at the next cut.
 	WaitingFrom uint64 `protobuf:"varint,9,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
@@ -513,7 +513,7 @@ func (x *TagLink) GetNumber() uint64 {
 type BackupStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
-	// The backup's. For FOLLOW it is the register's last_id, and for the BEGIN of an epoch's, that of the shard which asks.
+	// The backup's. For FOLLOW it is the register's last_id.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// For START_SCHEDULE, FIRST_DATA and BEGIN.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
@@ -526,6 +526,8 @@ type BackupStep struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For FOLLOW: what names the register's backups, and their states.
 	Holds []*BackupHold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
+	// For FOLLOW: tag the running ones even at or below last_id. A rollback of the store may have taken the register back.
+	Again bool `protobuf:"varint,12,opt,name=again,proto3" json:"again,omitempty"`
 	// For COMPLETE.
 	Parts []*TagLink `protobuf:"bytes,9,rep,name=parts,proto3" json:"parts,omitempty"`
 	// For KEEP and UNKEEP.
@@ -620,6 +622,13 @@ func (x *BackupStep) GetHolds() []*BackupHold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *BackupStep) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 func (x *BackupStep) GetParts() []*TagLink {
@@ -814,7 +823,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf2\x04\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x88\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
@@ -824,7 +833,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\bR\x05epoch\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12+\n" +
-	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12(\n" +
+	"\x05holds\x18\a \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x14\n" +
+	"\x05again\x18\f \x01(\bR\x05again\x12(\n" +
 	"\x05parts\x18\t \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
 	"\x04uses\x18\n" +
 	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +

@@ -157,7 +157,7 @@ func (k *keeper) announceEpoch(ctx context.Context, v view) error {
 	}
 	k.askedAt = k.env.Now()
 	step := Begin(v.chain, k.env.Uint64()|1, now)
-	step.Epoch, step.Id = true, v.LastId
+	step.Epoch = true
 	_, err = Log(ctx, k, step)
 	return err
 }

@@ -41,8 +41,9 @@ type told struct {
 }
 
 type progress struct {
-	seenAt time.Time
-	parts  []*wire.TagLink
+	request uint64
+	seenAt  time.Time
+	parts   []*wire.TagLink
 }
 
 func (r *registrar) step(ctx context.Context, v view) error {
@@ -82,7 +83,9 @@ func (r *registrar) track(v view) []*wire.BackupHold {
 	running, before := catalog.BackupsIn(v.Backups, wire.BackupState_BACKUP_STATE_RUNNING), r.running
 	r.running = map[uint64]*progress{}
 	for _, h := range running {
-		r.running[h.Id] = cmp.Or(before[h.Id], &progress{seenAt: r.env.Now(), parts: make([]*wire.TagLink, len(r.told))})
+		if r.running[h.Id] = before[h.Id]; before[h.Id] == nil || before[h.Id].request != h.Request {
+			r.running[h.Id] = &progress{h.Request, r.env.Now(), make([]*wire.TagLink, len(r.told))}
+		}
 	}
 	return running
 }
@@ -122,10 +125,9 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	if !lacksPart && !r.behind(r.told[shard]) {
 		return nil
 	}
-	follow := commandOf(r.settled)
 	// The first shard follows nobody, so it is only asked for its parts.
 	if shard != r.id {
-		if _, err := r.Log(ctx, shard, follow); err != nil {
+		if _, err := r.Log(ctx, shard, commandOf(r.settled)); err != nil {
 			return err
 		}
 	}
@@ -135,9 +137,12 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	if err := chores.Settle(ctx, r, shard); err != nil {
 		return err
 	}
-	outcome, err := r.Log(ctx, shard, follow)
+	// A tag that this has to take is settled in the next round.
+	again := proto.CloneOf(r.settled)
+	again.Again = true
+	outcome, err := r.Log(ctx, shard, commandOf(again))
 	for _, tag := range outcome.GetTags() {
-		if p := r.running[tag.Id]; p != nil && tag.Settled {
+		if p := r.running[tag.Id]; p != nil && p.request == tag.Request && tag.Settled {
 			p.parts[shard] = tag.At
 		}
 	}

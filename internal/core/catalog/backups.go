@@ -50,7 +50,7 @@ func BackupsIn(b *wire.Backups, state wire.BackupState) []*wire.BackupHold {
 func FollowStep(b *wire.Backups) *wire.BackupStep {
 	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Id: b.GetLastId()}
 	for _, h := range Register(b) {
-		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, State: h.State, Epoch: h.Epoch})
+		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, Request: h.Request, State: h.State, Epoch: h.Epoch})
 	}
 	return step
 }
@@ -125,9 +125,9 @@ func names(step *wire.BackupStep, h *wire.BackupHold) bool {
 
 func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 	b := c.backups.Backups
-	// Shards that began their epochs together share one backup.
+	// Shards that began their epochs together share one backup. One that it misses asks again.
 	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool {
-		return h.Request == step.Request || step.Epoch && h.Epoch && h.Id > step.Id && h.State == wire.BackupState_BACKUP_STATE_RUNNING
+		return h.Request == step.Request || step.Epoch && h.Epoch && h.Id != 0 && h.State == wire.BackupState_BACKUP_STATE_RUNNING
 	})
 	switch {
 	case b.FailedRequest == step.Request:
@@ -138,10 +138,7 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 		return wire.Throttle(phaseRetryMs, "the store is being moved, and the new one would lack this backup")
 	case len(b.Holds) >= maxBackupHolds:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
-	case step.Epoch:
-		// The shard that asks may have followed a register that the store has since lost.
-		b.LastId = max(b.LastId, step.Id)
-	default:
+	case !step.Epoch:
 		b.AttemptMs = step.WallMs
 	}
 	b.LastId = max(b.LastId+1, uint64(step.WallMs))
@@ -225,7 +222,8 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 			return !found && h.Id != 0 && h.Id <= step.Id
 		})
 		for _, h := range step.Holds {
-			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && h.Id > b.LastId {
+			same := func(own *wire.BackupHold) bool { return own.Id == h.Id && own.Request == h.Request }
+			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && (h.Id > b.LastId || step.Again && !slices.ContainsFunc(b.Holds, same)) {
 				c.tagBackup(h)
 			}
 		}

@@ -91,7 +91,7 @@ func TestRestartsTakeNoBackupsPlaceAndTheirTagsExpireByTheOthers(t *testing.T) {
 	for id := uint64(2); id <= 4; id++ {
 		c.do(c.coldStart(id))
 		begin := stepOf(wire.BackupStep_KIND_BEGIN, id)
-		begin.GetBackup().Epoch, begin.GetBackup().Id = true, id-1
+		begin.GetBackup().Epoch = true
 		c.do(begin, c.cutNext(), stepOf(wire.BackupStep_KIND_COMPLETE, id))
 	}
 	for _, want := range [][]uint64{{1, 2, 3, 4, 5}, {5, 6}} {
@@ -171,5 +171,27 @@ func TestAReprieveHoldsAPastStatesFilesAsAListingWouldAndNoEarlierOnes(t *testin
 	want(past, true)
 	if refusal := c.do(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "other", Id: rules.MaxShards}}}).GetRefusal(); refusal == nil {
 		t.Error("a table was pinned under another's name")
+	}
+}
+
+func TestAShardTagsTheBackupsOfARegisterThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	lost, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
+	follow := func(of *backedUp, again bool) []*wire.BackupHold {
+		step := FollowStep(of.Backups())
+		step.Again = again
+		return follower.do(&wire.Command{Op: &wire.Command_Backup{Backup: step}}).GetTags()
+	}
+	lost.do(stepOf(wire.BackupStep_KIND_BEGIN, 1))
+	follow(lost, false)
+	lost.do(stepOf(wire.BackupStep_KIND_COMPLETE, 1))
+	follow(lost, false)
+
+	// Another backup has the same id, and must not be given the lost one's state.
+	register := newBackedUp()
+	register.do(stepOf(wire.BackupStep_KIND_BEGIN, 9))
+	follow(register, true)
+	if tags := follow(register, true); len(tags) != 1 || tags[0].Request != 9 || tags[0].Number != 2 {
+		t.Errorf("the shard's tags of running backups are %v", tags)
 	}
 }

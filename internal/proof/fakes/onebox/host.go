@@ -156,10 +156,5 @@ func (h *host) Log(ctx context.Context, shard uint32, commands ...*wire.Command)
 	return h.c.Log(ctx, shard, commands...)
 }
 
-func (h *host) Step(ctx context.Context, shard uint32, step *wire.BackupStep) (*wire.BackupHold, error) {
-	outcome, err := h.Log(ctx, shard, &wire.Command{Op: &wire.Command_Backup{Backup: step}})
-	return outcome.GetBackup(), err
-}
-
 // resendEvery is how often a call that has no outcome is sent again, as by a door.
 const resendEvery = 300 * time.Millisecond

@@ -41,6 +41,8 @@ type Options struct {
 	Env     chores.Env
 	// Stores are by endpoint. If it is nil, the cluster gets an empty store.
 	Stores map[string]*Store
+
+	restoredFrom string
 }
 
 // A Cluster is one history of a cluster.
@@ -81,6 +83,7 @@ func New(t *testing.T, o Options) *Cluster {
 	proto.Merge(settings, o.Settings)
 	im := Image{options: o, genesis: &tampv1.Genesis{
 		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: wire.ReleaseLevel, Settings: settings,
+		RestoredFrom: o.restoredFrom, AcceptDataLoss: o.restoredFrom != "",
 	}}
 	for id := range uint64(o.Members) {
 		im.genesis.Members = append(im.genesis.Members, &tampv1.Member{Id: id + 1, Name: fmt.Sprint("n", id+1)})

@@ -2,24 +2,35 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 var someID = ID{Cluster: 0xabc, Number: 1_767_366_245_678}
 
+func headerOf(id ID, shard, shards uint32) *wire.BackupHeader {
+	return &wire.BackupHeader{Cluster: id.Cluster, Number: id.Number, Shard: shard, Shards: shards}
+}
+
 func somePart(t testing.TB) []byte {
-	var b bytes.Buffer
-	if err := logstore.WriteFramed(&b, partMagic, part{headerOf(someID, 0, 2), catalog.New(0, 1, nil).Freeze()}); err != nil {
+	var content, b bytes.Buffer
+	_, headerErr := protodelim.MarshalTo(&content, headerOf(someID, 0, 2))
+	_, stateErr := catalog.New(0, 1, nil).Freeze().WriteTo(&content)
+	if err := errors.Join(headerErr, stateErr, logstore.WriteFramed(&b, partMagic, &content)); err != nil {
 		t.Fatal(err)
 	}
 	return b.Bytes()
 }
 
 func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
+	t.Parallel()
 	whole, header := somePart(t), headerOf(someID, 0, 2)
 	if _, err := decodePart(bytes.NewReader(whole), header, catalog.Load); err != nil {
 		t.Fatal(err)

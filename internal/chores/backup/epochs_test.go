@@ -1,0 +1,69 @@
+package backup_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func (w world) epochs() (ids []backup.ID) {
+	for _, in := range w.list() {
+		if in.Epoch {
+			ids = append(ids, in.ID)
+		}
+	}
+	return ids
+}
+
+func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
+	for _, store := range []string{"up", "down at first"} {
+		t.Run("the store is "+store, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, original world) {
+				original.backUp()
+				// These are in no link yet, and in no backup.
+				files := original.Ingest(2)
+				original.Stop()
+				if store != "up" {
+					original.Store.Before(func(onebox.Request) error { return onebox.ErrDown })
+				}
+				rehearsal := original.in(original.Image().Start(original.T))
+				rehearsal.Drop()
+				time.Sleep(time.Minute)
+				original.Store.Before(nil)
+				time.Sleep(aWhile)
+				rehearsal.moveOn()
+				rehearsal.Stop()
+
+				w := original.in(original.Image().Start(original.T))
+				time.Sleep(time.Minute)
+				w.TakeOver(&tampv1.TakeoverRequest{})
+				time.Sleep(aWhile)
+				if epochs := w.epochs(); len(epochs) != 1 {
+					t.Fatalf("the epochs' backups are %v", epochs)
+				}
+				w.wantBackup(w.epochs()[0], files...)
+				w.backUp()
+				w.wantAfterAWhile(deleted, files...)
+			})
+		})
+	}
+}
+
+func TestTheStateThatARestoreGoesBackFromIsABackup(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		earlier, id := w.Ingest(1), w.backUp()
+		later := w.Ingest(1)
+		time.Sleep(time.Minute)
+		w = w.restore(id)
+		w.moveOn()
+		time.Sleep(aWhile)
+		w.wantBackup(w.epochs()[0], slices.Concat(earlier, later)...)
+		if latest, err := w.alone().Latest(t.Context()); latest.ID != id {
+			t.Errorf("the latest is %v, %v", latest.ID, err)
+		}
+	})
+}

@@ -1,0 +1,224 @@
+package backup_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAMissingBackupHoldsItsFilesAndIsWholeOnceItIsPutBack(t *testing.T) {
+	for _, head := range []string{"rests on it", "has moved on"} {
+		t.Run("the head "+head, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w world) {
+				files, id := w.Ingest(2), w.backUp()
+				if w.Merge(); head == "has moved on" {
+					w.moveOn()
+				}
+				taken := w.takeAway(id)
+				w.wantAfterAWhile(kept, files...)
+				w.wantMissing(id)
+				w.putBack(taken)
+				time.Sleep(aWhile)
+				w.wantBackup(id, files...)
+
+				w.takeAway(id)
+				w.wantMissing(id)
+				w.deleteBackup(id)
+				w.wantAfterAWhile(deleted, files...)
+				w.wantBackups()
+			})
+		})
+	}
+}
+
+func TestABackupThatIsPutBackBitByBitLosesNothingMeanwhile(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		files, id := w.Ingest(2), w.backUp()
+		w.Merge()
+		w.moveOn()
+		time.Sleep(aWhile)
+		link := w.linkOf(id)
+		taken := w.take(func(path string) bool { return strings.HasPrefix(path, w.folder().Prefix()) && path <= link+"~" })
+		for _, path := range slices.Backward(slices.Sorted(maps.Keys(taken))) {
+			w.putBack(onebox.Disk{path: taken[path]})
+			w.moveOn()
+		}
+		w.wantBackup(id, files...)
+	})
+}
+
+func TestABackupThatALifecycleRuleRemovesExpires(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		files, id := w.Ingest(2), w.backUp()
+		w.Merge()
+		w.takeAway(id)
+		w.backUp()
+		w.wantAfterAWhile(deleted, files...)
+	})
+}
+
+// Each of these comes between the loss of an exported backup's objects and the time when its files would go.
+var events = map[string]func(w world, exported, other backup.ID) world{
+	"nothing": func(w world, _, _ backup.ID) world { return w },
+	"a full store": func(w world, _, _ backup.ID) world {
+		w.Store.Fill()
+		return w
+	},
+	"a power cut": func(w world, _, _ backup.ID) world {
+		w.Stop()
+		return w.in(w.Image().Start(w.T))
+	},
+	"a restore of the head":       func(w world, _, _ backup.ID) world { return w.restoreLatest() },
+	"a restore of another backup": func(w world, _, other backup.ID) world { return w.restore(other) },
+	"two restores":                func(w world, _, other backup.ID) world { return w.restoreLatest().restore(other) },
+}
+
+func TestAnExportedBackupHoldsItsFilesWhateverBecomesOfItsObjects(t *testing.T) {
+	for event, happen := range events {
+		for _, other := range []string{"earlier", "later"} {
+			for _, loss := range []string{"nothing", "its link", "its checkpoint's pieces"} {
+				t.Run(event+"/the other is "+other+"/it loses "+loss, func(t *testing.T) {
+					inWorld(t, func(t *testing.T, w world) { loseExported(w, other == "earlier", loss, happen) })
+				})
+			}
+		}
+	}
+}
+
+func loseExported(w world, otherIsEarlier bool, loss string, happen func(w world, exported, other backup.ID) world) {
+	w.keepBackups(2)
+	var other backup.ID
+	if otherIsEarlier {
+		other = w.backUp()
+	}
+	w.moveOn()
+	files, id := w.Ingest(2), w.backUp()
+	w.export(id)
+	link := w.linkOf(id)
+	w.Merge()
+	if w.moveOn(); !otherIsEarlier {
+		other = w.backUp()
+	}
+	time.Sleep(aWhile)
+	switch loss {
+	case "its link":
+		w.takeAway(id)
+	case "its checkpoint's pieces":
+		pieces := slices.DeleteFunc(w.Store.Paths(w.folder().Prefix()), func(path string) bool { return !strings.Contains(path, ".piece-") || path > link+"~" })
+		w.take(func(path string) bool { return path == pieces[len(pieces)-1] })
+	}
+	w = happen(w, id, other)
+	w.keepBackups(1)
+	w.deleteAllBut(id)
+	if w.wantAfterAWhile(kept, files...); loss == "nothing" {
+		w.wantBackup(id, files...)
+	} else {
+		w.wantMissing(id)
+	}
+	w.deleteBackup(id)
+	w.wantAfterAWhile(deleted, files...)
+	w.wantBackups()
+}
+
+func TestAnExportedBackupOutlastsItsTurn(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		files, id := w.Ingest(2), w.backUp()
+		w.export(id)
+		w.Merge()
+		w.backUp()
+		newest := w.backUp()
+		w.moveOn()
+		time.Sleep(aWhile)
+		w.wantBackups(id, newest)
+		w.wantBackup(id, files...)
+		w.takeAway(id)
+		w.backUp()
+		w.wantAfterAWhile(kept, files...)
+		w.promise(backup.Unkeep(id, &tampv1.BackupUses{Exported: true}))
+		w.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestABackupThatAClusterWasRestoredFromHoldsItsFilesWhileItIsMissing(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		files, id := w.Ingest(2), w.backUp()
+		w = w.restore(id)
+		w.Merge()
+		w.deleteAllBut(id)
+		taken := w.takeAway(id)
+		w.wantAfterAWhile(kept, files...)
+		w.putBack(taken)
+		w.wantBackup(id, files...)
+		w.deleteBackup(id)
+		w.wantAfterAWhile(deleted, files...)
+	})
+}
+
+func TestDisksFromBeforeABackupAndItsExportLearnOfBoth(t *testing.T) {
+	for _, loss := range []string{"nothing", "its link"} {
+		t.Run("it loses "+loss, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w world) {
+				files, old := w.Ingest(2), w.Image()
+				w.keepBackups(3)
+				id := w.backUp()
+				w.export(id)
+				w.moveOn()
+				expires := w.backUp()
+				if w.moveOn(); loss != "nothing" {
+					w.takeAway(id)
+				}
+				w.Stop()
+				w = w.in(old.Start(w.T))
+				time.Sleep(time.Minute)
+				w.TakeOver(&tampv1.TakeoverRequest{})
+				w.PauseDeleting(false)
+				w.Merge()
+				w.wantBackup(expires, files...)
+				w.keepBackups(1)
+				time.Sleep(time.Minute)
+				newest := w.backUp()
+				w.wantAfterAWhile(kept, files...)
+				w.wantBackups(id, newest)
+				w.deleteBackup(id)
+				w.wantAfterAWhile(deleted, files...)
+			})
+		})
+	}
+}
+
+// The cluster's own log has what the store has lost, and writes it again.
+func TestARollbackThatTakesABackupOrItsExportFreesNoFile(t *testing.T) {
+	for _, takes := range []string{"the backup", "the export", "a backup of a cold start's first minute"} {
+		t.Run(takes, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w world) {
+				files := w.Ingest(2)
+				if strings.Contains(takes, "cold") {
+					w.Stop()
+					w = w.in(w.Image().Start(w.T))
+				}
+				before, id := w.Store.Copy(), w.backUp()
+				if takes == "the export" {
+					before = w.Store.Copy()
+					w.export(id)
+				}
+				w.Store.Mount(before)
+				w.Drop()
+				if time.Sleep(time.Minute); takes == "the export" {
+					w.backUp()
+				}
+				w.deleteAllBut(id)
+				if w.wantAfterAWhile(kept, files...); takes == "the export" {
+					w.restoreLatest().wantBackup(id, files...)
+				} else {
+					w.wantMissing(id)
+				}
+			})
+		})
+	}
+}
