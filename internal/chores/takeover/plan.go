@@ -95,7 +95,8 @@ func (s *shardPlan) isInTrouble() bool { return s.chain.Phase() != chainstate.Op
 
 // planShard returns nil if the shard needs no takeover.
 func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
-	if v.chain.Phase() == chainstate.Migrating && v.chain.GetHeldUp() == "" {
+	// A shard that is migrating has yet to begin its chain, and one that is moving must first seal its store.
+	if phase := v.chain.Phase(); phase == chainstate.Migrating && v.chain.GetHeldUp() == "" || phase == chainstate.Sealed && p.req.GetMovedTo() == "" {
 		return nil, nil
 	}
 	head, err := p.target.OfShard(v.shard).Head(ctx)

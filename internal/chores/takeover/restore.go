@@ -47,7 +47,7 @@ func parsePoint(text string) (p point, err error) {
 	if text == "" || p.String() == text {
 		return p, nil
 	}
-	if id, err := backup.ParseID(rest); err == nil {
+	if id, err := backup.ParseID(rest); err == nil && (point{chain: p.chain, backup: &id}).String() == text {
 		return point{chain: p.chain, backup: &id}, nil
 	}
 	id, err := backup.ParseID(text)

@@ -17,6 +17,18 @@ func TestAResultForTheOldStoreDoesNotCommit(t *testing.T) {
 	before := apply(begin).GetLease()
 	move := &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://new"}}
 	apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: move}}})
+	// The shard takes no write until it has settled a seal in the old store, and then a link in the new one.
+	for _, link := range []string{"1-a-1", "2-b-1"} {
+		if lease := apply(begin).GetLease(); lease != nil {
+			t.Fatalf("before the link %s, it gave %v", link, lease)
+		}
+		step := func(step *wire.ChainStep) {
+			step.Tenure = c.Chain().GetTenure()
+			apply(&wire.Command{Op: &wire.Command_Chain{Chain: step}})
+		}
+		step(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: link}}})
+		step(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: link, Count: c.Chain().GetNamed()}}})
+	}
 	after := apply(begin).GetLease()
 	for lease, want := range map[*tampv1.Lease]tampv1.VerdictKind{before: tampv1.VerdictKind_VERDICT_KIND_LATE, after: tampv1.VerdictKind_VERDICT_KIND_COMMITTED} {
 		result := rules.ResultOf(&tampv1.CommitRequest{Token: lease.GetToken()})

@@ -43,7 +43,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {
 		return c.judgeUndo(req)
 	}
-	if c.Fenced() {
+	if len(req.GetRuns()) > 0 && c.Fenced() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fencedReason)
 	}
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}

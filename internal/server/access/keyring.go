@@ -189,6 +189,8 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 			if !c.Revoked {
 				k.unfinished = c
 			}
+		case c.Unconfirmed:
+			continue
 		case c.Suspended:
 			if h == nil || h.over() {
 				h = &holder{caller, newLifetime()}

@@ -220,14 +220,14 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 	return joined
 }
 
-// join takes a credential as revoked if either list does, and as suspended only if neither can vouch for it.
+// join takes a credential as revoked if either list does, and as suspended or unconfirmed only if neither can vouch for it.
 func join(a, b *tampv1.CredentialList) *tampv1.CredentialList {
 	joined, places := &tampv1.CredentialList{FromCopies: true, Lost: a.GetLost() || b.GetLost()}, map[string]int{}
 	for _, c := range slices.Concat(a.GetCredentials(), b.GetCredentials()) {
 		if i, seen := places[string(c.Digest)]; !seen {
 			places[string(c.Digest)] = len(joined.Credentials)
 			joined.Credentials = append(joined.Credentials, c)
-		} else if c.Revoked || joined.Credentials[i].Suspended {
+		} else if had := joined.Credentials[i]; c.Revoked || had.Suspended && !c.Unconfirmed || had.Unconfirmed {
 			joined.Credentials[i] = c
 		}
 	}

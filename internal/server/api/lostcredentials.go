@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
@@ -148,7 +149,10 @@ func (s *Service) mayVouch(shard uint32, witnesses map[uint64]*tampv1.Credential
 func (s *Service) withoutLost(ctx context.Context, copied credentialCopy, witnesses map[uint64]*tampv1.CredentialList) *tampv1.CredentialList {
 	list := slices.Clone(copied.list.Credentials)
 	if !s.mayVouch(copied.shard, witnesses) {
-		return &tampv1.CredentialList{Credentials: slices.DeleteFunc(list, func(c *tampv1.Credential) bool { return !c.Revoked && !c.Suspended })}
+		for i, c := range list {
+			list[i] = proto.CloneOf(c)
+			list[i].Unconfirmed = !c.Revoked && !c.Suspended
+		}
 	}
 	for _, i := range lostAmong(list, slices.Collect(maps.Values(witnesses)), rules.FirstIncarnation(s.node.Genesis(), catalog.CredentialShard)) {
 		lost := suspended(list[i])

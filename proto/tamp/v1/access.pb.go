@@ -93,6 +93,8 @@ type Credential struct {
 	Suspended bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// For the members' own use: shard 0's incarnation when it had this copy made. 0 before level 2.
 	Incarnation uint32 `protobuf:"fixed32,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Only in a list from copies: an override may have lost it, so it opens nothing until shard 0 answers.
+	Unconfirmed bool `protobuf:"varint,7,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// If set, it opens only the tables whose names start with this.
 	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -169,6 +171,13 @@ func (x *Credential) GetIncarnation() uint32 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Credential) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *Credential) GetTables() string {
@@ -442,7 +451,7 @@ var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\xcd\x01\n" +
+	"\x1aproto/tamp/v1/access.proto\x12\atamp.v1\"\xef\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
@@ -450,7 +459,8 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
 	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\aR\vincarnation\x12\x16\n" +
+	"\vincarnation\x18\x06 \x01(\aR\vincarnation\x12 \n" +
+	"\vunconfirmed\x18\a \x01(\bR\vunconfirmed\x12\x16\n" +
 	"\x06tables\x18x \x01(\tR\x06tables\"\x80\x01\n" +
 	"\x17CreateCredentialRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
