@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -77,35 +76,22 @@ func TestANodeServesAnOldDataFolder(t *testing.T) {
 	})
 }
 
-func TestOldBackupsHoldWhatTheyDidAndRestore(t *testing.T) {
+// Package crashed restores such backups.
+func TestOldBackupsHoldWhatTheyDid(t *testing.T) {
 	eachFixture(t, func(t *testing.T, fixture string) {
 		settings := &tampv1.Settings{Store: oldStore(t, fixture)}
 		vault, err := backup.Open(settings)
 		must(t, err)
 		defer vault.Close()
 		list, err := vault.List(t.Context())
-		if err != nil || len(list) != 1 || !list[0].Complete() || !list[0].Exported || len(list[0].RestoredAs) != 1 {
+		if err != nil || len(list) != 1 || !list[0].Complete() || !list[0].Uses.GetExported() || len(list[0].Uses.GetClones()) != 1 {
 			t.Fatal(list, err)
 		}
-		seed := backup.Seed(t.Context(), &tampv1.Genesis{
-			ClusterId: 1, Incarnation: 1, Shards: list[0].Shards, Settings: settings, RestoredFrom: list[0].ID.String(),
-		})
 		for shard := range list[0].Shards {
 			c, err := vault.Load(t.Context(), list[0], shard)
 			must(t, err)
-			runs := describeRuns(c)
 			compare(t, filepath.Join(fixture, fmt.Sprint("shard-", shard, ".txt")), describe(t, c))
 
-			state, err := seed(shard)
-			must(t, err)
-			var saved bytes.Buffer
-			_, err = state.WriteTo(&saved)
-			must(t, err)
-			c, err = catalog.Load(&saved)
-			must(t, err)
-			if got := describeRuns(c); got != runs {
-				t.Errorf("shard %d is restored with other runs:\n%s", shard, got)
-			}
 		}
 	})
 }
@@ -240,10 +226,13 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	for _, job := range c.WaitingJobs() {
 		out += line("trouble", job.ID, job.Trouble)
 	}
+	// Garbage shows only in a shard whose chain has begun.
+	migrated := &wire.MigrationStep{Tenure: c.Chain().GetTenure(), Last: true}
+	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Migration{Migration: migrated}}}})
 	for _, garbage := range c.HeldGarbage() {
 		out += line("held", garbage.Table(), slices.Collect(garbage.Held))
 	}
-	return out + probe(c)
+	return out + probe(t, c)
 }
 
 // hashes gives what must be worked out as it was when the table was stored: its shard, and how a repeated
@@ -267,7 +256,7 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 	return out
 }
 
-func probe(c *catalog.Catalog) (out string) {
+func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	const mostProbed = 100
 	apply := func(timeMs int64, cmd *wire.Command) *wire.Outcome {
 		return c.Apply(&wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}})[0]
@@ -304,6 +293,10 @@ func probe(c *catalog.Catalog) (out string) {
 	for _, counter := range c.Overdue(later) {
 		apply(later, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
 	}
+	for _, cmd := range c.Condemnations(100) {
+		apply(later, cmd)
+	}
+	(&script{Catalog: c, t: t}).settle()
 	for _, garbage := range c.DueGarbage(100) {
 		out += line("garbage", garbage.Table(), slices.Collect(garbage.Due))
 	}

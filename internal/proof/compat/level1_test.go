@@ -69,17 +69,15 @@ func (s *script) parts(round string) {
 	s.do(`narrow {job: %d quarantine: 7 path: %q}`, bad.Job.Id, s.pathAt(name, 7))
 }
 
-// cluster leaves what a shard knows of the cluster, its store and its own replicas, and a table that is forgotten.
+// cluster leaves what a shard knows of the cluster and its own replicas, and a table that is forgotten.
 func (s *script) cluster(round string) {
 	s.do(`copy_cluster {version: %d level: 1 settings {%v}}`, s.Cluster().Version+1, s.Settings())
-	s.do(`configure {settings {store_accepted: %d verdict_memory_ms: 1000}}`, s.Settings().StoreAccepted+1)
+	s.do(`configure {settings {verdict_memory_ms: 1000}}`)
 	name, id := s.create("forgotten-"+round, "")
 	s.do(`drop_table {table: %q id: %d}`, name, id)
-	s.do(`stamp {kind: KIND_START stamp {counter: 1 random: 1} incarnation: %d store_accepted: %d exported: 1 revoked: "nobody"}`,
-		s.Incarnation(), s.Settings().StoreAccepted)
-	s.do(`stamp {kind: KIND_WRITTEN stamp {counter: 1 random: 1}}`)
-	s.do(`stamp {kind: KIND_NAME stamp {counter: 2 random: 2}}`)
-	s.do(`stamp {kind: KIND_TROUBLE stamp {counter: 1 random: 1} trouble: "the store is empty"}`)
+	for range 3 {
+		s.settle()
+	}
 	s.do(`configure {settings {verdict_memory_ms: 600000000}}`)
 	name, id = s.create("spent-"+round, "")
 	s.do(`drop_table {table: %q id: %d}`, name, id)

@@ -3,8 +3,6 @@ package compat
 import (
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -45,23 +43,4 @@ func (s *script) promises() {
 	pin := s.do(`pin {table: %q}`, name).GetLease()
 	expire := &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: pin.GetToken().GetCounter()}}}
 	s.applyAfter(leaseMs, expire)
-}
-
-// missedAcceptance leaves an acceptance of the store that had lapsed before the shard got it.
-func (s *script) missedAcceptance() {
-	settings := proto.CloneOf(s.Settings())
-	settings.StoreAccepted++
-	s.do(`copy_cluster {version: %d level: 2 settings {%v} acceptance_lapsed: true}`, s.Cluster().Version+1, settings)
-}
-
-// namesakes leaves two copies of one name, of which the store has revoked the first.
-func (s *script) namesakes(round string) {
-	if s.Shard() == 0 {
-		return
-	}
-	for _, which := range []string{"old", "new"} {
-		s.do(`copy_credential {name: "twice-%s" role: ROLE_READER digest: "%032s"}`, round, which+round)
-	}
-	s.do(`stamp {kind: KIND_START stamp {counter: 1 random: 1} incarnation: %d store_accepted: %d revoked_digests: "%032s"}`,
-		s.Incarnation(), s.Settings().StoreAccepted, "old"+round)
 }

@@ -94,12 +94,10 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.parts(round)
 	s.emptied(round)
 	s.promises()
-	s.missedAcceptance()
-	s.namesakes(round)
 	s.cluster(round)
 	if s.Shard() != 0 {
 		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)
-		s.do(`backup {kind: KIND_FOLLOW number: %d holds {cluster: %d number: %[1]d request: 1}}`, backupNumber, cluster)
+		s.do(`backup {kind: KIND_FOLLOW id: %d holds {cluster: %d id: %[1]d request: 1}}`, backupNumber, cluster)
 		return
 	}
 	s.do(`reserve_paths {table: 65 paths: %q}`, oldPath(round, 1, 0))
@@ -109,8 +107,8 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.do(`backup {kind: KIND_START_SCHEDULE wall_ms: %d}`, wallMs)
 	s.do(`backup {kind: KIND_RELEASE}`)
 	s.jobs(round, backupNumber-500)
-	s.backup(backupNumber-400, "COMPLETE", "EXPIRE")
-	s.backup(backupNumber-300, "COMPLETE", "EXPIRE", "FORGET")
+	s.backup(backupNumber-400, "COMPLETE", "KEEP")
+	s.backup(backupNumber-300, "COMPLETE", "DELETE")
 	s.backup(backupNumber-200, "FAIL")
 	s.do(`backup {kind: KIND_FIRST_DATA wall_ms: %d}`, wallMs)
 	s.marks(round)
@@ -119,9 +117,30 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 
 func (s *script) backup(number uint64, steps ...string) {
 	s.do(`backup {kind: KIND_BEGIN wall_ms: %d cluster: %d request: %[1]d}`, number, cluster)
+	s.settle()
 	for _, step := range steps {
-		s.do(`backup {kind: KIND_%s number: %d reason: "the store was down"}`, step, number)
+		s.do(`backup {kind: KIND_%s cluster: %d id: %d reason: "the store was down" parts {link: %q} uses {exported: true}}`, step, cluster, number, s.Chain().LastNamed())
 	}
+}
+
+func (s *script) chain(step string, args ...any) {
+	s.do(`chain {tenure: %d %s}`, s.Chain().GetTenure(), fmt.Sprintf(step, args...))
+}
+
+// settle names a link, and has it settled and agreed.
+func (s *script) settle() {
+	before, count := s.Chain().LastNamed(), s.Chain().Next()
+	name := fmt.Sprintf("%016x-%016x-%016x", 1, 1, count)
+	s.chain(`cut {name: %q parent: %q head: %[2]q}`, name, before)
+	s.chain(`settled {name: %q count: %d}`, name, count)
+	s.chain(`agreed {count: %d digest: 1}`, count)
+}
+
+// condemn waits out the delete delay, and makes a table's first removals ready for the collector.
+func (s *script) condemn(table, through uint64) {
+	s.applyAfter(2*leaseMs/1000, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{}}})
+	s.do(`condemn {incarnation: %d table: %d through: %d}`, s.Incarnation(), table, through)
+	s.settle()
 }
 
 // override leaves a table that is paused and exported, a credential that is suspended and one that was resumed.
@@ -136,7 +155,7 @@ func (s *script) override(round string, incarnation uint32) {
 	s.do(`%s {name: "reader-%s" role: ROLE_READER digest: "%032s"}`, command, round, "r"+round)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 	s.do(`reincarnate {incarnation: %d suspend_credentials: true}`, incarnation)
-	s.do(`stamp {kind: KIND_START stamp {counter: %d random: 1} incarnation: %[1]d store_accepted: %d}`, incarnation, s.Settings().StoreAccepted)
+	s.chain(`enter: CHAIN_PHASE_OPEN`)
 	s.alter(name, `exported: true`)
 	s.do(`%s {name: "fleet-%s" role: ROLE_WORKER digest: "%032s"}`, command, round, "f"+round)
 
@@ -158,6 +177,7 @@ func (s *script) mending(round string) {
 	}}}}))
 	s.commit(ingest(), &tampv1.CommitRequest{}, 7, 1, 2, 3, 4, 5, 6)
 	s.commit(s.grant(id, `window: 7 positions: [2, 3]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Tombstones: 1, Digest: 1}}, 7, 2)
+	s.condemn(id, 1)
 	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Incarnation(), id)
 	s.do(`collected {incarnation: %d table: %d through: 1 freed: 1}`, s.Incarnation(), id)
 
@@ -187,6 +207,7 @@ func (s *script) imports(round string) {
 	s.do(`submit_job {table: %q inputs {%v}}`, name, prototext.Format(s.firstRun(name)))
 	s.do(`pin {table: %q}`, name)
 	if len(s.Backups().Holds) == 0 {
+		s.condemn(id, 2)
 		s.do(`collected {incarnation: %d table: %d through: 2}`, s.Incarnation(), id)
 		s.do(`release_unneeded {id: %d through: 1}`, id)
 	} else {
@@ -204,8 +225,8 @@ func (s *script) firstRun(table string) (first *tampv1.Run) {
 }
 
 func (s *script) jobs(round string, backupNumber uint64) {
-	if running := catalog.RunningBackup(s.Backups()); running != nil {
-		s.do(`backup {kind: KIND_FAIL number: %d reason: "the store was down"}`, running.Number)
+	for _, running := range catalog.BackupsIn(s.Backups(), wire.BackupState_BACKUP_STATE_RUNNING) {
+		s.do(`backup {kind: KIND_FAIL cluster: %d id: %d reason: "the store was down"}`, cluster, running.Id)
 	}
 	name, id := s.create("events-"+round, `policy {fan_in: 2}`)
 	ingest := func() *tampv1.Lease { return s.do(`begin_ingest {table: %q}`, name).GetLease() }
@@ -215,6 +236,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 	// Garbage that is held, that waits, and that a backup keeps.
 	s.commit(s.grant(id, `positions: [1, 2]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Overwritten: 1, Digest: 1, ColumnDigest: 1}}, 0, 2)
 	s.commit(s.grant(id, `positions: [3, 4]`), &tampv1.CommitRequest{}, 0, 7)
+	s.condemn(id, 1)
 	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Incarnation(), id)
 	s.backup(backupNumber, "COMPLETE")
 	s.commit(s.grant(id, `positions: [5, 6]`), &tampv1.CommitRequest{}, 0, 11)

@@ -1,18 +1,14 @@
 package compat
 
 import (
-	"bytes"
 	"flag"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
@@ -52,23 +48,10 @@ func TestWriteAFixture(t *testing.T) {
 	identity.Moves = []*wire.Move{{Member: 1, Address: "moved.invalid:7400", Number: 1}}
 	must(t, folder.UpdateIdentity(identity))
 
-	id := backup.ID{Cluster: cluster, Number: wallMs + 1000}
-	prefix := "tamp/backups/" + id.String() + "/"
-	objects := map[string][]byte{}
-	for _, mark := range []string{"complete", "exported", "restored-fedcba9876543210"} {
-		objects[prefix+mark] = []byte(id.String() + "\n")
-	}
 	for shard := range shards {
-		c := writeLog(t, folder, data, shard, id.Number)
-		var part, framed bytes.Buffer
-		_, err = protodelim.MarshalTo(&part, &wire.BackupHeader{Cluster: id.Cluster, Number: id.Number, Shard: shard, Shards: shards})
-		must(t, err)
-		_, err = c.FrozenForBackup().WriteTo(&part)
-		must(t, err)
-		must(t, logstore.WriteFramed(&framed, "TAMPBACK", &part))
-		objects[fmt.Sprintf("%sshard-%d-of-%d", prefix, shard, shards)] = framed.Bytes()
+		writeLog(t, folder, data, shard, wallMs+1000)
 	}
-	writeStore(t, fixture, objects)
+	writeStore(t, fixture, map[string][]byte{})
 	writeKeys(t, fixture)
 }
 
@@ -76,8 +59,8 @@ func TestWriteAFixture(t *testing.T) {
 func writeSnapshots(t *testing.T, data string) *wire.Identity {
 	genesis := &tampv1.Genesis{
 		ClusterId: cluster, Incarnation: 0xa1, Shards: shards, Replicas: 1,
-		Members:      []*tampv1.Member{{Id: 1, Name: "n1", Address: "n1.invalid:7400"}},
-		RestoredFrom: backup.ID{Cluster: 1, Number: 1}.String(), KeepCredentials: true,
+		Members: []*tampv1.Member{{Id: 1, Name: "n1", Address: "n1.invalid:7400"}},
+		Level:   wire.ReleaseLevel,
 		Settings: &tampv1.Settings{
 			LeaseMs: leaseMs, MaxPinMs: leaseMs, NoProgressMs: leaseMs, DeleteDelayMs: 1000,
 			Store: &tampv1.Store{Endpoint: "https://s3.invalid", Region: "eu-west-1", Bucket: "tamp"},
@@ -101,7 +84,7 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 
 // writeLog appends the script's second round. Shard 0 is left as a stop leaves it. Shard 1 is left as a
 // crash does, and its snapshot is one that followed an override.
-func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, backupNumber uint64) *catalog.Catalog {
+func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, backupNumber uint64) {
 	log, boots := openLog(t, folder)
 	boot := boots[shard]
 	kept := boot
@@ -134,5 +117,4 @@ func writeLog(t *testing.T, folder *logstore.Folder, data string, shard uint32, 
 		must(t, os.RemoveAll(dir))
 		must(t, os.CopyFS(dir, os.DirFS(unclosed)))
 	}
-	return s.Catalog
 }
