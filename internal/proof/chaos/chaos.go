@@ -45,13 +45,13 @@ type run struct {
 	backup     savedBackup
 	// root is the cluster's folder in the store.
 	root string
-	// These say whether an override, or a store that lacked objects, has been among the faults.
-	overridden, storeWasLost atomic.Bool
-	workers, writers         []*local.Process
+	// These say whether an override, a reboot of all, or a store that lacked objects has been among the faults.
+	overridden, coldStarted, storeWasLost atomic.Bool
+	workers, writers                      []*local.Process
 
 	// nodeEpisode is held while nodes are being broken or upgraded.
 	nodeEpisode sync.Mutex
-	// storeSwap is held while the store is the wrong one, or is being accepted or moved.
+	// storeSwap is held while the store is the wrong one, or is being moved.
 	storeSwap sync.Mutex
 
 	log   io.Writer

@@ -82,7 +82,9 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	var linkErr error
 	c.Cluster, err = local.Start(ctx, local.Config{
 		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas), TLS: cfg.tls, MetadataOnly: cfg.crowd,
-		Settings: &tampv1.Settings{LeaseMs: uint64(cfg.lease.Milliseconds()), DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds())},
+		Settings: &tampv1.Settings{
+			LeaseMs: uint64(cfg.lease.Milliseconds()), DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), ShipEveryMs: uint64(cfg.shipEvery.Milliseconds()),
+		},
 		// No fault here drops the kernel's cache, so the store's syncs would only take time.
 		StoreArgs: []string{"--no-sync"},
 		NodeArgs: func(started *local.Cluster, node int) []string {

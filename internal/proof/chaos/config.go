@@ -35,8 +35,8 @@ type config struct {
 	// kinds are the faults to inject.
 	kinds []string
 
-	nodes, shards, replicas int
-	lease, deleteDelay      time.Duration
+	nodes, shards, replicas       int
+	lease, deleteDelay, shipEvery time.Duration
 
 	addresses, periods, judge string
 
@@ -49,7 +49,7 @@ type config struct {
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "next-release", "resize", "move-store", "tls"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "move-store", "tls"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -83,6 +83,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
 	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")
+	f.DurationVar(&c.shipEvery, "ship-every", time.Second, "how often a shard that has changed writes a link")
 
 	f.StringVar(&c.addresses, "cluster", "", "`addresses` of all the nodes of a running cluster, separated by commas: load and check it, and inject nothing")
 	f.StringVar(&c.login.Credential, "credential", "", "`file` of the root credential, if --cluster names a secured cluster")

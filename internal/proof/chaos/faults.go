@@ -22,8 +22,6 @@ type fault struct {
 	everyNode bool
 	// inject breaks a victim, and returns what mends it.
 	inject func(v victim) (mend func() error, err error)
-	// afterwards, if set, is what an operator does once a fault of the nodes is over. The fault excuses nothing meanwhile.
-	afterwards func(v victim) error
 }
 
 // A victim is a process, and the means to break it.
@@ -111,7 +109,7 @@ func (r *run) strike(f fault, v victim) (b blow, err error) {
 }
 
 // breakNodes is one episode: overlapping faults on different nodes, then their ends, then recovery.
-func (r *run) breakNodes(ctx context.Context, d *deck) (err error) {
+func (r *run) breakNodes(ctx context.Context, d *deck) error {
 	r.nodeEpisode.Lock()
 	defer r.nodeEpisode.Unlock()
 	statuses, err := r.cluster.awaitWhole(ctx)
@@ -131,14 +129,7 @@ func (r *run) breakNodes(ctx context.Context, d *deck) (err error) {
 	}
 	var blows []blow
 	outageFrom := int64(0)
-	defer func() {
-		r.recordBlows(blows, outageFrom)
-		for _, b := range blows {
-			if err == nil && b.afterwards != nil {
-				err = b.afterwards(b.victim)
-			}
-		}
-	}()
+	defer func() { r.recordBlows(blows, outageFrom) }()
 	for lost := 0; len(blows) < size; {
 		f := d.deal()
 		if f.losesState && lost == minority || len(blows) > 0 && (f.everyNode || blows[0].everyNode) {

@@ -42,8 +42,8 @@ var nodeFaults = []fault{
 	{kind: "damage-disk", effect: failover, losesState: true, inject: victim.damageDisk},
 	{kind: "slow-all-disks", effect: check.Effect_EFFECT_OVERLOAD, everyNode: true, inject: onEveryNode(victim.slowDisk)},
 	{kind: "kill-all", effect: outage, everyNode: true, inject: onEveryNode(victim.kill)},
-	{kind: "reboot-all", effect: outage, everyNode: true, inject: onEveryNode(victim.reboot)},
-	{kind: "override", effect: outage, everyNode: true, inject: victim.override, afterwards: victim.acceptStore},
+	{kind: "reboot-all", effect: outage, everyNode: true, inject: victim.rebootAll},
+	{kind: "override", effect: outage, everyNode: true, inject: victim.override},
 }
 
 type injection = func(victim) (mend func() error, err error)
@@ -129,6 +129,21 @@ func (v victim) slowNode() (func() error, error) {
 func (v victim) reboot() (func() error, error) {
 	_, err := v.kill()
 	return v.startShakily, errors.Join(err, v.loseMarker())
+}
+
+// rebootAll is a cold start, which leaves the orphans from before it to the operator.
+func (v victim) rebootAll() (func() error, error) {
+	from := v.history.now()
+	v.coldStarted.Store(true)
+	mend, err := onEveryNode(victim.reboot)(v)
+	return func() error {
+		err := mend()
+		if err == nil {
+			_, err = v.cluster.awaitWhole(v.ctx)
+		}
+		v.history.fault("", "", check.Effect_EFFECT_COLD_START, from, v.history.now())
+		return err
+	}, err
 }
 
 func (v victim) loseMarker() error {

@@ -41,6 +41,9 @@ func (v victim) override() (func() error, error) {
 		if _, err := v.cluster.awaitWhole(v.ctx); err != nil {
 			return err
 		}
+		if err := await(v.ctx, patience, 200*time.Millisecond, 12, "no takeover", v.takeOver); err != nil {
+			return err
+		}
 		if err := await(v.ctx, patience, 100*time.Millisecond, 0, "credentials not resumed", v.resumeCredentials); err != nil {
 			return err
 		}
@@ -48,9 +51,16 @@ func (v victim) override() (func() error, error) {
 	}, err
 }
 
-// acceptStore says that the cluster is the only one. An operator does so only beside the right store.
-func (v victim) acceptStore() error {
-	return nil
+// takeOver finishes an override whose own takeover met a store that was down, or not the right one.
+func (v victim) takeOver(ctx context.Context) error {
+	if v.store == nil {
+		return nil
+	}
+	report, err := v.operator.Takeover(ctx, &tampv1.TakeoverRequest{AcceptDataLoss: true}, nil)
+	if err == nil && len(report.GetUnreached()) > 0 {
+		return fmt.Errorf("the shards %v did not answer", report.GetUnreached())
+	}
+	return err
 }
 
 // overrideOne overrides on one survivor that waits, and returns nil once none does. It first lets the survivors

@@ -31,38 +31,39 @@ func (r *run) makeBackup(ctx, loading context.Context) error {
 	})
 }
 
-// drillRestore starts a second cluster from the backup, beside the first, and reads every row through it. Each of
-// its listings is recorded as an answer to the call that made the backup, so the checker demands that it is a version
+// drillRestore restores the backup in a copy of the bucket, and reads every row through that cluster. Each of its
+// listings is recorded as an answer to the call that made the backup, so the checker demands that it is a version
 // that its table had during that call. Then the backup is deleted, so that its files can go.
 func (r *run) drillRestore(ctx context.Context) error {
-	r.sayf("restoring backup %s beside the cluster", r.backup.id)
-	status, err := r.operator.Status(ctx)
-	if err != nil {
-		return err
-	}
-	// This is the store through the tap, so anything that the second cluster deletes is judged too.
-	settings := &tampv1.Settings{Store: status.GetSettings().GetStore(), Root: status.GetSettings().GetRoot()}
 	if r.noise != nil {
 		// The neighbour's files were never stored, so a restore would refuse the backup.
 		return r.deleteBackup(ctx)
 	}
-	// The first drill exports a table and is lost. The second must know of that, and ends it, so that the files can go.
-	for i, exports := range []bool{true, false} {
-		restored, err := local.Start(ctx, local.Config{
-			Dir: filepath.Join(r.dir, disksFolder, fmt.Sprint("restored-", i+1)), Nodes: 1, Shards: r.facts.Shards, MetadataOnly: true,
-			Settings: settings, Credentials: r.cluster.Credentials, Restore: r.backup.id,
-			// A backup from after an upgrade needs the new release, which also opens one from before it.
-			Executable: r.nextRelease,
-		})
+	r.sayf("restoring backup %s in a copy of the bucket", r.backup.id)
+	config := local.Config{
+		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, StoreArgs: []string{"--no-sync"},
+		Settings: &tampv1.Settings{Root: r.root}, Credentials: r.cluster.Credentials, Restore: r.backup.id,
+		// A backup from after an upgrade needs the new release, which also opens one from before it.
+		Executable: r.nextRelease,
+	}
+	if err := r.cluster.copyBucket(filepath.Join(config.Dir, "store")); err != nil {
+		return err
+	}
+	// The first drill exports a table and is lost. The second must know of that.
+	for _, exports := range []bool{true, false} {
+		restored, err := local.Start(ctx, config)
 		if err != nil {
 			return found(11, "backup not restored", "%v", err)
 		}
+		defer restored.Close()
 		if err = r.scanRestored(ctx, restored); err == nil {
 			err = setExported(ctx, restored, r.tableNames()[0], exports)
 		}
-		if err := errors.Join(err, restored.Close()); err != nil {
+		if err != nil {
 			return err
 		}
+		restored.Nodes[0].Kill()
+		config.Dir, config.MetadataOnly, config.Settings = config.Dir+"-again", true, restored.Settings
 	}
 	return r.deleteBackup(ctx)
 }
@@ -110,8 +111,7 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 	return nil
 }
 
-// deleteBackup deletes every backup, and makes a new one. That holds only live files, and has the register compared
-// with the store at once.
+// deleteBackup deletes every backup, and makes a new one. That holds only live files.
 func (r *run) deleteBackup(ctx context.Context) error {
 	held, err := r.operator.HeldBackups(ctx)
 	for _, b := range held.GetBackups() {

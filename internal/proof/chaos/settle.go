@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -26,21 +27,22 @@ const settleTime = 5 * time.Minute
 // decoys lie in each table's folder. Tamp named neither: the second has a token that it has not issued.
 var decoys = []string{"notes.txt", "999999999999999999-0.sst"}
 
-// folderOf learns where a table's new objects go, from an ingest that it gives up.
-func (r *run) folderOf(ctx context.Context, table string) (string, error) {
+// newPrefix learns where a table's new objects go, from an ingest that it gives up.
+func (r *run) newPrefix(ctx context.Context, table string) (string, error) {
 	ingest, err := r.operator.BeginIngest(ctx, table)
 	if err != nil {
 		return "", err
 	}
 	defer ingest.Close()
-	return path.Dir(ingest.GetPrefix()) + "/", nil
+	return ingest.GetPrefix(), nil
 }
 
 func (r *run) plantDecoys(ctx context.Context, table string) error {
-	folder, err := r.folderOf(ctx, table)
+	prefix, err := r.newPrefix(ctx, table)
 	if err != nil {
 		return err
 	}
+	folder := path.Dir(prefix) + "/"
 	for _, name := range decoys {
 		if err := r.store.Put(ctx, folder+name, strings.NewReader(name), int64(len(name))); err != nil {
 			return err
@@ -91,7 +93,7 @@ func (r *run) settle(ctx context.Context) error {
 			return err
 		}
 	}
-	swept, err := r.sweptIncarnations(ctx)
+	swept, err := r.presentEpochs(ctx)
 	if err != nil {
 		return err
 	}
@@ -193,17 +195,30 @@ func (r *run) scanTables(ctx context.Context) (map[string]bool, error) {
 	return live, group.Wait()
 }
 
-// sweptIncarnations returns the folders in which orphans must go. Those from before an override are left to the operator.
-func (r *run) sweptIncarnations(ctx context.Context) (map[string]bool, error) {
-	swept := map[string]bool{}
+// An epochs holds the name of a new upload in each of the run's shards.
+type epochs map[uint32]rules.ObjectName
+
+// An epoch skips at least twice as many tokens.
+const epochTokens = 1 << 39
+
+// has reports whether an object was uploaded in its shard's present epoch.
+func (e epochs) has(name rules.ObjectName) bool {
+	now := e[rules.ShardOfTableID(name.Table)]
+	return name.Incarnation == now.Incarnation && name.Counter+epochTokens > now.Counter
+}
+
+// presentEpochs returns those whose orphans must go. Those from before an override or a cold start are left to the operator.
+func (r *run) presentEpochs(ctx context.Context) (epochs, error) {
+	present := epochs{}
 	for _, table := range r.tableNames() {
-		folder, err := r.folderOf(ctx, table)
+		prefix, err := r.newPrefix(ctx, table)
 		if err != nil {
 			return nil, err
 		}
-		swept[path.Dir(path.Dir(folder))] = true
+		name, _ := rules.ParsePath(r.root, prefix+"0")
+		present[rules.ShardOfTableID(name.Table)] = name
 	}
-	return swept, nil
+	return present, nil
 }
 
 // anythingToCollect fails while the lab's own cluster has files that left their tables, dropped ones included.
@@ -224,7 +239,7 @@ func (r *run) anythingToCollect(ctx context.Context) error {
 }
 
 // garbageLeft records the store's inventory once that has nothing to spare.
-func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) error {
+func (r *run) garbageLeft(ctx context.Context, live map[string]bool, swept epochs) error {
 	if err := r.releaseImports(ctx); err != nil {
 		return err
 	}
@@ -247,7 +262,8 @@ func (r *run) garbageLeft(ctx context.Context, live, swept map[string]bool) erro
 		if !missing[object.Path] && backedUp[object.Path] {
 			return
 		}
-		if !missing[object.Path] && (r.imported[object.Path] || swept[path.Dir(folder)] || !r.overridden.Load()) {
+		name, _ := rules.ParsePath(r.root, object.Path)
+		if !missing[object.Path] && (r.imported[object.Path] || swept.has(name) || !r.overridden.Load() && !r.coldStarted.Load() && !r.external()) {
 			spare = append(spare, object.Path)
 		}
 		stored = append(stored, object.Path)

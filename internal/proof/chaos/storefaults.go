@@ -51,16 +51,27 @@ func (v victim) stutter() (func() error, error) {
 	return func() error { stop(); <-stopped; return nil }, nil
 }
 
-func (v victim) bucketDir() string {
-	return filepath.Join(v.process.DataDir, v.cluster.Settings.GetStore().GetBucket())
+func (c *cluster) bucketDir() string {
+	return filepath.Join(c.Store.DataDir, c.Settings.GetStore().GetBucket())
+}
+
+// copyBucket gives another store's data folder the objects of one moment.
+func (c *cluster) copyBucket(dataDir string) error {
+	c.Store.Pause()
+	defer c.Store.Resume()
+	objects, err := objectsIn(c.bucketDir())
+	if err != nil {
+		return err
+	}
+	return linkObjects(objects, c.bucketDir(), filepath.Join(dataDir, c.Settings.GetStore().GetBucket()))
 }
 
 // oldStore serves the objects as they were two seconds ago.
 func (v victim) oldStore() (func() error, error) {
 	old := v.process.DataDir + ".old"
-	objects, err := objectsIn(v.bucketDir())
+	objects, err := objectsIn(v.cluster.bucketDir())
 	if err == nil {
-		err = linkObjects(objects, v.bucketDir(), old)
+		err = linkObjects(objects, v.cluster.bucketDir(), old)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +85,7 @@ func (v victim) oldStore() (func() error, error) {
 // So nothing is lost, unless Tamp has drawn a wrong conclusion from what it saw.
 func (v victim) swapStore(with *string) (mend func() error, err error) {
 	v.storeWasLost.Store(true)
-	bucket, aside := v.bucketDir(), v.process.DataDir+".aside"
+	bucket, aside := v.cluster.bucketDir(), v.process.DataDir+".aside"
 	if _, err := v.kill(); err != nil {
 		return nil, err
 	}

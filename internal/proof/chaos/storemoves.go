@@ -32,8 +32,6 @@ func (r *run) moveStore(ctx, loading context.Context) error {
 func (r *run) moveTo(ctx context.Context, moved *tampv1.Store) error {
 	r.storeSwap.Lock()
 	defer r.storeSwap.Unlock()
-	// The shards take for their own whichever store answers just after a move.
-	defer sleep(ctx, time.Second)
 	r.sayf("moving the store to %s", moved.GetEndpoint())
 	from := r.history.now()
 	defer func() {

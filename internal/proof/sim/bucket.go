@@ -269,7 +269,7 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 			if shard, _, found := b.shardOfChainObject(path); found {
 				b.reach("chain trimmed")
 				b.reviewChain(shard)
-				b.checkTagsAreWhole()
+				b.checkTagsAreWhole(b.w)
 			}
 		}
 	})

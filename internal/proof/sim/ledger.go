@@ -263,7 +263,7 @@ func (s *store) checkNotNeeded(path string, by *world) {
 			s.fail("File: history %d deletes %s, which is live in the head, %v", by.id, path, head)
 		}
 	}
-	s.checkNotTagged(path)
+	s.checkNotTagged(path, by)
 	for _, row := range o.rows {
 		s.checkRowStays(row, path, by)
 	}

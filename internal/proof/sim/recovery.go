@@ -85,6 +85,7 @@ func (w *world) takeOver(req *tampv1.TakeoverRequest) {
 	w.task = w.operate("a takeover", func(ctx context.Context, a agent) error {
 		for {
 			at := cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetMovedTo()}), w.store)
+			at.takenInto = at.takenInto || req.GetMovedTo() != ""
 			report, err := a.procedures().Takeover(ctx, proto.CloneOf(req))
 			for _, shard := range report.GetShards() {
 				w.reach(map[bool]string{true: "takeover adopts the head", false: "takeover keeps its log"}[shard.GetAdopts()])

@@ -30,6 +30,8 @@ type store struct {
 	// had holds the files that have ever been here. If incomplete is set, an operator has given up the others.
 	had        map[string]bool
 	incomplete bool
+	// takenInto says that a takeover has come here from the other store. It asks for the files, and not for the backups' links.
+	takenInto bool
 	// lapsed holds the backups that had ended, and that a rollback has brought back.
 	lapsed  map[backup.ID]bool
 	mirror  *mirror

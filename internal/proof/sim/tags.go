@@ -78,7 +78,7 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 	for shard, at := range hold.GetParts() {
 		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
 	}
-	if tag.whole = s.hasLinksOf(tag); !tag.whole && s.rolledBackAt == 0 && !s.incomplete {
+	if tag.whole = s.hasLinksOf(tag); !tag.whole && s.rolledBackAt == 0 && !s.incomplete && !s.takenInto {
 		s.fail("Export: backup %v is complete in %v, which lacks some of its links", id, s)
 	}
 	for _, path := range slices.Sorted(maps.Keys(tag.files)) {
@@ -122,8 +122,17 @@ func (s *store) hasLinksOf(tag promisedTag) bool {
 	return true
 }
 
+// tagsBind reports whether a history can know of the register of shard 0's head. After a fork, it may have won only another shard.
+func (s *store) tagsBind(w *world) bool {
+	head := s.heads[catalog.BackupShard]
+	return !s.forked || head == nil || head.by == w
+}
+
 // checkTagsAreWhole follows a trim.
-func (s *store) checkTagsAreWhole() {
+func (s *store) checkTagsAreWhole(by *world) {
+	if !s.tagsBind(by) {
+		return
+	}
 	for _, id := range sortedIDs(s.tags) {
 		if s.reach("checked: trims beside a backup"); s.tags[id].whole && !s.hasLinksOf(s.tags[id]) {
 			s.fail("Export: backup %v has lost a link in %v", id, s)
@@ -132,7 +141,10 @@ func (s *store) checkTagsAreWhole() {
 }
 
 // checkNotTagged precedes a deletion.
-func (s *store) checkNotTagged(path string) {
+func (s *store) checkNotTagged(path string, by *world) {
+	if !s.tagsBind(by) {
+		return
+	}
 	for _, id := range sortedIDs(s.tags) {
 		if s.reach("checked: deletes beside a backup"); s.tags[id].files[path] != 0 {
 			s.fail("Export: %s is deleted, although backup %v names it", path, id)
