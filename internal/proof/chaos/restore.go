@@ -86,7 +86,11 @@ func setExported(ctx context.Context, restored *local.Cluster, name string, expo
 func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 	// Long enough for a retention that wrongly went on to drop something.
 	sleep(ctx, 1500*time.Millisecond)
-	reader := reader{run: r, client: restored.Client}
+	reader, vault := reader{run: r, client: restored.Client}, backup.NewVault(chores.Machine{}, r.store, &tampv1.Settings{Root: r.root})
+	in, err := vault.Find(ctx, r.backup.id)
+	if err != nil {
+		return found(11, "backup lost", "%v", err)
+	}
 	tables, err := restored.Client.ListTables(ctx, r.plan.Name)
 	if err != nil {
 		return err
@@ -104,7 +108,12 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 		if err := reader.readFiles(ctx, listing); err != nil {
 			return found(11, "backup not readable", "%s, as restored: %v", request.GetTable(), err)
 		}
-		read := &check.Read{Request: &check.Read_List{List: request}, Table: listing.GetTable(), Runs: listing.GetRuns(), Scanned: true}
+		// Going back raises a table's version, so the one to judge its runs by is the backup's own.
+		saved, err := vault.LoadTable(ctx, in, request.GetTable())
+		if err != nil {
+			return found(11, "table not backed up", "%s is restored, and: %v", request.GetTable(), err)
+		}
+		read := &check.Read{Request: &check.Read_List{List: request}, Table: saved.Info(), Runs: listing.GetRuns(), Scanned: true}
 		r.history.add(&check.Event{SentNs: r.backup.sent, ReceivedNs: r.backup.received, What: &check.Event_Read{Read: read}})
 	}
 	r.facts.RestoredTables = len(tables)
