@@ -135,6 +135,9 @@ func (h *host) inspectCatalog() {
 	if err := c.Check(); err != nil {
 		h.fail("%v breaks an invariant at index %d: %w", h, h.status.Applied, err)
 	}
+	if diverged := c.Diverged(); len(diverged) > 0 {
+		h.fail("%v has logged that replicas differ, though no memory is faulty: %v", h, diverged)
+	}
 	h.agree(h.group.catalogs, "catalog", h.status.Applied, binary.LittleEndian.AppendUint64(h.bytesOf(c.Freeze()), c.Digest()))
 }
 
