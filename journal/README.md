@@ -99,7 +99,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
 | [Checking outputs](checking-outputs.md) | How is a damaged output noticed before its inputs are deleted? |
-| [Stamps](stamps.md) | How does a cluster know the store for its own? |
+| [Stamps](stamps.md) | How did a cluster know the store for its own, before the chain? |
+| [The chain](the-chain.md) | How does the store's own history decide who may delete? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
 | [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |

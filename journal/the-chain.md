@@ -1,0 +1,65 @@
+# The chain
+
+## The problem
+
+A cluster must delete garbage, and must never delete a file that some other copy of it, or a restore of it, needs. [Stamps](stamps.md) guessed who owned the store.
+Around them grew related clusters, notes of moves and overrides, a fence and five flags: 7,162 lines in 43 files, which owned five of the seven known ways to lose data. Each patch closed some ways, and the next test found another.
+No type said what state a cluster was in, and an English error message was replicated state. Losing every disk also lost up to an hour of commits, since only backups were in the store.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Go on patching stamps | A stamp proves that someone was here, and not what they decided. A stale image could not tell which files were gone. |
+| Ship the log, fenced by conditional writes | `If-None-Match: *` also succeeds after a trim, and in an emptied or rolled-back bucket. GCS's S3 interface reportedly ignores it. A listing after the write covers all those cases, and makes the condition redundant. |
+| One object for each node instead of each shard | Fewer requests, but it needs a sequencer and couples the shards |
+| Ship state instead of log | It could not break a tie between replicas, and a busy shard's state is far larger than five seconds of its log |
+| **Ship each shard's log; claim, write, list** | Chosen. [The rules](../internal/chores/shipper/README.md#rules) |
+
+A model of one shard, with up to three histories and two stores, held in 412 million states, and failed without each rule. It left out Raft, progress, several shards, a full store and digests. Most of what follows is about those.
+
+## Decisions in the code
+
+**The outbox is not Raft's log.** The plan was to hand out committed entries by Raft index, and to write a checkpoint whenever Raft had dropped some. But Raft drops nearly all its log at each snapshot, so a busy shard would have written a checkpoint for every 64 MiB, and indexes start again in a restore.
+Every replica now keeps references to the applied entries since the last settled link, by the names of links.
+
+**A checkpoint lies beside its link.** As a link of its own, a checkpoint of gigabytes would have held up shipping for minutes, and so would the wait for digests. Only a link with no parent waits for its checkpoint.
+
+**Links are counted, and waiting is a held answer.** Anything that must be settled notes the count of the next link. The leader withholds the answer until then, so any node, and the simulator, waits by logging one command.
+A refusal with a time to retry was considered for ingests under old tokens. But a refusal says that nothing changed, and the ingest had committed.
+
+**Condemning is a watermark for each table.** One time for the whole shard would have been a single small entry, but would have condemned what a pin or a pause keeps, and so refused a restore of files that were still there.
+A table remembers two watermarks, and is not condemned further while a link with its last one is on its way. With one, steady garbage kept moving it to a link that was not yet settled.
+
+**Removals have logical numbers.** A large drop was tidied 32 KiB of packed runs at a time, and each step was a numbered record, so repacking would have changed what an old entry meant. Steps now count files. Naming files by path was the other way, at about 80 bytes a file in the log.
+
+**Orphans are not logged by name.** Once a token is closed and a path is unknown, that holds in every extension of the log. So it is enough to settle any link after the judgment.
+
+**A takeover needs no mode of its own in the shipper.** It adopts the head, and the ordinary rule 1 then claims and reads. If a late link has displaced that head, the shard loses again, and the takeover repeats.
+
+**Replicas are compared inside the shard.** A chore used to poll every member's status for digests that were taken by shard time. Deletes could not wait for that, the simulator did not run it, and a replica whose time had jumped was never compared.
+Ballots now go by Raft's index, which damage to the state cannot move, and a resting log is compared without any entry. The replay of the chain counts only if some replica agrees with it: otherwise one bug in loading would have silenced all three.
+
+## What went wrong
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| A model's review | A door could resend a cut to the next leader while a copy of a disk held the first try, uncommitted. One name then ended two logs. Binding the cut to the epoch was the first answer, and was wrong: the copy applies the cut before its cold start. | Only the leader of the cut's term logs it |
+| A model's review | A damaged link makes the head fall back to one that a stale image owns, though its files are gone | A link above the head that is not its own makes a leader look for its files first |
+| The simulator | A disk that was copied just after init had no cold start, so both copies issued the same paths | A new shard skips tokens too |
+| A test of a full store | The clock's empty entries of one delete delay made a link of 24 KB. The ballast then grew to fit it, past the room that deleting had made, so leases never resumed. | The ballast is sized by the delay, and does not grow while the store is full |
+| A test of two damaged replicas | A leader that found itself wrong handed over at once, which kept it from logging who was wrong, so two passed the lead back and forth | It logs first |
+| A test of a copied replica | The wrong leader then handed over to its own copy, which nobody had named yet | It hands over only to a member that had the right digest |
+
+## What it costs
+
+- Garbage goes up to 5 s later, since its condemnation waits for a link.
+- After a power cut of all members, links, promises and ingests under old tokens wait 10 s, where deleting used to wait a minute. Uploads that the cut abandoned stay until an operator removes them.
+- A shard whose store was swapped for an empty one writes one link there before its look finds that out. Looking before each link too would take half as many requests again.
+
+## What is open
+
+- Heirs are checked as the catalog has them now, which may be later than the settled link. If a rollback takes an output but leaves every link, and the table is dropped in an entry that is never settled, the inputs go although the head needs their rows.
+- A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
+- If replicas differ, one is a copy, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
+- A job's inputs are checked against their sum when they are granted and committed. A result does not repeat a hash of them, so a bit that flips in the message on its way to a worker is caught only by the files' digests and checksums.
