@@ -30,8 +30,8 @@ const (
 // mayBeCopy reports whether a shard has had a cold start, and has yet to find out whether that was from copies.
 func mayBeCopy(c *catalog.Catalog) bool {
 	chain := c.Chain()
-	// In the other stages it claims nothing in any case.
-	claims := slices.Contains([]tampv1.ChainPhase{chainstate.Open, chainstate.Sealed, chainstate.Arriving}, chain.GetStage())
+	// In the other stages it claims nothing in any case. A migration ends with a stamp that would stop the original.
+	claims := slices.Contains([]tampv1.ChainPhase{chainstate.Open, chainstate.Sealed, chainstate.Arriving, chainstate.Migrating}, chain.GetStage())
 	return claims && !chain.IsSettled(chain.GetEpoch().GetLink()) && chain.GetEpoch().GetNumber() != c.Recovery().GetTakenEpoch()
 }
 

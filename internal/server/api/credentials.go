@@ -299,5 +299,5 @@ func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.Credential
 // awaitsRevocations reports whether a shard has kept its backup's credentials, and has yet to read from the store
 // which of them were revoked after that backup. Until it has, it vouches for none, and their holders are told to retry.
 func (s *Service) awaitsRevocations(c *catalog.Catalog) bool {
-	return s.node.Genesis().GetKeepCredentials() && c.Chain().Phase() == chainstate.AwaitingTakeover
+	return s.node.Genesis().GetKeepCredentials() && (c.Chain().Phase() == chainstate.AwaitingTakeover || c.Inheritance().GetForgetful())
 }

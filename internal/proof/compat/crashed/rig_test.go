@@ -247,8 +247,12 @@ func (r *rig) wantTables(tables map[string]contents, flags ...string) {
 
 func (r *rig) wantCredentials() {
 	r.t.Helper()
-	list, err := servertest.Dial(r.t, r.Addresses[0]).ListCredentials(r.ctx, &tampv1.ListCredentialsRequest{})
-	must(r.t, err)
+	var list *tampv1.CredentialList
+	node := servertest.Dial(r.t, r.Addresses[0])
+	r.await("a shard to vouch for the credentials", func() bool {
+		list, _ = node.ListCredentials(r.ctx, &tampv1.ListCredentialsRequest{})
+		return list != nil
+	})
 	for name, want := range r.Credentials {
 		if !slices.ContainsFunc(list.GetCredentials(), func(c *tampv1.Credential) bool { return c.Name == name && c.Revoked == want.Revoked && !c.Suspended }) {
 			r.t.Errorf("%s should be revoked: %v, and the credentials are %v", name, want.Revoked, list)
