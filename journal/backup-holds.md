@@ -1,6 +1,6 @@
 # How a backup keeps its files
 
-**Decision, which stands.** As files leave a table, those that a backup names are set aside until it is gone. This was first decided for each run, and is now decided for each file.
+**Decision, which stands,** though the state is [no longer frozen or copied](backups-as-tags.md). As files leave a table, those that a backup names are set aside until it is gone. This was first decided for each run, and is now decided for each file.
 
 A backup copies the catalog and not the data, so the collector must leave the files that it names for as long as it exists: a day, by default.
 

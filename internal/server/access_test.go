@@ -38,7 +38,7 @@ var mayCall = map[string]string{
 	"Overview": "reader writer", "FindUnknown": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
-	"CreateBackup": "", "ListHeldBackups": "reader writer", "GiveUpBackup": "",
+	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",
 	"Init": "", "Configure": "", "FinishUpgrade": "", "Override": "",
 }
 

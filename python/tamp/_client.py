@@ -2,6 +2,7 @@ import base64
 import dataclasses
 import os
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
 from typing import Self
 from urllib.parse import urlencode
 
@@ -269,18 +270,20 @@ class Client:
         min_key: Key = None,
         max_key: Key = None,
         backup: str | None = None,
+        at: datetime | str | None = None,
     ) -> Snapshot:
         """Pins and lists a version that has every append acknowledged so far. Close it when done.
 
         A key is a value of the first sort column, or a tuple for the first few. Ranges include both ends.
         With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
+        With at, a time that has a zone and is within the delete delay, it is the table as it was then.
         """
         if key is not None:
             if min_key is not None or max_key is not None:
                 raise ValueError("give key, or else min_key and max_key")
             min_key = max_key = key
-        selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup)
-        pin = None if backup else Lease(self._nodes, table_path(table) + "/pins")
+        selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup, at)
+        pin = self._pin(selection)
         try:
             parts = [line["result"] for line in self._nodes.stream("GET", selection.path())]
             store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
@@ -291,6 +294,18 @@ class Client:
             if pin:
                 pin.close()
             raise
+
+    def _pin(self, selection: Selection) -> Lease | None:
+        """A backup needs none, and nor does a past state that has no files."""
+        if selection.backup:
+            return None
+        path = table_path(selection.table) + "/pins"
+        if not selection.at:
+            return Lease(self._nodes, path)
+        # The name may be another table's by now, or none's. A listing of next to no cells says which had it.
+        narrow = Selection(selection.table, None, 2**63 - 1, None, at=selection.at)
+        then = self._nodes.call("GET", narrow.path())["result"]["table"]
+        return Lease(self._nodes, f"{path}?id={then['id']}") if int(then["files"]) else None
 
     def follow(
         self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None

@@ -3,6 +3,7 @@
 import base64
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from datetime import datetime
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -29,6 +30,7 @@ class Selection:
     min_key: Key = None
     max_key: Key = None
     backup: str | None = None
+    at: datetime | str | None = None
 
     def __post_init__(self) -> None:
         self.table = name("table", self.table)
@@ -42,13 +44,20 @@ class Selection:
                 raise ValueError(f"min_window is {self.min_window}, which is above max_window, {self.max_window}")
         if self.backup is not None:
             self.backup = name("backup", self.backup)
+        if isinstance(self.at, datetime):
+            if self.at.utcoffset() is None:
+                raise ValueError("at has no zone, so it could mean any of several times. Give it a tzinfo")
+            self.at = self.at.isoformat()
+        elif self.at is not None:
+            self.at = name("at", text("at", self.at, "a datetime that has a zone, or its RFC 3339 text"))
 
     def cells(self) -> Message:
         bounds = {"partition": self.partition, "min_window": self.min_window, "max_window": self.max_window}
         return {bound: value for bound, value in bounds.items() if value is not None}
 
     def path(self, **more: object) -> str:
-        query = self.cells() | more | ({"backup": self.backup} if self.backup else {})
+        past = {"backup": self.backup, "at": self.at}
+        query = self.cells() | more | {key: value for key, value in past.items() if value}
         return f"{table_path(self.table)}/files?{urlencode(query)}"
 
     def snapshot(self, listed: Message, runs: Sequence[Message], store: Store, hold: Hold | None) -> Snapshot:
@@ -66,7 +75,7 @@ class Selection:
             ]
         files = [file for _, file in pairs]
         snapshot = Snapshot(hold, store, self.table, int(listed["version"]), options, files, rows)
-        if self.min_key is None and self.max_key is None and not self.backup:
+        if self.min_key is None and self.max_key is None and not self.backup and not self.at:
             snapshot._read = self._replacement(listed, runs)
         return snapshot
 

@@ -20,7 +20,7 @@ class Replacement:
     def __init__(self, read: Snapshot) -> None:
         instance("read", read, Snapshot, "one Snapshot")
         if read._read is None:
-            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of a backup")
+            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of the past")
         self._snapshot, self._read = read, read._read
         self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)
         for file in read.files:

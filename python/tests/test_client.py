@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -217,6 +218,31 @@ def test_a_snapshot_of_a_backup_outlives_its_table(client: tamp.Client, command:
         assert snapshot.dataset().to_table() == ROWS.sort_by("k")
     with pytest.raises(tamp.RefusedError, match="has no table"):
         client.snapshot("never made", backup="latest")
+
+
+def test_a_snapshot_of_a_past_time_outlives_its_table(client: tamp.Client, command: Command, events: str) -> None:
+    def now() -> datetime:
+        time.sleep(0.3)
+        at = datetime.now(timezone(timedelta(hours=5, minutes=30)))
+        time.sleep(0.3)
+        return at
+
+    empty = now()
+    client.append(events, ROWS)
+    then = now()
+    # Another pin keeps the files until then, whatever the delete delay.
+    with client.snapshot(events):
+        client.append(events, ROWS)
+        assert "dropped" in command("table", "drop", events, "--yes")
+        past = client.snapshot(events, at=then)
+    with past:
+        assert past.dataset().to_table() == ROWS.sort_by("k")
+    with client.snapshot(events, at=empty.isoformat()) as snapshot:
+        assert not snapshot.files
+    with pytest.raises(ValueError, match="has no zone"):
+        client.snapshot(events, at=then.replace(tzinfo=None))
+    with pytest.raises(tamp.RefusedError, match="either that or a time"):
+        client.snapshot(events, at=then, backup="latest")
 
 
 def test_a_closed_snapshot_gives_no_dataset(client: tamp.Client, events: str) -> None:

@@ -185,15 +185,16 @@ func TestAnExportIsAcknowledgedOnlyOnceTheStoreHasIt(t *testing.T) {
 }
 
 func TestAnExportThatListsALaterVersionThanItMarkedSettlesThatToo(t *testing.T) {
-	r := start(t, local.Config{Nodes: 1, Shards: 1, Settings: &tampv1.Settings{ShipEveryMs: 60_000}})
-	table := r.createTables(1)[0]
+	r := start(t, local.Config{Nodes: 1, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}})
+	table := r.createTable(tableIn(1, 2))
 	r.write(table, 1, 2)
+	folder := "/chain/" + r.tamp("backup", "create")[:16] + "/1/"
 	r.tamp("pause", table, "--deleting")
 	// The mark's link is on its way while a worker merges the table, and is the last that the store takes.
 	var links atomic.Int32
 	merged := make(chan struct{})
 	r.store.watch(func(req *http.Request) bool {
-		if req.Method != http.MethodPut || !strings.Contains(req.URL.Path, "/chain/") || strings.Contains(req.URL.Path, "/ballast/") {
+		if req.Method != http.MethodPut || !strings.Contains(req.URL.Path, folder) {
 			return false
 		}
 		if shown, _ := r.run("", "table", "show", table); !strings.Contains(shown, "and exported") {

@@ -1,0 +1,45 @@
+# Backups as tags, and reading any recent time
+
+**Decision.** A backup is a hold in each shard that names a link of the chain, and one entry in shard 0's register. Nothing about it is decided in the store.
+
+## The problem
+
+Backups had their own objects, and marks beside them: exported, restored from, being copied, missing, deleted. The catalog and the marks each knew half, and every way for them to disagree needed a rule:
+claim then look, withdraw then look, wait for a stamp, note in every relative's folder. That took about 1,100 lines, and two known bugs remained, because a backup that was merely absent could not be told from an exported one.
+Once the log itself is in the store, the marks can be entries. A use and an expiry are then ordered by one log.
+
+None of the options below was measured. They fell to argument, or to a test.
+
+## The chain's objects
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where does a checkpoint go? | In the place of a link; beside one | Beside. A large state takes longer to write than the 10 s that a disaster may cost, so links must go on meanwhile. The log also stays unbroken, so a damaged checkpoint falls back on the one before. |
+| How are pieces named? | By their hash; by their checkpoint | By checkpoint. One listing then shows a path whole, pieces too, and a late trim cannot delete a piece that was written again. A manifest names objects in full, so it can later name an older checkpoint's. |
+| Must a look fit one page? | Yes; no | No. A listing rises, and a trim only removes what is below a checkpoint that is already there, so the listing reaches it. A test trims at every step of a search. |
+| Large links | Pieces of their own; multipart | Multipart. With pieces, a listing could not tell a whole link without reading it. |
+
+## Which state a tag has
+
+The plain way is to take the state at the entry that names the next link. That link may never be written, so the tag is taken again at each one until the store's head has passed it.
+
+That is wrong for an epoch's tag. An image can drop a table in the 10 s before its first link, and the tag would be empty. So that one holds files from its own entry, and is loaded by replaying up to there.
+Using this for all tags was considered. It makes a link's own checkpoint useless to its tag, and fails whenever a link has no parent, so ordinary backups keep the simpler way.
+
+Epochs' backups do not count towards those that are kept. If they did, a day of restarts would take every good backup.
+
+## Mistakes
+
+- A shard took no backup whose id was at or below the last that it had heard of, against late messages. After a rollback the register went back and the shard did not, so an epoch's backup ran for ever. The simulator found it.
+  The registrar now asks again, and a tag is matched by its request too, since an id can recur.
+- Mending that made shard 0 take its own unregistered tag for a running backup. Every scenario passed, because their table was in another shard. A test of the catalog alone caught it.
+
+## A past time
+
+Most files of a past state are garbage already, and an ordinary pin holds only later removals.
+
+1. **A pin that holds all of a table's garbage.** A plain listing takes no pin, and would lose the promise that its files stay for the delete delay.
+2. **Restart the delay for all of the table's garbage.** A reader that asks every minute for five minutes ago would stop deleting for ever.
+3. **A reprieve**: a pin at the past state's last token, which lasts for the delete delay and for any real pin from before it. Listings, snapshots and their clients then need no rule of their own.
+
+The third was built. Entries have no wall time, so each is dated back from its link by the age clock. That clock stops without a leader, so the error is always towards later, and a state never has a change from after its time.
