@@ -60,6 +60,7 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 ## What is open
 
 - Heirs are checked as the catalog has them now, which may be later than the settled link. If a rollback takes an output but leaves every link, and the table is dropped in an entry that is never settled, the inputs go although the head needs their rows.
+- A producer's sequence can be read before an ingest under an old token is settled. A writer that resumes from that reading, and not from an acknowledgement, could skip rows that a twin then sweeps.
 - A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
 - If replicas differ, one is a copy, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
 - A job's inputs are checked against their sum when they are granted and committed. A result does not repeat a hash of them, so a bit that flips in the message on its way to a worker is caught only by the files' digests and checksums.

@@ -54,7 +54,7 @@ func (s *Shipper) endTurn() {
 	s.draft = nil
 }
 
-// A start is when a shipper first tried to begin a turn in some tenure.
+// A start is since when a shipper has been able to read the head, in some tenure.
 type start struct {
 	tenure uint64
 	at     time.Time
@@ -73,6 +73,8 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	}
 	v, at, head, err := s.readOwnHead(ctx, tenure)
 	if err != nil {
+		// An original could write no link in that time either.
+		s.start.at = s.env.Now()
 		return err
 	}
 	if err := s.heedHints(ctx, v, head); err != nil {

@@ -2,6 +2,7 @@ package shipper_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -193,5 +194,31 @@ func TestALoserGoesOnOnceItsRivalsLinksAreGone(t *testing.T) {
 		files = append(files, c.Ingest(1)...)
 		time.Sleep(10 * time.Second)
 		wantRestorable(c, files...)
+	})
+}
+
+func TestACopyThatStartsWhileTheStoreIsDownStillLetsItsOriginalGoFirst(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(10 * time.Second)
+		// The store answers reads some seconds before it takes the original's link.
+		c.Store.Before(down)
+		time.Sleep(10 * time.Second)
+		copied := c.Image().Start(c.T).Table("t")
+		time.Sleep(aWhile)
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && !strings.HasSuffix(r.Path, "-00000000") {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+		time.Sleep(4 * time.Second)
+		if claims := slices.DeleteFunc(c.Store.Paths("tamp/chain/"), func(path string) bool { return !strings.HasSuffix(path, "-00000000") }); len(claims) > 1 {
+			t.Errorf("the copy has claimed: %v", claims)
+		}
+		c.Store.Before(nil)
+		time.Sleep(aWhile)
+		wantPhase(c, chainstate.Open)
+		wantPhase(copied, chainstate.Lost)
 	})
 }

@@ -154,7 +154,7 @@ func (o *Outbox) Log(parent, name string) (entries [][]byte, ok bool) {
 	}
 	for _, s := range stretches[:last+1] {
 		for _, e := range s.entries {
-			intact.Check("an entry that waits to be shipped", xxhash.Sum64(e.data), e.sum)
+			intact.Check("the entries that wait to be shipped", xxhash.Sum64(e.data), e.sum)
 			entries = append(entries, e.data)
 		}
 	}

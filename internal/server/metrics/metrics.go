@@ -145,13 +145,12 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("stalled_retentions", "Tables whose retention waits for an operator.", float64(shard.StalledRetentions))
 	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
 	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
-	if chain := shard.Chain; chain != nil {
-		s.gauge("unsaved_seconds", "The age of the oldest change that is not yet in the store.", float64(chain.UnsettledMs)/1000)
-		s.gauge("unsaved_bytes", "The size of the log since that change.", float64(chain.UnsettledBytes))
-		s.gauge("saving_is_late", "1 if changes are overdue in the store, or the shard cannot use the store. It then deletes nothing.", one(chain.Late))
-		s.gauge("store_is_foreign", "1 if another copy of the cluster has continued its history in the store, or its folders are copies.",
-			one(slices.Contains([]tampv1.ChainPhase{chainstate.Lost, chainstate.Halted, chainstate.Copy}, chain.Phase)))
-	}
+	chain := shard.GetChain()
+	s.gauge("unsaved_seconds", "The age of the oldest change that is not yet in the store.", float64(chain.GetUnsettledMs())/1000)
+	s.gauge("unsaved_bytes", "The size of the log since that change.", float64(chain.GetUnsettledBytes()))
+	s.gauge("saving_is_late", "1 if changes are overdue in the store, or the shard cannot use the store. It then deletes nothing.", one(chain.GetLate()))
+	s.gauge("store_is_foreign", "1 if another copy of the cluster has continued its history in the store, or its folders are copies.",
+		one(slices.Contains([]tampv1.ChainPhase{chainstate.Lost, chainstate.Halted, chainstate.Copy}, chain.GetPhase())))
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
 	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(int(replicas)-1-len(shard.KeepingUp)))
 	for _, ready := range shard.Ready {
