@@ -1,6 +1,6 @@
 # A backup that a lifecycle rule removes does not expire
 
-**Found** by a model, testing real programs. It is the price of [not taking absence for deletion](absent-backup-taken-for-deleted.md), and is open on purpose.
+**Found** by a model, testing real programs. It is the price of [not taking absence for deletion](absent-backup-taken-for-deleted.md), and was left open on purpose.
 
 **Why it must stay.** Take two histories. In both, backup B is removed from the store, and later backups push it past the count. In one, B was exported just before it went, by an earlier release's `tamp export --backup`, which writes only a mark in B's folder and tells no cluster.
 The store and every log are then the same in both. Freeing B's files is right in one, and loses a manifest's rows in the other.
@@ -10,4 +10,6 @@ Logging exports in the catalog fails likewise: an export and a restore must work
 
 **What it costs.** Space, until an operator acts. The leader warns, `tamp backup list` shows the backup as missing, even in a full store, and `tamp backup delete ID --yes` frees its files.
 
-**Test.** `TestABackupThatALifecycleRuleRemovesExpires` is the expected failure.
+**Fix.** That last argument was wrong. Once the log is in the store, a command with no cluster can [add an entry to it](../backups-as-tags.md). So the register knows every export, and any other missing backup expires.
+
+**Test.** `TestABackupThatALifecycleRuleRemovesExpires`.

@@ -15,13 +15,13 @@ import (
 
 var someID = ID{Cluster: 0xabc, Number: 1_767_366_245_678}
 
-func headerOf(id ID, shard, shards uint32) *wire.BackupHeader {
-	return &wire.BackupHeader{Cluster: id.Cluster, Number: id.Number, Shard: shard, Shards: shards}
+func headerOf(shard uint32) *wire.BackupHeader {
+	return &wire.BackupHeader{Cluster: someID.Cluster, Number: someID.Number, Shard: shard, Shards: 2}
 }
 
 func somePart(t testing.TB) []byte {
 	var content, b bytes.Buffer
-	_, headerErr := protodelim.MarshalTo(&content, headerOf(someID, 0, 2))
+	_, headerErr := protodelim.MarshalTo(&content, headerOf(0))
 	_, stateErr := catalog.New(0, 1, nil).Freeze().WriteTo(&content)
 	if err := errors.Join(headerErr, stateErr, logstore.WriteFramed(&b, partMagic, &content)); err != nil {
 		t.Fatal(err)
@@ -31,11 +31,11 @@ func somePart(t testing.TB) []byte {
 
 func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
 	t.Parallel()
-	whole, header := somePart(t), headerOf(someID, 0, 2)
+	whole, header := somePart(t), headerOf(0)
 	if _, err := decodePart(bytes.NewReader(whole), header, catalog.Load); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := decodePart(bytes.NewReader(whole), headerOf(someID, 1, 2), catalog.Load); err == nil {
+	if _, err := decodePart(bytes.NewReader(whole), headerOf(1), catalog.Load); err == nil {
 		t.Error("one shard's part passed for another's")
 	}
 	for i := range whole {
@@ -52,7 +52,7 @@ func TestADamagedCutOrMisplacedPartIsRefused(t *testing.T) {
 func FuzzDecodePart(f *testing.F) {
 	f.Add(somePart(f))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := decodePart(bytes.NewReader(data), headerOf(someID, 0, 2), catalog.Load); err == nil && c == nil {
+		if c, err := decodePart(bytes.NewReader(data), headerOf(0), catalog.Load); err == nil && c == nil {
 			t.Error("no catalog and no error")
 		}
 	})

@@ -88,7 +88,7 @@ func (f Folder) get(ctx context.Context, object string, limit int64) ([]byte, er
 }
 
 // A Fault is a stray or damaged object in a chain's folder.
-type Fault struct {
+type Fault struct { //nolint:errname // It is mostly listed, and seldom returned.
 	Path  string
 	Cause error
 }

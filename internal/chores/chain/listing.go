@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quarrystone/tamp/s3store"
@@ -105,7 +106,7 @@ func (p Path) Then(link Link) Path {
 	if link.Header.GetParent() == "" {
 		p = Path{}
 	}
-	p.links = append(p.links[:len(p.links):len(p.links)], listed{link.Name, link.Bytes})
+	p.links = append(slices.Clip(p.links), listed{link.Name, link.Bytes})
 	return p
 }
 
