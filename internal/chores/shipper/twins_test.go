@@ -2,12 +2,14 @@ package shipper_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -220,5 +222,100 @@ func TestACopyThatStartsWhileTheStoreIsDownStillLetsItsOriginalGoFirst(t *testin
 		time.Sleep(aWhile)
 		wantPhase(c, chainstate.Open)
 		wantPhase(copied, chainstate.Lost)
+	})
+}
+
+func TestEveryRoundOfDeletingLooksAtTheChainFirst(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		// Shard 0 would find out by its own links.
+		for i := 0; c.Shard == 0; i++ {
+			c = c.Create(fmt.Sprint("t", i))
+		}
+		// These leave looks that a later round could go by.
+		for range 2 {
+			c.Ingest(2)
+			c.Merge()
+			time.Sleep(15 * time.Second)
+		}
+		files, output := c.Ingest(2), c.Merge()
+		// A rival claims while the output is read, and then keeps the shard from claiming again.
+		c.Store.After(func(r onebox.Request) error {
+			if r.Path == output {
+				c.Store.Edit(func(d onebox.Disk) { d[folderOf(c).Prefix()+string(chain.Claim(9000, 1))] = nil })
+				c.Store.Before(func(r onebox.Request) error {
+					if r.Verb == "PUT" {
+						return onebox.ErrDown
+					}
+					return nil
+				})
+			}
+			return nil
+		})
+		time.Sleep(aWhile)
+		c.WantFiles(kept, files...)
+	})
+}
+
+func TestAShardWithNoTableHasAChainAndWritesNothingWhileItWatchesForATwin(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		empty := c
+		empty.Shard = 1 - c.Shard
+		wantRestorable(empty)
+		c.Stop()
+		before := c.Store.Paths("")
+		c.Image().Start(c.T)
+		if time.Sleep(9 * time.Second); !slices.Equal(c.Store.Paths(""), before) {
+			t.Errorf("the store had %v, and has %v", before, c.Store.Paths(""))
+		}
+		if time.Sleep(5 * time.Second); slices.Equal(c.Store.Paths(""), before) {
+			t.Error("no link follows the watch")
+		}
+	})
+}
+
+func TestALinkThatSettlesWhileAClaimIsOnItsWayIsNotPassedOver(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		c.Ingest(2)
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil {
+			c.T.Fatal(err)
+		}
+		sent, land := make(chan struct{}), make(chan struct{})
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && strings.HasSuffix(r.Path, "-00000000") {
+				c.Store.Before(nil)
+				close(sent)
+				<-land
+			}
+			return nil
+		})
+		image := c.Image().Start(c.T).Table("t")
+		<-sent
+		output := c.Merge()
+		time.Sleep(aWhile)
+		c.Stop()
+		close(land)
+		time.Sleep(aWhile)
+		wantPhase(image, chainstate.Lost)
+		wantRestorable(image, output)
+	})
+}
+
+func TestAStaleImageDoesNotGoOnFromAHeadThatHasOnlyFallenBackToIt(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		inputs := c.Ingest(2)
+		if err := chores.Settle(c.T.Context(), c, 0); err != nil {
+			c.T.Fatal(err)
+		}
+		image, next := c.Image(), chain.Name(chainOf(c).SettledLink).Next()
+		c.Merge()
+		time.Sleep(aWhile)
+		c.Stop()
+		c.WantFiles(deleted, inputs...)
+		c.Store.Edit(func(d onebox.Disk) { delete(d, folderOf(c).Prefix()+string(next)) })
+		before, stale := c.Store.Paths(""), image.Start(c.T).Table("t")
+		time.Sleep(aWhile)
+		if wantTrouble(stale, "lacks"); !slices.Equal(c.Store.Paths(""), before) {
+			t.Error("it has written to the store")
+		}
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,8 @@ import (
 const (
 	// The store is asked one question this often, and has this long to answer.
 	storeProbeEvery = 5 * time.Second
+	// While all is well, only one in so many is asked. Shard 0's links notice an outage sooner.
+	calmProbes = 6
 	// One slow answer is no outage.
 	storeFailuresToWarn = 2
 )
@@ -85,26 +87,27 @@ func (s *Service) gatherHistory(ctx context.Context) {
 	}
 }
 
-// probeStore looks up an object that does not exist. Nothing else asks the store anything while there is no garbage.
+// probeStore lists an empty folder. A node that leads no shard would otherwise not know that its keys or its route are bad.
 func (s *Service) probeStore(ctx context.Context) {
 	failures := 0
-	for ticks := time.Tick(storeProbeEvery); ; {
+	for ticks, n := time.Tick(storeProbeEvery), 0; ; n++ {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
 		settings := cmp.Or(s.node.Settings(), s.watch.settings.Load())
-		if settings == nil {
+		troubled := slices.ContainsFunc(s.node.Status().GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetChain().GetTrouble() != "" })
+		if settings == nil || n%calmProbes != 0 && failures == 0 && !troubled {
 			continue
 		}
 		store, err := s.OpenStore(settings.GetStore())
 		if err == nil {
 			asking, cancel := context.WithTimeout(ctx, storeProbeEvery)
-			_, err = store.Stat(asking, settings.GetRoot()+"/probe")
+			_, err = store.List(asking, settings.GetRoot()+"/probe/", "")
 			cancel()
 		}
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
+		if err == nil {
 			failures = 0
 			s.watch.storeTrouble.Store(nil)
 			continue

@@ -1,0 +1,62 @@
+package disaster
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestWhileTheStoreTakesNoLinkCommitsGoOnAndStatusAndMetricsSaySo(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 5000}})
+	table := r.createTable(tableIn(1, 2))
+	r.awaitShipped()
+	r.store.blockChain()
+	r.write(table, 1, 3)
+	time.Sleep(10 * time.Second)
+	if status := r.tamp("status"); !strings.Contains(status, "of log, are only on the coordinators' disks") {
+		t.Errorf("10 s after a commit, status says:\n%s", status)
+	}
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, "http://"+r.Addresses()[0]+"/metrics", nil)
+	must(t, err)
+	answer, err := http.DefaultClient.Do(request)
+	must(t, err)
+	defer answer.Body.Close()
+	if metrics, _ := io.ReadAll(answer.Body); !strings.Contains(string(metrics), `tamp_saving_is_late{shard="1"} 1`) {
+		t.Errorf("the metrics are:\n%s", metrics)
+	}
+	r.store.unblock()
+	r.await("the warning to end", func() bool { return !strings.Contains(r.tamp("status"), "Nothing is saved") })
+	r.wantRows(table, 3)
+}
+
+func TestAnIdleClusterAsksTheStoreUnderOneAndAHalfTimesASecond(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 24, Settings: &tampv1.Settings{ShipEveryMs: 5000}})
+	for _, table := range r.createTables(24) {
+		r.write(table, 1, 1)
+	}
+	r.awaitShipped()
+	var requests atomic.Int64
+	r.store.watch(func(request *http.Request) bool {
+		folder, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Query().Get("prefix"), "tamp/"), "/")
+		if sweep := len(folder) == len("01234567") || request.URL.Query().Has("uploads"); !sweep {
+			requests.Add(1)
+		}
+		return false
+	})
+	// Each shard looks once in this time. The first window may have the last of the start, or a change of leader.
+	const window = 30 * time.Second
+	var counts []int64
+	for range 3 {
+		time.Sleep(window)
+		if counts = append(counts, requests.Swap(0)); float64(counts[len(counts)-1]) < 1.5*window.Seconds() {
+			return
+		}
+	}
+	t.Errorf("in periods of %v it made %v requests", window, counts)
+}
