@@ -119,6 +119,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Backup holds](backup-holds.md) | How does a backup keep its files? |
 | [Backups as tags](backups-as-tags.md) | What is a backup once the log is in the store, and how is any recent time read? |
 | [Restoring beside the old cluster](restoring-beside-the-old-cluster.md) | Who may delete what, when two clusters share files? |
+| [Taking over](taking-over.md) | How does a cluster go on from another history, or in another store? |
 | [Restoring one table](restoring-one-table.md) | How does a table come back from a backup, on the running cluster? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [What status does not know](what-status-does-not-know.md) | How are unknown figures, unserved backlogs and long jobs shown? |

@@ -136,7 +136,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A move of the store left other clusters' exports behind](move-left-exports-behind.md)
 - [A move of the store lost a revocation or an export](move-lost-a-revocation.md)
 - [A move of the store was accepted without the backups' files](move-left-backups-behind.md)
-- [A move straight after `--accept-store` undoes an override's acceptance (open)](a-quick-move-undoes-an-overrides-acceptance.md)
+- [A move straight after `--accept-store` undoes an override's acceptance](a-quick-move-undoes-an-overrides-acceptance.md)
 - [A move that was retried left an export in the old store](retried-move-skipped-exports.md)
 - [A move was refused for a backup that was made meanwhile](move-refused-for-a-new-backup.md)
 - [A new or old data folder lacked the cluster's level](new-folder-lacks-the-level.md)
@@ -160,10 +160,10 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A refused export left its table marked, and so stopped its writes](refused-export-stopped-writes.md)
 - [A refused move back passed for a return](a-refused-move-back-passed-for-a-return.md)
 - [A refused pre-vote cost a whole election timeout](a-refused-pre-vote-cost-an-election-timeout.md)
-- [A rehearsal's move back hides its original's later move (open)](a-rehearsals-move-back-hides-its-originals-move.md)
+- [A rehearsal's move back hides its original's later move](a-rehearsals-move-back-hides-its-originals-move.md)
 - [A rehearsal's move of the store blocked the real cluster's override](rehearsals-move-blocked-an-override.md)
 - [A rehearsed override had three more ways back into the real store](a-rehearsed-override-had-three-more-ways-back.md)
-- [A rehearsed override is allowed into its original's new store (open)](a-rehearsed-override-is-allowed-into-its-originals-new-store.md)
+- [A rehearsed override is allowed into its original's new store](a-rehearsed-override-is-allowed-into-its-originals-new-store.md)
 - [A rehearsed override was allowed back into the real store, and deleted live files](a-rehearsed-override-was-allowed-back-into-the-real-store.md)
 - [A rehearsed override's move blocks the real recovery](a-rehearsed-overrides-move-blocks-the-real-recovery.md)
 - [A relative's exported backup held nothing once it lacked a part](exported-backup-lacks-a-part.md)
@@ -196,7 +196,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A sound GeoParquet file was quarantined beside a column of type NULL](geometry-beside-nulls-was-quarantined.md)
 - [A split among the members strands healthy clients (open)](a-split-among-members-strands-clients.md)
 - [A store that is swapped under a request to delete loses the files](store-swapped-under-a-delete.md)
-- [A store that the cluster had left undid revocations (partly open)](a-store-that-was-left-undid-revocations.md)
+- [A store that the cluster had left undid revocations](a-store-that-was-left-undid-revocations.md)
 - [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
 - [A stuck or starved leader made jobs late](a-stuck-or-starved-leader-made-jobs-late.md)
 - [A submitted job reordered equal keys of an append-only table](a-submitted-job-reorders-equal-keys.md)

@@ -9,3 +9,5 @@
 **Still open.** A record does not say which files it covers, and a drill may have ended the export, written, and exported again. Passing over it could lose those files, so the refusal stays.
 
 **Test.** `TestKnownBugADrillsRecordOfAnInheritedExportRefusesAMoveFromAStoreThatIsDown`, an expected failure.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -9,3 +9,5 @@
 **Still open.** The same refusal keeps a rehearsal from deleting its original's files, so it stays. No code was tried.
 
 **Test.** `TestKnownBugAfterAnOverrideAnEarlierMoveIsNotUndoneFromAStoreThatIsDown`, an expected failure.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -7,3 +7,5 @@
 **Likely cause.** The acceptance is a record in the old store, which a shard carries over only once it has acted on it.
 
 No fix was tried, and there is no test.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -13,3 +13,5 @@
 **Still open.** `moved-` must be there before the move is decided, so a checked move that fails after writing it, as in its last look, leaves it. Removing it could take it from a retry that succeeds, whose move would then give up backups.
 
 **Tests.** `TestARehearsedOverrideIsNotAllowedBackAfterACheckedMove`, `TestACopysRefusedMovesDoNotPassForArrivals`, and the expected failure `TestKnownBugAMoveBackThatFailsInItsLastLookPassesForAReturn`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -8,3 +8,5 @@ Before the upgrade's finish that move back was refused, until [the notes of an o
 **Cause.** The rehearsal's note of arrival stays in the real store, with a number that is no lower than that of the original's note of leaving. No fix was tried.
 
 **Test.** `TestKnownBugARehearsalsMoveBackHidesItsOriginalsMove`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

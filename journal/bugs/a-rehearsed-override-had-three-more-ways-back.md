@@ -11,3 +11,5 @@
 **Still open.** A store that was down has no note for up to 10 s after it returns, or ever if the cluster has moved on, or is at level 1.
 
 **Tests.** `TestAnOverrideWhoseFoldersAreThenCopiedIsNotAllowedBack`, `TestAnOverrideThatMovesBeforeItsFirstStampLeavesItsOwnNote`, `TestAnOverrideIsNotAllowedBackToAStoreThatGotItsNoteLate`, and the expected failure `TestKnownBugAnOverrideIsAllowedBackToAStoreThatHasNoNote`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

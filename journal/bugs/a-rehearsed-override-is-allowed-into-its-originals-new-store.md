@@ -9,3 +9,5 @@
 **Weighed and not tried.** Refusing a store that has those. A real override from a disk that missed a move meets the same ones, and must be able to follow the move.
 
 **Test.** `TestKnownBugAnOverrideIsAllowedIntoTheStoreThatItsOriginalMovedTo`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -9,3 +9,5 @@
 **Still open.** The store gets the same writes from a real override that moves. Without the note, a restore from the store that it left would revive credentials and forget exports, which is worse than a refusal. So neither the note nor the restore's check was taken out. No code was tried.
 
 **Test.** `TestKnownBugARehearsedOverridesMoveBlocksItsOriginalsRestore`, an expected failure.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

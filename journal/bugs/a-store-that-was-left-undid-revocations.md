@@ -13,3 +13,5 @@
 **Still open.** If the old store returns only after the disks are lost, nothing that can be read knows of the move, so no fix is possible. The same holds for a move before `tamp upgrade finish`, whose settings do not name the old store, and for a store before the last that was left. The API's `Init` does not read the note.
 
 **Test.** `TestAStoreThatWasDownAtAMoveGetsItsNoteLater`, `TestARestoreIsRefusedAStoreThatItsClusterHasLeft`, `TestKnownBugAnOverrideGoesBackToAStoreThatReturnsAfterTheLoss`.
+
+**Narrowed by [the chain](../taking-over.md).** A move now seals the old store, or is refused unless the operator says that it is gone. Only such a store, before it has come back to a running cluster, can still pass for the present one. No design can tell, so the guarantees say so.

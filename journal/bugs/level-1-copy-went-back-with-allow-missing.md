@@ -13,3 +13,5 @@
 **Limit.** Level 1 can store nothing more. The move goes ahead if the copy's own store has lost its note or is down, and the next store too shows no note of the latest change. Refusing that would strand a real cluster whose store is lost. `TestKnownBugAtLevel1ACopyThatLosesItsStoreReturnsThroughAThird` shows it.
 
 **Test.** `TestAtLevel1ACopyIsNotAllowedBackWithFilesMissing`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

@@ -26,5 +26,8 @@ But a node that restarts while shard 0 is down would serve no credential but the
 Shard 1's disks and messages are the same in both, so it answers alike. It must vouch in the second, since [other shards go on](../../docs/limits.md#a-shard-without-a-quorum) without shard 0. So it vouches in the first.
 The override cannot wait for shard 1, since one accident may have taken both. The argument is a model's, and holds for a cluster without a store, or one whose store is down.
 
+**Closed later.** With a store, a credential is copied only once it is settled, so no override loses it. Without one, a shard vouches only if most of its members have heard from shard 0 since they started, or some member knows of the override.
+That gives up the second history above. Unlike the failed attempt, it still takes revocations from the copies. The test is now `TestScripts/lost-credential-no-witness`. A shard that is cut off and never restarts still cannot know.
+
 **Not built.** A note in the store could tell the shard, but to rely on it every credential would need the store whenever shard 0 is down.
 Members without a replica of shard 0 could keep its last list on disk, which would need a new file in the data folder.

@@ -17,3 +17,5 @@ No check can close that. The relative may itself be younger than the copy, and l
 Refusing every move from a store that is down was rejected: it would lead everyone to `--allow-missing`, which checks nothing. The move deletes nothing from the old store.
 
 **Test.** `TestAMoveIsRefusedWithoutTheFilesOfARelativesExportedTable`, `TestAMoveFromAStoreThatIsDownIsRefusedIfARelativeHasExportedATable`.
+
+**Ended by [the chain](../taking-over.md).** The notes and flags above are gone, and `internal/proof/disaster` has the case as a test of the right outcome.

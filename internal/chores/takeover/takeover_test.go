@@ -319,3 +319,17 @@ func TestAnImportThatWasUndoneByGoingBackDoesNotPassForPresent(t *testing.T) {
 		}
 	})
 }
+
+// Nothing commits while an override waits for this check, and an operator repeats it until the store is mended.
+func TestAStoreThatLacksEveryFileIsFoundInAFewRequests(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		const files = 500
+		c.Ingest(files)
+		o, empty := operatorOf(c.Cluster), onebox.NewStore()
+		o.Open = func(*tampv1.Store) (takeover.Store, error) { return empty, nil }
+		check, err := o.CheckStore(c.T.Context(), &tampv1.CheckStoreRequest{Store: c.Genesis.Settings.Store})
+		if requests := empty.Requests(); err != nil || check.GetMissingFiles() != files || len(requests) > 3 {
+			t.Errorf("%d requests gave %v, %v", len(requests), check, err)
+		}
+	})
+}

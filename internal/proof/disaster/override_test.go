@@ -1,8 +1,10 @@
 package disaster
 
 import (
+	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -295,5 +297,28 @@ func TestAnOverrideUndoesAMoveToAStoreThatIsDown(t *testing.T) {
 	other.down.Store(true)
 	r.tamp(r.store.move("--old-store-gone", "--allow-missing")...)
 	r.write("t", 2, 2)
+	r.wantRows("t", 2)
+}
+
+func TestADeleteThatLandsAfterAnOverrideLosesNothing(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 1, Settings: &tampv1.Settings{BackupsKept: 1}})
+	r.write(r.createTable("t"), 1, 2)
+	r.leaveBehind(0) // Its disk has the inputs as live files.
+	inputs := r.liveFiles("t")
+	var asked atomic.Bool
+	r.store.watch(func(req *http.Request) bool {
+		deletes := req.URL.Query().Has("delete") || req.Method == http.MethodDelete
+		asked.CompareAndSwap(false, deletes)
+		return deletes
+	})
+	r.merge("t")
+	r.tamp("backup", "create")
+	r.await("the inputs to be held", func() bool {
+		table, err := r.Client.GetTable(r.ctx, "t")
+		return err == nil && table.HeldFiles+table.GarbageFiles > 0 && asked.Load()
+	})
+	r.loseMembers(0)
+	must(t, r.override())
+	r.store.remove(inputs...)
 	r.wantRows("t", 2)
 }

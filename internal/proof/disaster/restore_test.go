@@ -397,6 +397,8 @@ func TestLatestPicksNoClusterAmongSeveral(t *testing.T) {
 	r.write(r.createTable("t"), 1, 1)
 	beside := r.spare()
 	beside.tamp("init", beside.addresses[0], "--store-endpoint", r.store.endpoint, "--bucket", storetest.Bucket)
+	beside.write(beside.createTable("t"), 1, 2)
+	beside.export("t")
 	beside.tamp("backup", "create")
 	r.awaitShipped()
 	r.takeDisks()
@@ -410,6 +412,8 @@ func TestLatestPicksNoClusterAmongSeveral(t *testing.T) {
 	r.write("t", 2, 2)
 	r.tamp(r.restore(own, r.store)...) // A repeat changes nothing.
 	r.wantRows("t", 2)
+	r.wantDeleting(r.store)
+	beside.wantRows("t", 2)
 }
 
 func TestARestoreFromAPartCopyOfTheBucketChangesNothingUntilItIsWholeOrAllowed(t *testing.T) {
@@ -532,4 +536,29 @@ func TestALargeRestoreOutlastsItsLeader(t *testing.T) {
 	if table, err := r.client().GetTable(r.ctx, "t"); err != nil || table.Files != windows {
 		t.Errorf("the table is %v, with error %v", table, err)
 	}
+}
+
+func TestARestoreKeepsTheFilesOfAnExportedBackupThatIsMissing(t *testing.T) {
+	r := start(t, oneNode)
+	r.createTable("t")
+	early := r.tamp("backup", "create")
+	r.write("t", 1, 2)
+	exported, files := r.tamp("backup", "create"), r.store.files()
+	r.tamp("export", "--backup", exported)
+	links := r.store.paths("tamp/chain/" + tampv1.FormatClusterID(r.Genesis.ClusterId) + "/0/")
+	r.returnTo(nil)
+	r.tamp(r.restore(early, r.store)...)
+	r.store.remove(links...)
+	r.returnTo(nil)
+	r.tamp(r.restore("latest", r.store)...)
+	r.tamp("resume", "--all", "--deleting")
+	r.tamp("config", "set", "--backups-kept", "1")
+	r.wantDeleting(r.store)
+	time.Sleep(aWhile)
+	r.store.wantFiles(files)
+	r.tamp("backup", "delete", exported, "--exported", "--yes")
+	r.await("its files to go", func() bool {
+		r.tamp("backup", "create") // Those from the takeovers expire.
+		return r.store.hasNone(files)
+	})
 }
