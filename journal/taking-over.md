@@ -12,7 +12,8 @@ The chain gives one rule: a shard may extend only a chain that is its own past. 
 | Log the difference between the two states | That is a second encoding of everything in the catalog, and must follow each new field. |
 | **Log the head's snapshot in pieces, and swap it in with one more command** | Chosen. Raft knows nothing of it, and a member that copies another half-way gets the pieces in that snapshot. |
 
-The cost is that the swap loads the state on the shard's loop, and that the pieces are one message in a snapshot that is taken meanwhile, which limits them to 1 GiB there. Neither has been measured on a large shard.
+The cost is that the swap loads the state on the shard's loop. At first the pieces were part of one message, which every digest encoded again. With two million files in one shard, on three members that shared four cores, that caused five elections,
+after which the takeover started again from its first piece, and `tamp init --restore` took 27 s. With a running sum of the pieces there was no election, and it took 19 s. Each figure is of one run, with metadata only.
 
 A restore then needs no code of its own in the node. The cluster is born empty and closed, and the takeover gives it its state.
 

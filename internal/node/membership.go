@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"time"
@@ -59,20 +58,11 @@ func (n *Node) resume() error {
 
 // Init makes an empty node a member of a new cluster. Repeating it changes nothing.
 func (n *Node) Init(genesis *tampv1.Genesis, id uint64) error {
-	return n.InitFrom(genesis, id, func(uint32) (io.WriterTo, error) { return nil, nil })
+	return n.adopt(&wire.Identity{Genesis: proto.CloneOf(genesis), Id: id}, true)
 }
 
-// A Seed gives the state that a shard starts from, equal on every member, or nil for an empty one.
-type Seed func(shard uint32) (io.WriterTo, error)
-
-// InitFrom is Init for a cluster that starts with data. If the seed fails, the node stays empty.
-func (n *Node) InitFrom(genesis *tampv1.Genesis, id uint64, seed Seed) error {
-	return n.adopt(&wire.Identity{Genesis: proto.CloneOf(genesis), Id: id}, seed)
-}
-
-// adopt has no seed if the node joins a cluster that is already founded.
-func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
-	founding := seed != nil
+// adopt is not founding if the node joins a cluster that is already founded.
+func (n *Node) adopt(identity *wire.Identity, founding bool) error {
 	if err := checkIdentity(identity); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadGenesis, err)
 	}
@@ -101,13 +91,10 @@ func (n *Node) adopt(identity *wire.Identity, seed Seed) error {
 	}
 	err := n.folder.Adopt(identity, func() error {
 		if founding {
-			return n.markBirth(identity, seed)
+			return n.markBirth(identity)
 		}
 		return nil
 	})
-	if errors.Is(err, errNoSeed) {
-		return fmt.Errorf("%w: %w", ErrConflict, err)
-	}
 	if err != nil {
 		err = n.diskFault("store the genesis", err)
 		n.fail(err)
@@ -134,35 +121,16 @@ func (n *Node) refuseToJoin() error {
 	return err
 }
 
-var errNoSeed = errors.New("it is still empty, because it could not restore")
-
-func (n *Node) markBirth(identity *wire.Identity, seed Seed) error {
+func (n *Node) markBirth(identity *wire.Identity) error {
 	var births []logstore.Write
 	for _, id := range placement.ShardsOf(placement.Initial(identity.Genesis), identity.Id) {
-		w, err := n.birth(id, seed)
-		if err != nil {
-			return err
-		}
-		births = append(births, logstore.Write{Shard: id, Write: w})
+		births = append(births, logstore.Write{Shard: id, Write: replica.Birth()})
 	}
 	log, _, err := n.folder.OpenLog(logstore.LogConfig{Shards: identity.Genesis.Shards})
 	if err != nil {
 		return err
 	}
 	return errors.Join(log.Write(births...), log.Close())
-}
-
-func (n *Node) birth(id uint32, seed Seed) (*replica.Write, error) {
-	state, err := seed(id)
-	if err != nil {
-		return nil, fmt.Errorf("%w shard %d: %w", errNoSeed, id, err)
-	}
-	if state == nil {
-		return replica.Birth(), nil
-	}
-	const file = 1
-	size, err := n.folder.Snapshots(id).Save(file, state)
-	return replica.BirthFrom(file, size), err
 }
 
 // join asks around for the genesis until the node has one.
@@ -180,7 +148,7 @@ func (n *Node) join() {
 			}
 			if reply.GetFounded() && err == nil {
 				identity.Founding = reply.GetFounding()
-				if err = n.adopt(identity, nil); err == nil {
+				if err = n.adopt(identity, false); err == nil {
 					n.cfg.Logger.Info("learnt the cluster from a peer; recovering from the other members", "address", address)
 					return
 				}

@@ -208,7 +208,7 @@ func (s membershipService) Invite(_ context.Context, identity *wire.Identity) (*
 	if damage := s.node.damaged; damage != nil && s.node.Genesis() == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "its data folder is not empty: %v", damage)
 	}
-	if err := s.node.adopt(identity, nil); err != nil {
+	if err := s.node.adopt(identity, false); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &wire.InviteResponse{}, nil

@@ -80,10 +80,11 @@ type Recovery struct {
 	MissingAllowed bool `protobuf:"varint,2,opt,name=missing_allowed,json=missingAllowed,proto3" json:"missing_allowed,omitempty"`
 	// A store that was left without a seal, and has no note of that yet.
 	Left *LeftStore `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`
-	// The takeover whose pieces have arrived.
-	Takeover uint64 `protobuf:"fixed64,4,opt,name=takeover,proto3" json:"takeover,omitempty"`
-	// Together they are the snapshot of the state that it adopts.
-	Pieces [][]byte `protobuf:"bytes,5,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The takeover whose pieces are arriving, how many have, and a sum of them. Together they are the snapshot of the
+	// state that it adopts. In a snapshot, they follow the parts.
+	Takeover  uint64 `protobuf:"fixed64,4,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	Pieces    uint32 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	PiecesSum uint64 `protobuf:"fixed64,7,opt,name=pieces_sum,json=piecesSum,proto3" json:"pieces_sum,omitempty"`
 	// The number of the epoch that the last takeover began.
 	TakenEpoch    uint64 `protobuf:"varint,6,opt,name=taken_epoch,json=takenEpoch,proto3" json:"taken_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -148,11 +149,18 @@ func (x *Recovery) GetTakeover() uint64 {
 	return 0
 }
 
-func (x *Recovery) GetPieces() [][]byte {
+func (x *Recovery) GetPieces() uint32 {
 	if x != nil {
 		return x.Pieces
 	}
-	return nil
+	return 0
+}
+
+func (x *Recovery) GetPiecesSum() uint64 {
+	if x != nil {
+		return x.PiecesSum
+	}
+	return 0
 }
 
 func (x *Recovery) GetTakenEpoch() uint64 {
@@ -215,7 +223,7 @@ func (x *LeftStore) GetLink() string {
 	return ""
 }
 
-// Every step is safe against any delay or repetition. Its outcome has the shard's Chain, ClusterRecord and Recovery, without pieces.
+// Every step is safe against any delay or repetition. Its outcome has the shard's Chain, ClusterRecord and Recovery.
 type RecoveryStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A piece or a takeover of another tenure is refused.
@@ -503,13 +511,15 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xd0\x01\n" +
+	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xef\x01\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\trestoring\x18\x01 \x01(\bR\trestoring\x12'\n" +
 	"\x0fmissing_allowed\x18\x02 \x01(\bR\x0emissingAllowed\x12(\n" +
 	"\x04left\x18\x03 \x01(\v2\x14.tamp.wire.LeftStoreR\x04left\x12\x1a\n" +
 	"\btakeover\x18\x04 \x01(\x06R\btakeover\x12\x16\n" +
-	"\x06pieces\x18\x05 \x03(\fR\x06pieces\x12\x1f\n" +
+	"\x06pieces\x18\x05 \x01(\rR\x06pieces\x12\x1d\n" +
+	"\n" +
+	"pieces_sum\x18\a \x01(\x06R\tpiecesSum\x12\x1f\n" +
 	"\vtaken_epoch\x18\x06 \x01(\x04R\n" +
 	"takenEpoch\"E\n" +
 	"\tLeftStore\x12$\n" +

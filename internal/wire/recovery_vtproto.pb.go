@@ -51,19 +51,21 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PiecesSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PiecesSum))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.TakenEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenEpoch))
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.Pieces) > 0 {
-		for iNdEx := len(m.Pieces) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Pieces[iNdEx])
-			copy(dAtA[i:], m.Pieces[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Pieces[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
+	if m.Pieces != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pieces))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Takeover != 0 {
 		i -= 8
@@ -459,14 +461,14 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.Takeover != 0 {
 		n += 9
 	}
-	if len(m.Pieces) > 0 {
-		for _, b := range m.Pieces {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Pieces != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pieces))
 	}
 	if m.TakenEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakenEpoch))
+	}
+	if m.PiecesSum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -735,10 +737,10 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 			m.Takeover = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
-			if wireType != 2 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pieces", wireType)
 			}
-			var byteLen int
+			m.Pieces = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -748,24 +750,11 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.Pieces |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Pieces = append(m.Pieces, make([]byte, postIndex-iNdEx))
-			copy(m.Pieces[len(m.Pieces)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TakenEpoch", wireType)
@@ -785,6 +774,16 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PiecesSum", wireType)
+			}
+			m.PiecesSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PiecesSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

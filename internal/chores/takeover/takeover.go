@@ -20,6 +20,8 @@ const (
 	pieceBytes = 512 << 10
 	// A link that was on its way when the head was read beats a takeover, which then starts again.
 	tries = 3
+	// A step is sent this often to a shard that has no leader.
+	stepTries = 60
 )
 
 // Takeover makes each shard that needs it go on from the store's head, or from its own log if that includes the head.
@@ -196,10 +198,15 @@ func (w *pieceWriter) flush() error {
 	return w.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Piece{Piece: piece}})
 }
 
+// log outlasts an election, since all the pieces would otherwise have to be logged again.
 func (w *pieceWriter) log(step *wire.RecoveryStep) error {
 	step.Tenure, step.Takeover = w.shard.chain.GetTenure(), w.takeover
-	_, err := w.plan.step(w.ctx, w.shard.shard, step)
-	return err
+	for try := 1; ; try++ {
+		outcome, err := w.plan.Cluster.Log(w.ctx, w.shard.shard, &wire.Command{Op: &wire.Command_Recovery{Recovery: step}})
+		if err == nil || outcome.GetRefusal() != nil || try == stepTries || !w.plan.Env.Sleep(w.ctx, pollEvery) {
+			return err
+		}
+	}
 }
 
 // await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.

@@ -327,7 +327,7 @@ func TestAStoreThatLacksEveryFileIsFoundInAFewRequests(t *testing.T) {
 		c.Ingest(files)
 		o, empty := operatorOf(c.Cluster), onebox.NewStore()
 		o.Open = func(*tampv1.Store) (takeover.Store, error) { return empty, nil }
-		check, err := o.CheckStore(c.T.Context(), &tampv1.CheckStoreRequest{Store: c.Genesis.Settings.Store})
+		check, err := o.CheckShard(c.T.Context(), leading{c.Cluster, 0}, &tampv1.CheckStoreRequest{Store: c.Genesis.Settings.Store})
 		if requests := empty.Requests(); err != nil || check.GetMissingFiles() != files || len(requests) > 3 {
 			t.Errorf("%d requests gave %v, %v", len(requests), check, err)
 		}

@@ -72,7 +72,8 @@ type Catalog struct {
 	backups  backups
 	chain    chainstate.State
 
-	parts []part // See parts.go.
+	parts  []part   // See parts.go.
+	pieces []string // See takeover.go.
 
 	waste waste
 

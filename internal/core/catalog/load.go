@@ -57,6 +57,7 @@ func Load(from io.Reader) (*Catalog, error) {
 	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
 	r.fail(c.loadBlocks(h.GetBlocks()))
 	r.fail(c.loadParts(r))
+	r.fail(c.loadPieces(r))
 	if r.err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
 	}

@@ -50,7 +50,7 @@ func (c *Catalog) arrive() {
 }
 
 func (c *Catalog) noteLeft(link string) {
-	if recovery.get(c).GetLeft().GetLink() == link {
+	if c.Recovery().GetLeft().GetLink() == link {
 		c.changeRecovery(func(r *wire.Recovery) { r.Left = nil })
 	}
 }

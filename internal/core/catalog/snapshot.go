@@ -25,6 +25,7 @@ type frozen struct {
 	pages  []verdictPage
 	ledger ledger
 	parts  []savedPart
+	pieces []string
 }
 
 // tablesPerStep take about a millisecond to prepare.
@@ -54,7 +55,7 @@ func (c *Catalog) makeImages(n int) {
 func (c *Catalog) Freeze() io.WriterTo {
 	c.makeImages(len(c.stale))
 	c.staleGoal = 0
-	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts()}
+	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts(), pieces: c.pieces}
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
@@ -134,6 +135,9 @@ func (f *frozen) WriteTo(to io.Writer) (int64, error) {
 	}
 	f.ledger.write(w)
 	w.parts(f.parts)
+	for _, piece := range f.pieces {
+		w.string(piece)
+	}
 	return w.written, cmp.Or(w.err, w.out.Flush())
 }
 

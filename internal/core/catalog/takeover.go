@@ -1,12 +1,16 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,19 +33,15 @@ func (c *Catalog) AwaitRestore() {
 	c.enterPhase(chainstate.AwaitingTakeover)
 }
 
-// Recovery returns what the shard knows of a restore, a takeover or a move that is under way. It never changes.
-func (c *Catalog) Recovery() *wire.Recovery {
-	r := recovery.get(c)
-	return &wire.Recovery{Restoring: r.GetRestoring(), MissingAllowed: r.GetMissingAllowed(), Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch()}
-}
+// Recovery returns what the shard knows of a restore, a takeover or a move that is under way. It may be nil, and never changes.
+func (c *Catalog) Recovery() *wire.Recovery { return recovery.get(c) }
 
 // Adoptions counts the times that this process has replaced the whole state. Whatever pointed into the old one is of no use.
 func (c *Catalog) Adoptions() uint64 { return c.adoptions }
 
 // changeRecovery replaces the record, which a snapshot may share.
 func (c *Catalog) changeRecovery(change func(*wire.Recovery)) {
-	next := c.Recovery()
-	next.Takeover, next.Pieces = recovery.get(c).GetTakeover(), slices.Clip(recovery.get(c).GetPieces())
+	next := clone(c.Recovery())
 	change(next)
 	recovery.set(c, next)
 }
@@ -67,11 +67,20 @@ func (c *Catalog) disturbed() *wire.Outcome {
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restart or another takeover has interrupted that of shard %d: repeat it", c.shard)
 }
 
-func (c *Catalog) piecesOf(takeover uint64) [][]byte {
-	if recovery.get(c).GetTakeover() != takeover {
+func (c *Catalog) piecesOf(takeover uint64) []string {
+	if c.Recovery().GetTakeover() != takeover {
 		return nil
 	}
-	return recovery.get(c).GetPieces()
+	return c.pieces
+}
+
+func addToSum(sum uint64, piece string) uint64 { return mix(sum, xxhash.Sum64String(piece)) }
+
+func (c *Catalog) sumOfPieces() (sum uint64) {
+	for _, piece := range c.pieces {
+		sum = addToSum(sum, piece)
+	}
+	return sum
 }
 
 func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outcome {
@@ -79,15 +88,30 @@ func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outc
 	case int(piece.GetIndex()) > len(had):
 		return c.disturbed()
 	case int(piece.GetIndex()) == len(had):
+		c.pieces = append(had, string(piece.GetData())) // A snapshot shares only those before it.
 		c.changeRecovery(func(r *wire.Recovery) {
-			r.Takeover, r.Pieces = takeover, append(slices.Clip(had), slices.Clone(piece.GetData()))
+			if len(had) == 0 {
+				r.PiecesSum = 0
+			}
+			r.Takeover, r.Pieces, r.PiecesSum = takeover, uint32(len(c.pieces)), addToSum(r.PiecesSum, c.pieces[len(had)])
 		})
 	}
 	return nil
 }
 
+func (c *Catalog) loadPieces(r *snapshotReader) error {
+	r.repeat(uint64(c.Recovery().GetPieces()), func(r *snapshotReader) error {
+		c.pieces = append(c.pieces, string(r.item()))
+		return nil
+	})
+	if c.sumOfPieces() != c.Recovery().GetPiecesSum() {
+		return errors.New("the pieces of a takeover do not match their sum")
+	}
+	return nil
+}
+
 func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
-	restoring := recovery.get(c).GetRestoring()
+	restoring := c.Recovery().GetRestoring()
 	if req.GetPieces() > 0 {
 		if refusal := c.adopt(id, req.GetPieces()); refusal != nil {
 			return refusal
@@ -109,6 +133,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
 	c.beginEpoch(id)
+	c.pieces = nil
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber()})
 	if migrating {
@@ -123,11 +148,12 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 func (c *Catalog) adopt(id uint64, count uint32) *wire.Outcome {
 	var pieces []io.Reader
 	for _, piece := range c.piecesOf(id) {
-		pieces = append(pieces, bytes.NewReader(piece))
+		pieces = append(pieces, strings.NewReader(piece))
 	}
 	if len(pieces) != int(count) {
 		return c.disturbed()
 	}
+	intact.Check("the pieces of a takeover", c.sumOfPieces(), c.Recovery().GetPiecesSum())
 	next, err := Load(io.MultiReader(pieces...))
 	switch {
 	case err != nil:
@@ -162,8 +188,9 @@ func (c *Catalog) inherit(local *Catalog) {
 
 // recovered follows each link that is settled.
 func (c *Catalog) recovered() {
-	if recovery.get(c).GetRestoring() || recovery.get(c).GetMissingAllowed() || recovery.get(c).GetTakeover() != 0 {
-		recovery.set(c, &wire.Recovery{Left: recovery.get(c).GetLeft(), TakenEpoch: recovery.get(c).GetTakenEpoch()})
+	if c.Recovery().GetRestoring() || c.Recovery().GetMissingAllowed() || c.Recovery().GetTakeover() != 0 {
+		c.pieces = nil
+		recovery.set(c, &wire.Recovery{Left: c.Recovery().GetLeft(), TakenEpoch: c.Recovery().GetTakenEpoch()})
 	}
 	if c.chain.GetStage() == chainstate.Sealed {
 		c.arrive()

@@ -89,7 +89,7 @@ func Birth() *Write {
 	return &Write{State: &wire.DiskState{Origin: wire.Origin_ORIGIN_INIT}}
 }
 
-// BirthFrom is Birth for a shard that starts from a saved snapshot file. Every member must be given
+// BirthFrom is Birth for a shard that starts from a saved snapshot file, as those did that earlier releases restored. Every member must be given
 // an equal state. No leader has term 0, so the group can tell this position from any that it reaches.
 func BirthFrom(file, bytes uint64) *Write {
 	w := Birth()

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"flag"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -66,12 +65,22 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 			Store: &tampv1.Store{Endpoint: "https://s3.invalid", Region: "eu-west-1", Bucket: "tamp"},
 		},
 	}
-	n := openNode(t, data)
-	must(t, n.InitFrom(genesis, 1, func(shard uint32) (io.WriterTo, error) {
-		s := &script{t: t, Catalog: catalog.New(shard, genesis.Incarnation, genesis.Settings)}
-		s.run("a", 0xa2, wallMs)
-		return s.Freeze(), nil
+	folder, err := logstore.Open(vfs.Default, data)
+	must(t, err)
+	must(t, folder.Adopt(&wire.Identity{Genesis: genesis, Id: 1}, func() error {
+		log, _, err := folder.OpenLog(logstore.LogConfig{Shards: shards})
+		must(t, err)
+		for shard := range shards {
+			s := &script{t: t, Catalog: catalog.New(shard, genesis.Incarnation, genesis.Settings)}
+			s.run("a", 0xa2, wallMs)
+			size, err := folder.Snapshots(shard).Save(1, s.Freeze())
+			must(t, err)
+			must(t, log.Write(logstore.Write{Shard: shard, Write: replica.BirthFrom(1, size)}))
+		}
+		return log.Close()
 	}))
+	must(t, folder.Close())
+	n := openNode(t, data)
 	must(t, n.LearnPlacement(movedAndBack()))
 	must(t, n.Close())
 	n = openNode(t, data) // The replicas store their seats' epochs as they boot.

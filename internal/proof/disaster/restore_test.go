@@ -562,3 +562,18 @@ func TestARestoreKeepsTheFilesOfAnExportedBackupThatIsMissing(t *testing.T) {
 		return r.store.hasNone(files)
 	})
 }
+
+func TestASecuredClustersWorkerGoesOnThroughARestore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2, TLS: true, Workers: 1})
+	r.write(r.createTable("t"), 1, 1)
+	r.tamp("backup", "create")
+	r.returnTo(nil)
+	r.store.blockChain()
+	restored := r.inBackground(r.restore("latest", r.store, "--old-credentials", "keep")...)
+	time.Sleep(aWhile) // The worker meets the cluster before it serves.
+	r.store.unblock()
+	must(t, restored())
+	r.write("t", 2, 2)
+	r.await("the merge", func() bool { return len(r.liveFiles("t")) == 1 })
+	r.wantRows("t", 2)
+}
