@@ -52,7 +52,7 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 		c.compare = true
 	case !c.HasStore():
 	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
-	case step.GetWant() && !c.chain.MayShip() && c.chain.Phase() != chainstate.Migrating:
+	case step.GetWant() && !c.chain.MayShip() && (c.chain.Phase() != chainstate.Migrating || c.chain.GetHeldUp() != ""):
 		return c.refusalOfPhase()
 	default:
 		c.setChain(c.chain.Step(step))
@@ -122,7 +122,7 @@ func (c *Catalog) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
 
 func (c *Catalog) refusalOfPhase() *wire.Outcome {
 	reason := DescribePhase(c.shard, c.chainStatus())
-	if phase := c.chain.Phase(); phase == chainstate.Lost || phase == chainstate.Halted || phase == chainstate.Copy {
+	if phase := c.chain.Phase(); phase == chainstate.Lost || phase == chainstate.Halted || phase == chainstate.Copy || c.chain.GetHeldUp() != "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
 	return wire.Throttle(phaseRetryMs, "%s", reason)

@@ -98,8 +98,8 @@ func TestEachReleasesBackupStartsAChain(t *testing.T) {
 func (r *rig) wantNothingSaved(stamps []string) {
 	r.t.Helper()
 	must(r.t, r.put("unsure"))
-	if _, err := r.run("", "backup", "create"); err == nil {
-		r.t.Error("a backup was promised")
+	if _, err := r.run("", "backup", "create"); err == nil || !strings.Contains(err.Error(), "nothing is saved") {
+		r.t.Errorf("a backup gave %v", err)
 	}
 	if links, now := r.paths("tamp/chain/"), r.paths("tamp/stamps/"); len(links) > 0 || !slices.Equal(now, stamps) {
 		r.t.Errorf("the store has the links %v, and the stamps %v in place of %v", links, now, stamps)
@@ -187,7 +187,9 @@ func TestOldFoldersThatStartAfterTheUpgradeHaveLost(t *testing.T) {
 	written := contents{lines[run](r, "files", "unsure"), lines[any](r, "scan", "unsure")}
 	r.kill()
 	r.start("old")
-	r.awaitShards("the loss", func(s *tampv1.ShardStatus) bool { return s.GetChain().GetPhase() == tampv1.ChainPhase_CHAIN_PHASE_LOST })
+	r.awaitShards("the loss", func(s *tampv1.ShardStatus) bool {
+		return s.GetChain().GetRival() != nil || len(s.GetChain().GetLostShards()) > 0
+	})
 	r.tamp("takeover", "--accept-data-loss")
 	r.awaitChain()
 	r.wantTables(map[string]contents{"unsure": written})

@@ -97,7 +97,7 @@ func open(t *testing.T, name string) *rig {
 		}
 	}
 	r.awaitTurn()
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute) // Only a failing test waits this long.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // Only a failing test waits this long.
 	t.Cleanup(cancel)
 	r.ctx = ctx
 	r.children, err = local.Bare(r.dir, keys)
