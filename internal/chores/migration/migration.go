@@ -14,7 +14,6 @@ package migration
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"strings"
 	"time"
@@ -35,8 +34,6 @@ const (
 	rest = 500 * time.Millisecond
 	// How often it reads the store while it waits for an operator.
 	heldUpRest = 5 * time.Second
-	// The third release's shard 0 stamps every 4 s, and the second's every 30 s, so that one is watched so many times as long.
-	slowStamps = 4
 )
 
 // Config has the hints, on which the chain's safety does not rest.
@@ -65,9 +62,10 @@ type migrator struct {
 	strangers   map[uint64]bool
 	failedLoads int
 	// When it last read the store, and in which tenure.
-	readAt time.Time
-	readIn uint64
-	watch  watch
+	readAt    time.Time
+	readIn    uint64
+	watch     watch
+	startedAt time.Time
 }
 
 // Chores returns the chore of one replica of a shard. A cluster without a store has none.
@@ -75,7 +73,7 @@ func Chores(env chores.Env, cfg Config, genesis *tampv1.Genesis, id uint32, shar
 	if genesis.GetSettings().GetStore().GetEndpoint() == "" || genesis.GetLevel() >= wire.BaseLevel && genesis.GetRestoredFrom() == "" {
 		return nil
 	}
-	m := &migrator{env: env, cfg: cfg, genesis: genesis, id: id, shard: shard, open: open, log: log, strangers: map[uint64]bool{}}
+	m := &migrator{env: env, cfg: cfg, genesis: genesis, id: id, shard: shard, open: open, log: log, strangers: map[uint64]bool{}, startedAt: env.Now()}
 	return []chores.Chore{{Name: "reading an earlier release's records", Step: m.step, Idle: rest}}
 }
 
@@ -174,7 +172,12 @@ func (m *migrator) migrate(ctx context.Context, v view) error {
 	if why := m.doubt(v, r); why != "" {
 		return m.logStep(ctx, v, &wire.MigrationStep{HeldUp: why})
 	}
-	why, ready := m.isAlone(ctx, v, r, relatives)
+	why, ready := "", false
+	if m.id == catalog.ClusterShard {
+		why, ready = m.isAlone(v, r, relatives)
+	} else {
+		ready = m.firstIsOpen(ctx)
+	}
 	if m.cfg.MayClaim != nil {
 		err = m.cfg.MayClaim(ctx)
 	}
@@ -224,47 +227,6 @@ func (m *migrator) doubt(v view, r *records) string {
 		return "every member has restarted since a restore or a takeover, so this may be a copy" + ifTheOnlyOne
 	}
 	return doubt(m.genesis, m.id, v.had, r.of(v.chainID))
-}
-
-// A watch has the pulses of some clusters at its start.
-type watch struct {
-	tenure uint64
-	until  time.Time
-	pulses map[uint64]uint64
-}
-
-// isAlone reports whether nothing that shares the shard's files still runs an earlier release. If something does, it says so.
-func (m *migrator) isAlone(ctx context.Context, v view, r *records, relatives map[uint64]uint64) (why string, alone bool) {
-	if m.id != catalog.ClusterShard {
-		return "", m.firstIsOpen(ctx)
-	}
-	pulses, length := map[uint64]uint64{}, time.Duration(0)
-	for _, id := range r.ids() {
-		_, related := relatives[id]
-		// Without a cold start these are the cluster's own disks, so there is no original to watch for.
-		if watched := id == v.chainID && v.GetEpoch().GetNumber() > 0 || id != v.chainID && related && !v.accepted; watched && r.of(id).pulse > 0 {
-			pulses[id], length = r.of(id).pulse, max(length, m.cfg.Watch)
-			if !r.of(id).hasOrigin {
-				length = slowStamps * m.cfg.Watch
-			}
-		}
-	}
-	if m.watch.pulses != nil && m.watch.tenure == v.GetTenure() {
-		for _, id := range r.ids() {
-			if pulses[id] > m.watch.pulses[id] {
-				why = fmt.Sprintf("cluster %016x, which shares this one's files, still runs an earlier release. Stop it, or upgrade it too", id)
-			}
-		}
-		if why == "" {
-			over := !m.env.Now().Before(m.watch.until)
-			if !over {
-				why = v.GetHeldUp()
-			}
-			return why, over
-		}
-	}
-	m.watch = watch{v.GetTenure(), m.env.Now().Add(length), pulses}
-	return why, why == "" && length == 0
 }
 
 func (m *migrator) logStep(ctx context.Context, v view, step *wire.MigrationStep) error {

@@ -21,6 +21,9 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		if chain := shard.Chain; chain.GetTrouble() != "" || len(chain.GetFaults()) > 0 {
 			chain.Trouble, chain.Faults = withheld, nil
 		}
+		if shard.Chain.GetHeldUp() != "" {
+			shard.Chain.HeldUp = withheld
+		}
 		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure} {
 			if *text != "" {
 				*text = withheld

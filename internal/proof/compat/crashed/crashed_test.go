@@ -247,3 +247,27 @@ func TestWhatOnlyTheStoreKnewOfKeepsItsFiles(t *testing.T) {
 }
 
 func hashOf(name string) string { return fmt.Sprintf("%016x", xxhash.Sum64String(name)) }
+
+func TestAnUpgradeOutlastsCrashesAndAStoreThatIsDown(t *testing.T) {
+	r := open(t, "third-half-finished")
+	store := r.children.Processes()[0]
+	store.Pause()
+	r.startOriginals()
+	for i := range 9 { // The first of these fall in the replay and the conversion.
+		time.Sleep(time.Duration(i*i) * 20 * time.Millisecond)
+		must(t, r.nodes[i%3].Restart(r.ctx))
+	}
+	r.awaitWarning("until the earlier release's records there have been read")
+	r.tamp("table", "create", "new")
+	store.Resume()
+	for i := 0; len(r.paths("tamp/chain/")) == 0; i++ {
+		time.Sleep(4 * time.Second)
+		must(t, r.nodes[i%3].Restart(r.ctx))
+	}
+	r.awaitChain()
+	r.wantTables(r.Tables)
+	r.wantCredentials()
+	if !r.listed(r.Backups["exported"].ID).Exported || strings.Contains(r.tamp("status"), "differ") {
+		t.Errorf("status says:\n%s%s", r.tamp("status"), r.tamp("backup", "list"))
+	}
+}
