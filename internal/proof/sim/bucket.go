@@ -227,6 +227,10 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 	}
 	var refusal error
 	err = b.change(func() {
+		if b.followsLostClaim(path) {
+			refusal = errStoreDown
+			return
+		}
 		if !b.hasRoomFor(len(data)) {
 			b.w.reach("a full store refuses a put")
 			refusal = s3store.ErrFull

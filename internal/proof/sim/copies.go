@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -86,6 +87,14 @@ type storeSnapshot struct {
 
 func (s *store) snapshot() storeSnapshot {
 	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.promises.clone()}
+}
+
+// followsLostClaim reports whether a path is of a turn's first link, and a rollback has taken that turn's claim. The
+// claim, the reading of the head and that link count as one request, which must not span a rollback.
+func (s *store) followsLostClaim(path string) bool {
+	turn, _, first := strings.Cut(path, "-00000001")
+	_, claimed := s.own[turn+"-00000000"]
+	return first && !claimed && s.rolledBackAt != 0 && s.links[turn+"-00000000"] != nil && s.links[turn+"-00000000"].putAt <= s.rolledBackAt
 }
 
 // rollBack takes back the objects and the promises since a snapshot, for good.

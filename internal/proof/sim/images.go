@@ -57,6 +57,10 @@ func (w *world) branch(genesis *tampv1.Genesis) *world {
 	plan.genesis = genesis
 	b.plan, b.store, b.dropped, b.checker, b.weather.healed = &plan, w.store, maps.Clone(w.dropped), nil, w.weather.healed
 	b.layOutNodes()
+	// An image from before a restore was done goes back again.
+	if i := slices.IndexFunc(w.rewinds, func(r rewind) bool { return r.by == w }); i >= 0 && genesis == w.plan.genesis {
+		w.rewinds = append(w.rewinds, rewind{w.rewinds[i].to, b})
+	}
 	return b
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
@@ -21,6 +22,7 @@ type link struct {
 	// parent is nil if the link rests on its checkpoint alone.
 	parent *link
 	by     *world
+	putAt  time.Duration
 	sealed bool
 	// pieces are the paths of its checkpoint's pieces.
 	pieces []string
@@ -90,7 +92,7 @@ func (w *world) noteChainObject(shard uint32, object string, data []byte) {
 	name, suffix, _ := strings.Cut(object, ".")
 	l := w.links[folder+name]
 	if l == nil {
-		l = &link{folder: folder, name: name, shard: shard, by: w}
+		l = &link{folder: folder, name: name, shard: shard, by: w, putAt: w.now}
 		w.links[l.path()] = l
 	}
 	switch {

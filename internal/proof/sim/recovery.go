@@ -87,6 +87,7 @@ func (w *world) takeOver(req *tampv1.TakeoverRequest) {
 			at := cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetMovedTo()}), w.store)
 			at.takenInto = at.takenInto || req.GetMovedTo() != ""
 			report, err := a.procedures().Takeover(ctx, proto.CloneOf(req))
+			w.logf("history %d hears %v", w.id, report)
 			for _, shard := range report.GetShards() {
 				w.reach(map[bool]string{true: "takeover adopts the head", false: "takeover keeps its log"}[shard.GetAdopts()])
 			}

@@ -156,7 +156,7 @@ func (s *store) checkNotTagged(path string, by *world) {
 func (w *world) noteExported(id backup.ID, in *store, asked time.Duration) {
 	w.reach("export confirmed")
 	w.exports[id] = true
-	if in.rolledBackAt >= asked || len(w.stores) > 1 || w.letGo[id] {
+	if in.rolledBackAt >= asked || len(w.stores) > 1 || w.letGo[id] || in.lapsed[id] {
 		return
 	}
 	tag, found := in.tags[id]
