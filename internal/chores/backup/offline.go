@@ -70,7 +70,7 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 	f := v.folder(id, catalog.BackupShard)
 	c, head, err := f.LoadHead(ctx, catalog.Load)
 	if err == nil {
-		err = checkHead(head)
+		err = checkHead(ctx, f, head)
 	}
 	if err == nil {
 		err = v.EncryptAs(c.Settings())
@@ -110,17 +110,18 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 }
 
 // checkHead refuses a chain that has gone on, be it in another store or in links that cannot be read.
-func checkHead(head *chain.Head) error {
+func checkHead(ctx context.Context, f chain.Folder, head *chain.Head) error {
 	if i := slices.IndexFunc(head.Faults, func(f *chain.Fault) bool { return !errors.Is(f, chain.ErrStray) }); i >= 0 {
 		return fmt.Errorf("the chain may have gone on from where it can be read, so restore the cluster first: %w", head.Faults[i])
 	}
 	if head.Link.Name == "" {
 		return errors.New("the store has no whole link of the first shard")
 	}
-	if to := head.Link.Header.GetSealedFor(); to != nil {
-		return fmt.Errorf("its cluster has moved to bucket %s at %s: give that store", to.GetBucket(), to.GetEndpoint())
+	to, err := f.LeftFor(ctx, head)
+	if err == nil && to != "" {
+		return fmt.Errorf("its cluster has moved to %s: give that store", to)
 	}
-	return nil
+	return err
 }
 
 // entryOf applies, to the state of the head, the entry of a link that has only a step.

@@ -12,17 +12,22 @@ import (
 )
 
 func TestAnExportWithNoClusterBindsWhicheverGoesOn(t *testing.T) {
-	for _, next := range []string{"the cluster itself", "a restore of the head", "a restore of another backup"} {
+	for _, next := range []string{"the cluster itself", "a cluster that was restored", "a restore of the head", "a restore of another backup"} {
 		t.Run(next, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w world) {
 				w.keepBackups(2)
 				other := w.backUp()
 				files, id := w.Ingest(2), w.backUp()
+				if next == "a cluster that was restored" {
+					w = w.restore(id)
+					time.Sleep(time.Minute)
+				}
 				w.Merge()
 				// The cluster has let the backup expire, and the store does not know yet.
 				w.blockLinks(0)
 				w.keepBackups(1)
-				w.must(func() error { _, err := backup.Log(t.Context(), w, backup.Delete(id, nil)); return err }())
+				_, err := backup.Log(t.Context(), w, backup.Delete(id, nil))
+				w.must(err)
 				time.Sleep(time.Minute)
 				w.Stop()
 				w.Store.Before(nil)
@@ -30,7 +35,7 @@ func TestAnExportWithNoClusterBindsWhicheverGoesOn(t *testing.T) {
 					w.must(w.alone().ExportAlone(t.Context(), w.find(id)))
 				}
 				switch next {
-				case "the cluster itself":
+				case "the cluster itself", "a cluster that was restored":
 					w = w.in(w.Image().Start(w.T))
 					w.wantAfterAWhile(kept, files...)
 					if phase := w.Status(0).GetChain().GetPhase(); phase != tampv1.ChainPhase_CHAIN_PHASE_LOST {

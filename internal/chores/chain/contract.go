@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -50,7 +49,7 @@ func CheckContract(ctx context.Context, env chores.Env, store Store, root string
 	if err := t.list(ctx, "", t.objects, "a listing after a delete"); err != nil {
 		return err
 	}
-	if _, err := t.read(ctx, gone); err == nil {
+	if _, err := read(ctx, store, gone, math.MaxInt64); err == nil {
 		return fmt.Errorf("%w: it gave %s after deleting it", ErrContract, gone)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -74,20 +73,11 @@ func (t *trial) add(ctx context.Context, n int) error {
 	if err := t.list(ctx, "", t.objects, "a listing after a write"); err != nil {
 		return err
 	}
-	got, err := t.read(ctx, path)
+	got, err := read(ctx, t.store, path, math.MaxInt64)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(got, data) {
 		return fmt.Errorf("%w: it did not give %s as it was just written", ErrContract, path)
 	}
 	return err
-}
-
-func (t *trial) read(ctx context.Context, path string) ([]byte, error) {
-	r, err := t.store.Get(ctx, path, 0, math.MaxInt64)
-	if err != nil {
-		return nil, err
-	}
-	defer r.Close()
-	return io.ReadAll(r)
 }
 
 func (t *trial) list(ctx context.Context, after string, want []s3store.Entry, what string) error {

@@ -79,7 +79,11 @@ func (f Folder) put(ctx context.Context, object string, data []byte) error {
 
 // get returns up to limit bytes of an object.
 func (f Folder) get(ctx context.Context, object string, limit int64) ([]byte, error) {
-	r, err := f.Store.Get(ctx, f.Prefix()+object, 0, limit)
+	return read(ctx, f.Store, f.Prefix()+object, limit)
+}
+
+func read(ctx context.Context, store Store, path string, limit int64) ([]byte, error) {
+	r, err := store.Get(ctx, path, 0, limit)
 	if err != nil {
 		return nil, err
 	}

@@ -95,12 +95,12 @@ func (f Folder) readAhead(ctx context.Context, next []listed) ([]readLink, error
 		size += next[n].bytes
 	}
 	links, errs := make([]readLink, n), make([]error, n)
-	read := func(i int) { links[i].Link, links[i].entries, errs[i] = f.Entries(ctx, next[i].name) }
+	readOne := func(i int) { links[i].Link, links[i].entries, errs[i] = f.Entries(ctx, next[i].name) }
 	var others sync.WaitGroup
 	for i := 1; i < n; i++ {
-		others.Go(func() { read(i) })
+		others.Go(func() { readOne(i) })
 	}
-	read(0)
+	readOne(0)
 	others.Wait()
 	return links, cmp.Or(errs...)
 }

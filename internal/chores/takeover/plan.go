@@ -137,7 +137,7 @@ func (v *view) owns(head *chain.Head) bool {
 
 // refuseLeftStore never follows a seal by itself: the keys at hand may not be meant for the store that it names.
 func (p *plan) refuseLeftStore(ctx context.Context, s *shardPlan) error {
-	to, err := p.target.leftFor(ctx, s.shard, s.head)
+	to, err := p.target.OfShard(s.shard).LeftFor(ctx, s.head)
 	switch {
 	case err != nil:
 		return p.target.cannotRead(err)

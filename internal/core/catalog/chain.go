@@ -39,11 +39,8 @@ func (c *Catalog) Activity() uint64 { return c.activity }
 // CutWantsCheckpoint reports whether the last entry named a link whose leader is to save the state.
 func (c *Catalog) CutWantsCheckpoint() bool { return c.cut.GetCheckpoint() }
 
-// wantLink asks for a link at once, and returns the count of the first that will have the entry being applied.
-func (c *Catalog) wantLink() uint64 {
-	c.chain = c.chain.Want()
-	return c.chain.GetWanted()
-}
+// wantLink asks for a link at once.
+func (c *Catalog) wantLink() { c.chain = c.chain.Want() }
 
 func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	before := c.chain

@@ -390,3 +390,23 @@ func TestInitRefusesAStoreWhoseListingsLag(t *testing.T) {
 	lagging.unblock()
 	node.tamp(lagging.alone("init", node.addresses[0])...)
 }
+
+// The cluster that has moved would never hear of it.
+func TestAnExportWithNoClusterIsRefusedAStoreThatItsClusterHasLeft(t *testing.T) {
+	for how, flags := range map[string][]string{"with a seal": nil, "while it was down": {"--old-store-gone"}} {
+		t.Run(how, func(t *testing.T) {
+			r := start(t, oneNode)
+			id := r.tamp("backup", "create")
+			next := r.store.copy()
+			r.store.down.Store(flags != nil)
+			r.tamp(next.move(flags...)...)
+			r.store.down.Store(false)
+			r.await("the old store's note", func() bool { return flags == nil || len(r.store.paths("tamp/chain/"+id[:16]+"/left/")) > 0 })
+			r.takeDisks()
+			unchanged := r.store.unchanged()
+			r.wantFailure("has moved to "+next.endpoint, r.store.alone("export", "--backup", id, "--accept-data-loss")...)
+			unchanged()
+			r.tamp(next.alone("export", "--backup", id, "--accept-data-loss")...)
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A store that was down at a move has no seal. If it comes back it gets a note instead, which holds the new address:
+//
+//	ROOT/chain/ID/left/SHARD/LINK
+//
+// A link would need a turn, and could outrank those of the new store if the buckets are replicated, or are one. A note
+// speaks only of the links up to the one that it names, so it says nothing wherever the chain has gone on.
+
+const maxNoteBytes = 4096
+
+func (f Folder) notes() string { return fmt.Sprintf("%s%016x/left/%d/", Prefix(f.Root), f.ID, f.Shard) }
+
+// PutNote says that the chain went on at another endpoint after a link.
+func (f Folder) PutNote(ctx context.Context, link Name, endpoint string) error {
+	return f.Store.Put(ctx, f.notes()+string(link), strings.NewReader(endpoint), int64(len(endpoint)))
+}
+
+// LeftFor returns the endpoint of the store in which the chain went on after this head, or "".
+func (f Folder) LeftFor(ctx context.Context, head *Head) (string, error) {
+	if head.Link.Seal() {
+		return head.Link.Header.GetSealedFor().GetEndpoint(), nil
+	}
+	return f.NoteAfter(ctx, head.Link.Name)
+}
+
+// NoteAfter returns the endpoint in the last note that names this link or a later one, or "".
+func (f Folder) NoteAfter(ctx context.Context, link Name) (string, error) {
+	var last s3store.Entry
+	err := f.Store.WalkAfter(ctx, f.notes(), "", func(note s3store.Entry) {
+		if name := Name(strings.TrimPrefix(note.Path, f.notes())); name.Valid() && name >= link && note.Bytes > 0 && note.Bytes <= maxNoteBytes {
+			last = note
+		}
+	})
+	if err != nil || last.Path == "" || link == "" {
+		return "", err
+	}
+	endpoint, err := read(ctx, f.Store, last.Path, last.Bytes)
+	return strings.ToValidUTF8(string(endpoint), "?"), err
+}
