@@ -40,6 +40,8 @@ A table remembers two watermarks, and is not condemned further while a link with
 **Replicas are compared inside the shard.** A chore used to poll every member's status for digests that were taken by shard time. Deletes could not wait for that, the simulator did not run it, and a replica whose time had jumped was never compared.
 Ballots now go by Raft's index, which damage to the state cannot move, and a resting log is compared without any entry. The replay of the chain counts only if some replica agrees with it: otherwise one bug in loading would have silenced all three.
 
+**A job's inputs are checked twice.** The leader checks them against their sum before it grants them, which covers a job that waited in memory. The result then repeats a hash of the paths that its worker saw, which covers the way there, and every replica checks that.
+
 ## What went wrong
 
 | Found by | Fault | Fix |
@@ -63,4 +65,4 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 - A producer's sequence can be read before an ingest under an old token is settled. A writer that resumes from that reading, and not from an acknowledgement, could skip rows that a twin then sweeps.
 - A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
 - If replicas differ, one is a copy, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
-- A job's inputs are checked against their sum when they are granted and committed. A result does not repeat a hash of them, so a bit that flips in the message on its way to a worker is caught only by the files' digests and checksums.
+- A worker of an earlier release repeats no hash of its inputs. For it, a bit that flips in the grant's message is caught only by the files' digests and checksums.

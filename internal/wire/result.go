@@ -27,6 +27,8 @@ type Result struct {
 	Producer string
 	Sequence uint64
 	Drops    Drops
+	// 0 if the worker gave none.
+	InputsHash uint64
 	// Nil in most results.
 	Rare *RareResult
 }
@@ -36,11 +38,12 @@ type Drops struct{ Overwritten, Tombstones, Digest, ColumnDigest uint64 }
 
 // The parts of a packed result, in their order. Each is left out where it has its usual value.
 const (
-	hasRoot     = 1 << iota // Other than usualRoot.
-	hasTable                // Other than the token's.
-	hasProducer             // With the sequence.
-	hasDrops                // The counts, and then the digests in 8 bytes each.
-	hasRare                 // Marshalled.
+	hasRoot       = 1 << iota // Other than usualRoot.
+	hasTable                  // Other than the token's.
+	hasProducer               // With the sequence.
+	hasDrops                  // The counts, and then the digests in 8 bytes each.
+	hasRare                   // Marshalled.
+	hasInputsHash             // 8 bytes.
 )
 
 const usualRoot = "tamp"
@@ -75,6 +78,10 @@ func AppendResult(b []byte, r *Result) []byte {
 		rare, _ := r.Rare.MarshalVT() // It cannot fail.
 		b = runstore.AppendString(b, rare)
 	}
+	if r.InputsHash != 0 {
+		b[flags] |= hasInputsHash
+		b = binary.LittleEndian.AppendUint64(b, r.InputsHash)
+	}
 	return b
 }
 
@@ -101,6 +108,9 @@ func (x *Result) Unpack(packed string) {
 		if err := x.Rare.UnmarshalVT([]byte(r.Text())); err != nil {
 			x.Rare = &RareResult{Fault: "the result cannot be read"}
 		}
+	}
+	if flags&hasInputsHash != 0 {
+		x.InputsHash = r.Fixed64()
 	}
 	x.Runs = r.Rest()
 }

@@ -8,11 +8,14 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
+// Garbage waits for two chores in turn, so the first looks a little more often than the others.
+const condemnRest = 400 * time.Millisecond
+
 // condemnDue is the chore that condemns the garbage which has fallen due. The next link carries that to the store.
 // Condemning is final, so it waits while nothing could be deleted anyway.
 func (c *collector) condemnDue(ctx context.Context) (time.Duration, error) {
 	if !c.guard.InTurn() {
-		return idleRest, nil
+		return condemnRest, nil
 	}
 	var (
 		shard    uint32
@@ -20,10 +23,10 @@ func (c *collector) condemnDue(ctx context.Context) (time.Duration, error) {
 	)
 	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) { shard, commands = cat.Shard(), cat.Condemnations(roundTables) })
 	if err != nil || len(commands) == 0 {
-		return idleRest, err
+		return condemnRest, err
 	}
 	if _, err = c.shard.Log(ctx, shard, commands...); len(commands) == roundTables {
-		return idleRest / 10, err
+		return condemnRest / 10, err
 	}
-	return idleRest, err
+	return condemnRest, err
 }

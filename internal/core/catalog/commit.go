@@ -59,6 +59,8 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		return invalid("a job's outputs are one run, not %d", out.runs)
 	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
 		return invalid("only an ingest has a producer, or a path or cells to replace")
+	case req.InputsHash != 0 && req.InputsHash != c.hashInputs(j):
+		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")
 	}
 	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil {
 		return fault
@@ -82,6 +84,17 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	c.totals.MergedBytes += out.bytes
 	t.mergedBytes += out.bytes
 	return nil
+}
+
+// hashInputs is tampv1.Job's InputsHash, as this replica has the job.
+func (c *Catalog) hashInputs(j *Job) (sum uint64) {
+	for run := range runstore.Each(j.inputs) {
+		for f := range run.EachFile() {
+			c.buf = append(j.Table.names().AppendPrefix(c.buf[:0], f.Origin), f.Name...)
+			sum += tampv1.HashPath(c.buf)
+		}
+	}
+	return sum
 }
 
 // replaceInputs ends a job by putting new files in the place of its inputs.

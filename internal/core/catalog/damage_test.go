@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/quarrystone/tamp/internal/core/intact"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -110,6 +111,29 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 					t.Fatalf("with bit %d of %s flipped, being %s ended with %v", bit, name(victim), how, cause)
 				}
 			}
+		}
+	}
+}
+
+func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
+	c, _ := withOneTable()
+	for range 2 {
+		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+		f := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "in", Bytes: 1, Rows: 1}
+		result := rules.ResultOf(&tampv1.CommitRequest{Token: o.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{f}}}})
+		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})
+	}
+	grant := &wire.Grant{Table: uint64(c.Table("t").table), Positions: []uint64{1, 2}}
+	o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
+	job := &tampv1.Job{Inputs: Unpack(o.PackedInputs, o.Root, TableID(o.TableId))}
+	output := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "out", Bytes: 1, Rows: 2}
+	sound := job.InputsHash()
+	job.Inputs[0].Files[0].Path += "x"
+	for i, hash := range []uint64{job.InputsHash(), sound} {
+		result := rules.ResultOf(&tampv1.CommitRequest{Token: o.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}, InputsHash: hash})
+		got := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})[0].GetVerdict()
+		if (got.GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED) != (i == 1) {
+			t.Errorf("result %d got %v", i, got)
 		}
 	}
 }

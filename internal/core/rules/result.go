@@ -86,7 +86,7 @@ func CellRead(read *tampv1.CellVersion) runstore.Cell {
 func ResultOf(req *tampv1.CommitRequest) string {
 	d := req.GetDrops()
 	r := wire.Result{
-		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(),
+		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(), InputsHash: req.GetInputsHash(),
 		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
 	}
 	prefix, err := checkOutputs(req.GetRuns(), &r)

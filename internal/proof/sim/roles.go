@@ -212,7 +212,7 @@ func merge(lease *tampv1.Lease, rows []*check.Row) (kept []*check.Row, drops *ta
 }
 
 func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
-	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops}
+	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops, InputsHash: h.lease.GetJob().InputsHash()}
 	if len(rows) == 0 {
 		h.reach("job without outputs")
 	} else {

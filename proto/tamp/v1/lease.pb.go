@@ -1029,7 +1029,10 @@ type CommitRequest struct {
 	// run's place, and must have the same rows.
 	Replaces string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Optional, for an ingest: cells whose rows go in the same version in which its runs come.
-	Replace       *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
+	Replace *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
+	// Optional, for an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
+	// If they were not the job's inputs, as by a fault in memory, the result is invalid.
+	InputsHash    uint64 `protobuf:"fixed64,8,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1114,13 @@ func (x *CommitRequest) GetReplace() *Replacement {
 		return x.Replace
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetInputsHash() uint64 {
+	if x != nil {
+		return x.InputsHash
+	}
+	return 0
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
@@ -1549,7 +1559,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\x81\x02\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xa2\x02\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1557,7 +1567,9 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\xe2\x01\n" +
+	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1f\n" +
+	"\vinputs_hash\x18\b \x01(\x06R\n" +
+	"inputsHash\"\xe2\x01\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +

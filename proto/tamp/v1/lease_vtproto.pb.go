@@ -726,6 +726,12 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InputsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InputsHash))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.Replace != nil {
 		size, err := m.Replace.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1415,6 +1421,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.Replace != nil {
 		l = m.Replace.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InputsHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3452,6 +3461,16 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputsHash", wireType)
+			}
+			m.InputsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
