@@ -59,7 +59,7 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 	} {
 		file, err := parquet.Upload(ctx, c, store, ingests[i], "0.parquet", bytes.NewReader(data), int64(len(data)))
 		if i == 2 {
-			if err == nil || !strings.Contains(err.Error(), `"note" is BOOLEAN`) {
+			if err == nil || !strings.Contains(err.Error(), `"note" is bool`) {
 				t.Fatalf("got %v", err)
 			}
 			continue

@@ -1,11 +1,7 @@
 package parquet
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
-
-	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
@@ -40,7 +36,7 @@ func (c *cursor) read(in *input, v *column.Vector, rows int) error {
 	default:
 		a.unadapted.Reset()
 		if err = c.readSource(&a.unadapted, rows); err == nil {
-			a.appendAdapted(v)
+			return in.blame(a.appendAdapted(v))
 		}
 	}
 	if err != nil {
@@ -98,96 +94,4 @@ func (c *cursor) park() {
 		c.position = c.reader.Position()
 	}
 	c.reader, c.isOpen = nil, false
-}
-
-// An adapter turns the items of a file's leaf into those of a leaf of a wider schema, in which a part may have become
-// nullable, a decimal may be stored in another way, or the leaf may be new.
-type adapter struct {
-	leaf *node
-	// source is the file's same leaf if hasValues. Otherwise it is any leaf under the nearest group that the file has,
-	// and tells where that group is null or repeats. It is nil if the file lacks the whole column.
-	source               *node
-	hasValues, unchanged bool
-	// definitions has the leaf's level for each of the source's.
-	definitions []byte
-	// Items that repeat deeper than this are of lists that the leaf is not in.
-	maxRepetition byte
-	unadapted     column.Vector
-}
-
-func newAdapter(file *schema, leaf *node) *adapter {
-	a := &adapter{leaf: leaf}
-	var wider, own []*node
-	for n := leaf; n.parent != nil; n = n.parent {
-		wider = append(wider, n)
-	}
-	slices.Reverse(wider)
-	parent := file.root
-	for _, n := range wider {
-		match := file.nodes[nodeKey{parent, n.path}]
-		if match == nil || match.untyped() {
-			break
-		}
-		own, parent = append(own, match), match
-	}
-	if len(own) == 0 {
-		return a
-	}
-	nearest := own[len(own)-1]
-	a.source, a.hasValues, a.maxRepetition = nearest.firstLeaf(), len(own) == len(wider), nearest.maxRepetition
-	a.definitions = make([]byte, a.source.maxDefinition+1)
-	for i, n := range own {
-		column.Fill(a.definitions[n.maxDefinition:], wider[i].maxDefinition)
-	}
-	// Parts only ever become nullable, so if the deepest levels agree, all do.
-	a.unchanged = a.hasValues && a.source.stored == leaf.stored
-	return a
-}
-
-func (a *adapter) appendAbsent(v *column.Vector, rows int) {
-	clear(column.Extend(&v.Definitions, rows*column.One(a.leaf.maxDefinition > 0)))
-	clear(column.Extend(&v.Repetitions, rows*column.One(a.leaf.maxRepetition > 0)))
-	v.AppendNulls(&a.leaf.stored, rows)
-}
-
-func (a *adapter) appendAdapted(v *column.Vector) {
-	from := &a.unadapted
-	for i := range from.Len() {
-		definition, repetition := levelAt(from.Definitions, i), levelAt(from.Repetitions, i)
-		if repetition > a.maxRepetition {
-			continue
-		}
-		if a.leaf.maxDefinition > 0 {
-			v.Definitions = append(v.Definitions, a.definitions[definition])
-		}
-		if a.leaf.maxRepetition > 0 {
-			v.Repetitions = append(v.Repetitions, repetition)
-		}
-		switch {
-		case !a.hasValues || definition < a.source.maxDefinition:
-			v.AppendNulls(&a.leaf.stored, 1)
-		case !a.leaf.stored.HasTexts():
-			v.Numbers = append(v.Numbers, from.Numbers[i])
-		case !a.source.stored.HasTexts():
-			v.Texts = append(v.Texts, a.decimal(binary.BigEndian.AppendUint64(nil, from.Numbers[i])))
-		case a.leaf.Type.V == footer.FixedLenByteArray && a.source.stored.Width != a.leaf.stored.Width:
-			v.Texts = append(v.Texts, a.decimal(from.Texts[i].Data))
-		default:
-			v.Texts = append(v.Texts, from.Texts[i])
-		}
-	}
-}
-
-// decimal stores a two's complement integer as the leaf does. The union's type is as wide as any input's.
-func (a *adapter) decimal(integer []byte) *column.Text {
-	integer = column.TrimInteger(integer)
-	return column.NewText(appendExtended(nil, integer, max(a.leaf.stored.Width, len(integer))))
-}
-
-// levelAt allows for the levels that a vector leaves out, which are all 0.
-func levelAt(levels []byte, i int) byte {
-	if len(levels) == 0 {
-		return 0
-	}
-	return levels[i]
 }

@@ -6,7 +6,11 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// Spec returns the table's as Declare would leave it, if no other writer came first.
+func (w *Writer) Spec() *tampv1.TableSpec { return specWith(w.task.Table, w.table) }
 
 // ForgetAudits makes the next job of each schema the first.
 func ForgetAudits() { audits = merging.Sample{} }

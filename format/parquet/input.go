@@ -28,8 +28,8 @@ type input struct {
 	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
 	isOlderOutput bool
 	isDuckDBs     bool
-	// timesInspected is set if its INT96 leaves have their traits.
-	timesInspected bool
+	// rehashed is set if a merge gives its rows other digests than they have in it.
+	rehashed bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
 	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.
@@ -52,9 +52,6 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 		if in.schema, err = newSchema(metadata.Schema, metadata.KeyValues); err != nil {
 			return nil, err
 		}
-		in.schema.rows = metadata.NumRows
-	} else if like.rows != metadata.NumRows {
-		like.rows = -1
 	}
 	for _, group := range metadata.RowGroups {
 		if group.NumRows == 0 {
@@ -105,7 +102,8 @@ func (in *input) bytesPerRow() (most int64) {
 func (in *input) blame(err error) error { return blame(in.declared, err) }
 
 func blame(file *tampv1.File, err error) error {
-	if errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, format.ErrUnsupported) {
+	_, isUnfit := errors.AsType[unfitError](err)
+	if (isUnfit && file != nil || errors.Is(err, errors.ErrUnsupported)) && !errors.Is(err, format.ErrUnsupported) {
 		err = fmt.Errorf("%w: %w", format.ErrUnsupported, err)
 	}
 	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil || file == nil || errors.Is(err, column.ErrTooManyItems) {

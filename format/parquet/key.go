@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/parquet-go/parquet-go/deprecated"
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
@@ -19,15 +18,6 @@ const (
 	decimalBytes = 32
 )
 
-// ordered reports whether Parquet defines an order for a leaf's values that is of use for sorting.
-func (n *node) ordered() bool {
-	switch n.logical.(type) {
-	case *footer.Float16Type, *footer.NullType, *footer.GeometryType, *footer.GeographyType:
-		return false
-	}
-	return n.Type.V != footer.Int96 && !n.is(deprecated.Interval)
-}
-
 // sortColumns returns the leaves that make a key.
 func (s *schema) sortColumns(names []string) (leaves []*node, _ error) {
 	for _, name := range names {
@@ -35,13 +25,15 @@ func (s *schema) sortColumns(names []string) (leaves []*node, _ error) {
 		if c == nil {
 			return nil, fmt.Errorf("it lacks sort column %q", name)
 		}
-		if !c.isLeaf() || c.repetition() == footer.Repeated || !c.ordered() {
-			return nil, fmt.Errorf("its column %q is %s, by which a table cannot be sorted", name, c.text())
+		if !c.isLeaf() || c.repetition() == footer.Repeated || !c.kind.Ordered() {
+			return nil, fmt.Errorf("column %q is %s, by which a table cannot be sorted", name, s.typeName(name))
 		}
 		leaves = append(leaves, c)
 	}
 	return leaves, nil
 }
+
+func (s *schema) typeName(name string) string { return s.parts[partKey{nil, name}].field().ArrowName() }
 
 // appendKey adds one item of a sort column to a key. The two zeros have one key and all NaNs another, as in pyarrow's
 // and DuckDB's sorts.

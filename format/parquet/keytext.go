@@ -30,7 +30,7 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 	if err != nil || least == "" && most == "" {
 		return keys, err
 	}
-	name := c.options.SortBy[0]
+	name := c.table.SortBy[0]
 	t, err := c.keyTypeOf(name)
 	if err != nil {
 		return keys, fmt.Errorf("table %q cannot be searched by key: %w", table.GetName(), err)
@@ -54,7 +54,6 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 }
 
 var (
-	leafPattern    = regexp.MustCompile(`^(\w+)(?:\((\d+)\))?(?:/(\w+)(?:\((\w+),?(.*)\))?)?$`)
 	decimalPattern = regexp.MustCompile(`^[-+]?\d*\.?\d*$`)
 	timeUnits      = map[string]time.Duration{"MILLIS": time.Millisecond, "MICROS": time.Microsecond, "NANOS": time.Nanosecond}
 )
@@ -66,16 +65,15 @@ type keyType struct {
 }
 
 func (c *codec) keyTypeOf(name string) (keyType, error) {
-	at := slices.IndexFunc(c.options.Columns, func(c columns.Column) bool { return c.Name == name })
-	if at < 0 {
+	f := c.table.Column(name)
+	switch {
+	case f == nil:
 		return keyType{}, fmt.Errorf("it does not declare the type of its sort column %q", name)
+	case f.Kind != columns.Leaf:
+		return keyType{}, fmt.Errorf("its sort column %q is %s, which has no order", name, f.Text())
 	}
-	text := strings.TrimSuffix(c.options.Columns[at].Type, " NOT NULL")
-	parts := leafPattern.FindStringSubmatch(text)
-	if parts == nil {
-		return keyType{}, fmt.Errorf("its sort column %q is %s, which has no order", name, text)
-	}
-	return keyType{text: text, physical: parts[1], annotation: parts[3], first: parts[4], second: parts[5]}, nil
+	first, second, _ := strings.Cut(f.Type.Arguments, ",")
+	return keyType{text: f.Type.String(), physical: f.Type.Physical, annotation: f.Type.Logical, first: first, second: second}, nil
 }
 
 func (t keyType) isInteger() bool { return strings.HasPrefix(t.physical, "INT") }

@@ -72,6 +72,10 @@ func (p *pass) survey(in *input) (n need, err error) {
 		if in.isOlderOutput {
 			c.plan.Inputs.Distrust(c.leaf.isRawBytes())
 		}
+		// A reader that has an encoding for one type may lack it for another.
+		if a.hasValues && a.source.Type.V != c.leaf.Type.V {
+			c.plan.Inputs.Distrust(false)
+		}
 		c.plan.Inputs.EndFile()
 		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
 		if slices.Contains(p.keys, c) {
@@ -166,7 +170,7 @@ func (j *job) totalNeed(needs map[*input]need) (total need) {
 
 // checkRowDigest checks a file that has only the older kind of digest. That takes all its columns at once.
 func (j *job) checkRowDigest(in *input, n need) error {
-	if in.declared.Digest == nil || in.declared.ColumnDigest != nil {
+	if in.declared == nil || in.declared.Digest == nil || in.declared.ColumnDigest != nil {
 		return nil
 	}
 	release, err := j.task.ReserveMemory(j.ctx, n.atOnce)

@@ -45,6 +45,8 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 	if err := j.open(runs); err != nil || len(j.inputs) == 0 {
 		return worker.Result{}, err
 	}
+	j.keepRowDigests = !slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.Digest == nil }) &&
+		slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.ColumnDigest == nil })
 	s, err := j.outputSchema()
 	if err != nil {
 		return worker.Result{}, err
@@ -58,21 +60,40 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 		return worker.Result{}, err
 	}
 	defer release()
-	kind := xxhash.Sum64String(s.root.text())
-	j.audited = audits.IsDue(kind)
-	if err := j.merge(p); err != nil {
-		return worker.Result{}, err
+	for i, in := range j.inputs {
+		if i > 0 && in.schema == j.inputs[i-1].schema {
+			in.rehashed = j.inputs[i-1].rehashed
+		} else {
+			in.rehashed = !in.keepsDigest(s) || j.keepRowDigests && !in.keepsRowDigest(s)
+		}
 	}
-	if j.audited {
-		audits.Passed(kind)
+	if err := j.auditing(s, func() error { return j.merge(p) }); err != nil {
+		return worker.Result{}, err
 	}
 	return worker.Result{Files: j.outputs, Drops: j.drops()}, nil
 }
 
+// auditing decides whether the files that write makes are read back.
+func (j *job) auditing(s *schema, write func() error) error {
+	kind := xxhash.Sum64String(s.signature())
+	j.audited = audits.IsDue(kind)
+	err := write()
+	if err == nil && j.audited {
+		audits.Passed(kind)
+	}
+	return err
+}
+
+// drops also accounts for what the digests lose as columns are dropped and values are converted.
 func (j *job) drops() *tampv1.Drops {
-	drops := j.ledger.Drops()
+	drops, rehashed := j.ledger.Drops(), false
+	for _, in := range j.inputs {
+		if rehashed = rehashed || in.rehashed; in.rehashed && in.declared.ColumnDigest != nil {
+			drops.ColumnDigest += in.declared.GetColumnDigest() - in.found.GetColumnDigest()
+		}
+	}
 	// A pass takes only column digests, and those have accounted for every row.
-	if j.keepRowDigests && drops.Overwritten > 0 {
+	if j.keepRowDigests && (drops.Overwritten > 0 || rehashed) {
 		for _, in := range j.inputs {
 			drops.Digest += in.declared.GetDigest()
 		}
@@ -90,7 +111,7 @@ func (j *job) open(runs [][]format.Input) error {
 		for _, file := range run {
 			in, err := openInput(file.Data, file.Data.Size(), last)
 			if err == nil && in.schema != last {
-				err = j.admit(in)
+				err = j.checkKeyColumns(in)
 			}
 			if err == nil && in.rows == 0 {
 				err = format.CheckFile(file.File, &tampv1.File{})
@@ -108,59 +129,23 @@ func (j *job) open(runs [][]format.Input) error {
 	return nil
 }
 
-// admit fails unless a file can be merged with the table's columns and with the inputs before it.
-func (j *job) admit(in *input) error {
-	if _, err := in.sortColumns(j.options.SortBy); err != nil {
-		return err
-	}
-	if _, err := in.versionColumn(j.options.Version); err != nil {
-		return err
-	}
-	declared, err := in.declaration()
-	if err != nil {
-		return err
-	}
-	if err := j.options.AdmitStored(declared); err != nil {
-		return fmt.Errorf("%w: %w", format.ErrUnsupported, err)
-	}
-	return nil
-}
-
-func (j *job) outputSchema() (*schema, error) {
-	distinct := slices.CompactFunc(slices.Clone(j.inputs), func(a, b *input) bool { return a.schema == b.schema })
-	schemas := make([]*schema, len(distinct))
-	for i, in := range distinct {
-		schemas[i] = in.schema
-	}
-	if err := j.inspectValues(); err != nil {
-		return nil, err
-	}
-	s, err := union(schemas)
-	for i := 0; i < len(distinct) && err == nil; i++ {
-		err = distinct[i].blame(cmp.Or(checkKept(schemas[i], s), schemas[i].checkIntervals(schemas)))
-	}
-	return s, err
+func (c *codec) checkKeyColumns(in *input) error {
+	_, sortErr := in.sortColumns(c.table.SortBy)
+	_, versionErr := in.versionColumn(c.table.Version)
+	return cmp.Or(sortErr, versionErr)
 }
 
 func (j *job) merge(p *pass) error {
-	j.keepRowDigests = !slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.Digest == nil }) &&
-		slices.ContainsFunc(j.inputs, func(in *input) bool { return in.declared.ColumnDigest == nil })
 	out := p.writeTo(j.task, j.ledger, j.upload)
 	defer out.close()
 	// An upload reads the output's pages, so it ends first.
 	defer j.uploader.Close()
 	p.progress, p.mends = j.task.Progress, !j.keepRowDigests
-	if err := p.weigh(); err != nil {
-		return err
-	}
-	if p.rowsWithinKey > 0 {
-		out.oneGroupPerFile, out.groupBytes = true, min(out.groupBytes*groupsPerFile, maxGroupBytes)
-	}
-	if err := p.run(); err != nil {
+	if err := p.runWeighed(); err != nil {
 		return err
 	}
 	for _, in := range j.inputs {
-		if err := j.checkInput(in); err != nil {
+		if err := j.checkInput(in, p.schema); err != nil {
 			return err
 		}
 	}
@@ -168,13 +153,19 @@ func (j *job) merge(p *pass) error {
 }
 
 // checkInput compares what the merge moved from a file with what the catalog says of it.
-func (j *job) checkInput(in *input) error {
-	moved := in.found
-	mismatch := format.CheckFile(in.declared, moved)
+func (j *job) checkInput(in *input, target *schema) error {
+	moved, stored := in.found, in.found
+	if in.rehashed {
+		var err error
+		if stored, err = j.summarize(j.ctx, in, in.schema, j.task.Progress); err != nil {
+			return err
+		}
+	}
+	mismatch := format.CheckFile(in.declared, stored)
 	// Reading the file alone tells a bad file from a bad merge. It is also all that can check the merge of a file that
-	// declares no digest.
-	if mismatch != nil || j.audited && in.declared.ColumnDigest == nil {
-		alone, err := j.summarize(j.ctx, in, j.task.Progress)
+	// declares no digest, or one that the merge does not keep.
+	if mismatch != nil || in.rehashed || j.audited && in.declared.ColumnDigest == nil {
+		alone, err := j.summarize(j.ctx, in, target, j.task.Progress)
 		if err != nil {
 			return err
 		}
@@ -211,7 +202,7 @@ func (j *job) readBack(data *io.SectionReader, file *tampv1.File) error {
 	written, err := openInput(data, data.Size(), nil)
 	if err == nil && j.audited {
 		var found *tampv1.File
-		if found, err = j.summarize(j.ctx, written, j.task.Progress); err == nil {
+		if found, err = j.summarize(j.ctx, written, written.schema, j.task.Progress); err == nil {
 			err = format.CheckFile(file, found)
 		}
 	}
@@ -225,14 +216,14 @@ func (j *job) readBack(data *io.SectionReader, file *tampv1.File) error {
 	return merging.BlameWriter(err)
 }
 
-// summarize reads all of a file, checks its order, and returns its rows, keys and column digest.
-func (c *codec) summarize(ctx context.Context, in *input, progress func()) (*tampv1.File, error) {
+// summarize reads all of a file, checks its order, and returns the rows, keys and column digest that it has in a schema.
+func (c *codec) summarize(ctx context.Context, in *input, s *schema, progress func()) (*tampv1.File, error) {
 	alone := *in
-	p, err := c.newPass(ctx, in.schema, [][]*input{{&alone}})
+	p, err := c.newPass(ctx, s, [][]*input{{&alone}})
 	if err != nil {
 		return nil, err
 	}
-	p.progress, p.keepReaders = progress, len(in.leaves) <= fewColumns
+	p.progress, p.keepReaders = progress, len(s.leaves) <= fewColumns
 	err = p.run()
 	return alone.found, err
 }

@@ -354,10 +354,10 @@ func TestStoredFilesMergeIfTheirMarksAgreeAndAreOtherwiseNamedWithTheReason(t *t
 	tb.runs = nil
 	for _, code := range []int{4326, 4326, 3857} {
 		geo := fmt.Sprintf(`{"columns":{"note":{"encoding":"WKB","crs":{"id":{"authority":"EPSG","code":%d}}}}}`, code)
-		tb.spec.FormatOptions = `{"sort_by":["k"]}`
+		tb.spec = newTable("k").spec
 		tb.mustIngest(t, fileWith(t, []withNote[[]byte]{{}}, pq.KeyValueMetadata("geo", geo)))
 	}
-	tb.spec.FormatOptions = unmarked
+	tb.spec.FormatOptions, tb.spec.Schema = unmarked, ""
 	if _, err := tb.tryMerge(tb.runs[:2]); err != nil {
 		t.Fatal(err)
 	}

@@ -44,7 +44,7 @@ func (s *schema) versionColumn(name string) (*node, error) {
 	}
 	isInteger := c.isLeaf() && (c.Type.V == footer.Int32 || c.Type.V == footer.Int64) && !annotated[*footer.DecimalType](c)
 	if !isInteger || c.untyped() || c.repetition() == footer.Repeated {
-		return nil, fmt.Errorf("its version column %q is %s, and must be an integer, a date or a time", name, c.text())
+		return nil, fmt.Errorf("version column %q is %s, and must be an integer, a date or a time", name, s.typeName(name))
 	}
 	return c, nil
 }

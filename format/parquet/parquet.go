@@ -1,17 +1,17 @@
 // Package parquet is the format of Parquet files of any schema, sorted by a table's declared columns.
 // format/parquet/README.md gives the key encoding and the rules of ingest.
 //
-// Writers make whole files with their own tools, and call [Describe] or [Upload]. A merge then keeps three promises:
+// A table has one schema (internal/columns). Writers make whole files with their own tools, and [Upload] converts them to
+// it. A merge then keeps three promises:
 //
-//   - It changes no value for any reader. Its outputs' schema is the union of the inputs' (union.go), and what would
-//     give one input's values another's meaning is refused at ingest, as a mark that differs (marks.go).
+//   - It changes no value for any reader. Its outputs have the table's schema (target.go), and it refuses a file that was
+//     stored as it came and would then be read otherwise (asstored.go).
 //   - It loses and alters no row. It moves one column at a time (pass.go), and a digest that binds each row's values
 //     together is compared with each input's (digest.go). Some outputs are also read back (merge.go).
 //   - It stays within the worker's memory budget, whatever the inputs' pages are like (memory.go).
 package parquet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,13 +39,10 @@ func (parquetFormat) Name() string { return Name }
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 
 // codec is a [format.FileMerger].
-type codec struct {
-	// options gains the columns of each file that is admitted.
-	options *columns.Options
-}
+type codec struct{ table *columns.Schema }
 
 func newCodec(table *tampv1.TableSpec) (*codec, error) {
-	options, err := columns.Parse(table.GetFormatOptions())
+	options, err := columns.Load(table)
 	if err != nil {
 		return nil, fmt.Errorf(`table %q has unusable format options: %w; a Parquet table needs JSON such as {"sort_by":["host","time"]}`, table.GetName(), err)
 	}
@@ -55,7 +52,7 @@ func newCodec(table *tampv1.TableSpec) (*codec, error) {
 	case appendOnly && options.NewestWins:
 		return nil, fmt.Errorf("table %q is append only, but its format options have newest_wins", table.GetName())
 	}
-	return &codec{options: options}, nil
+	return &codec{table: options}, nil
 }
 
 func (*codec) Extension() string { return ".parquet" }
@@ -65,20 +62,20 @@ func (*codec) NewWriter(io.Writer) (format.Writer, error) {
 	return nil, errors.New("a Parquet table takes whole files, not keys and values: write one with any Parquet library")
 }
 
-// Describe reads a whole file, and refuses it with the cause unless it can be ingested into the
-// table. It returns what a commit says of the file, all but its path.
+// Describe is for a file that is to be stored as it is, where [Upload] would convert it. It reads all of it, and refuses it
+// with the cause unless a merge would change none of its values. It returns what a commit says of the file, all but its path.
 //
-// It also returns the table's format options with the file's columns added. They are the table's
-// own string if the file adds none. Otherwise store them with [Declare] before the commit, so that no other writer
-// can give those columns other types. Give it the table as [WithStoredColumns] returns it.
-func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
+// It also returns the table's spec with the file's columns added, which is table itself if the file adds none. Otherwise
+// give it to [Declare] before the commit, so that no other writer can give those columns other types. Give it the table
+// as [WithStoredColumns] returns it.
+func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, wider *tampv1.TableSpec, err error) {
 	// This comes first, so that the upload's checksum differs if the file changes at any time after.
 	checksum, err := worker.Checksum(io.NewSectionReader(file, 0, size))
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	return examine(table, file, size, func(c *codec, in *input) (*tampv1.File, error) {
-		found, err := c.summarize(context.Background(), in, nil)
+		found, err := c.summarize(context.Background(), in, in.schema, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +89,7 @@ func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described 
 
 // Inspect is [Describe] for a file that would take too long to read. It reads the footer and the sort columns,
 // so it gives no digest or checksum, and does not see damage in the other columns.
-func Inspect(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, formatOptions string, err error) {
+func Inspect(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described *tampv1.File, wider *tampv1.TableSpec, err error) {
 	return examine(table, file, size, (*codec).readKeys)
 }
 
@@ -110,14 +107,16 @@ func (c *codec) readKeys(in *input) (*tampv1.File, error) {
 	return in.found, nil
 }
 
-func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*codec, *input) (*tampv1.File, error)) (*tampv1.File, string, error) {
+func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*codec, *input) (*tampv1.File, error)) (*tampv1.File, *tampv1.TableSpec, error) {
 	c, err := newCodec(table)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
-	before := c.options.Clone()
 	var described *tampv1.File
-	in, err := c.openNew(file, size)
+	in, admitted, err := openNew(context.Background(), file, size)
+	if err == nil {
+		admitted, err = c.table.Admit(admitted, columns.Stored)
+	}
 	if err == nil {
 		described, err = read(c, in)
 	}
@@ -125,39 +124,37 @@ func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*c
 		err = in.refuseSurplus(&pass{ctx: context.Background()})
 	}
 	if err != nil {
-		return nil, "", fmt.Errorf("table %q cannot take the file: %w", table.GetName(), err)
+		return nil, nil, refusal(table, err)
 	}
 	described.Bytes, described.Tombstones = uint64(size), new(uint64)
-	if c.options.Equal(before) {
-		return described, table.GetFormatOptions(), nil
+	if admitted == c.table {
+		return described, table, nil
 	}
-	return described, c.options.String(), nil
+	return described, specWith(table, admitted), nil
 }
 
-// openNew opens a file that is not yet in the table, and adds its columns to the options.
-func (c *codec) openNew(file io.ReaderAt, size int64) (*input, error) {
+func refusal(table *tampv1.TableSpec, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("table %q cannot take the file: %w", table.GetName(), err)
+}
+
+// openNew opens a file that is not yet in a table, and returns what it needs of one.
+func openNew(ctx context.Context, file io.ReaderAt, size int64) (*input, *columns.Schema, error) {
 	in, err := openInput(file, size, nil)
 	if err != nil {
-		return nil, err
-	}
-	declared, err := in.declaration()
-	if err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(in.checkNames(), c.options.Admit(declared)); err != nil {
-		return nil, err
-	}
-	if _, err := in.versionColumn(c.options.Version); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if in.rows == 0 {
-		return nil, ErrNoRows
+		return nil, nil, ErrNoRows
 	}
 	// Its readers would take it for damaged.
 	if _, err := openSealed(file, size); errors.Is(err, errSealBroken) {
-		return nil, fmt.Errorf("%w; if its footer was edited after Tamp wrote it, write its rows to a new file", err)
+		return nil, nil, fmt.Errorf("%w; if its footer was edited after Tamp wrote it, write its rows to a new file", err)
 	} else if err != nil && !errors.Is(err, format.ErrCannotSeek) {
-		return nil, err
+		return nil, nil, err
 	}
-	return in, nil
+	own, err := (&pass{ctx: ctx}).describeNew(in)
+	return in, own, err
 }

@@ -47,13 +47,32 @@ func newTable(sortBy ...string) *table {
 	}}
 }
 
+// put converts a file to the table's schema, as Upload does.
+func (tb *table) put(data []byte) error {
+	tb.names++
+	ctx, file, size := context.Background(), bytes.NewReader(data), int64(len(data))
+	w, err := parquet.NewWriter(tb.spec, worker.NewTask(&tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec}, tb.store, nil))
+	if err != nil {
+		return err
+	}
+	if err := w.Admit(ctx, file, size); err != nil {
+		return err
+	}
+	files, err := w.Upload(ctx, "put", file, size)
+	if err == nil {
+		tb.spec, tb.runs = w.Spec(), append(tb.runs, &tampv1.Run{Files: files})
+	}
+	return err
+}
+
+// ingest stores a file as it is, as an import does.
 func (tb *table) ingest(data []byte) error {
-	file, options, err := parquet.Describe(tb.spec, bytes.NewReader(data), int64(len(data)))
+	file, wider, err := parquet.Describe(tb.spec, bytes.NewReader(data), int64(len(data)))
 	if err != nil {
 		return err
 	}
 	tb.names++
-	file.Path, tb.spec.FormatOptions = fmt.Sprint(tb.names, ".parquet"), options
+	file.Path, tb.spec = fmt.Sprint(tb.names, ".parquet"), wider
 	tb.store.SetObject(file.Path, data)
 	tb.runs = append(tb.runs, &tampv1.Run{Files: []*tampv1.File{file}})
 	return nil
@@ -82,25 +101,24 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		t.Fatalf("%v", err)
 	}
 	var rows, digest uint64
+	allDigests := true
 	for _, run := range tb.runs[:n] {
 		for _, file := range run.Files {
-			rows, digest = rows+file.Rows, digest+file.GetColumnDigest()
+			rows, digest, allDigests = rows+file.Rows, digest+file.GetColumnDigest(), allDigests && file.ColumnDigest != nil
 		}
 	}
 	for _, file := range result.Files {
 		data := tb.store.Object(file.Path)
-		read, options, err := parquet.Describe(tb.spec, bytes.NewReader(data), int64(len(data)))
+		read, wider, err := parquet.Describe(tb.spec, bytes.NewReader(data), int64(len(data)))
 		if err != nil {
 			t.Fatalf("output: %v", err)
 		}
-		// A list of fixed size loses its size where the merge adds nulls to it.
-		sameOptions := options == tb.spec.FormatOptions || strings.Contains(tb.spec.FormatOptions, "LIST(")
-		if read.Path = file.Path; read.String() != file.String() || !sameOptions {
-			t.Fatalf("the output was declared as %v, and reads as %v with %s", file, read, options)
+		if read.Path = file.Path; read.String() != file.String() || wider.FormatOptions != tb.spec.FormatOptions {
+			t.Fatalf("the output was declared as %v, and reads as %v with %v", file, read, wider)
 		}
 		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)
 	}
-	if rows != result.Drops.GetOverwritten() || digest != result.Drops.GetColumnDigest() {
+	if rows != result.Drops.GetOverwritten() || allDigests && digest != result.Drops.GetColumnDigest() {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
 	}
 	tb.runs = slices.Replace(tb.runs, 0, n, &tampv1.Run{Files: result.Files})
@@ -287,21 +305,15 @@ func TestIngestRefusesWithTheCause(t *testing.T) {
 		K int64   `parquet:"k"`
 		V float64 `parquet:"v"`
 	}
-	type extended struct {
-		K int64 `parquet:"k"`
-		V int32 `parquet:"v"`
-		W int32 `parquet:"w"`
-	}
 	good := fileOf(t, base{1, 1})
 	for want, data := range map[string][]byte{
 		"row 3 belongs before row 2":                                fileOf(t, base{1, 0}, base{3, 0}, base{2, 0}),
-		`"v" is DOUBLE NOT NULL, but the table's is INT32 NOT NULL`: fileOf(t, retyped{}),
-		`new column "w" is INT32 NOT NULL`:                          fileOf(t, extended{}),
+		`"v" is double, but the table's is int32; cast it to int32`: fileOf(t, retyped{}),
 		`lacks column "v"`:                                          fileOf(t, keyed[int64]{}),
-		`"note" is BOOLEAN, but the table's is BYTE_ARRAY/STRING`:   fileOf(t, withNote[bool]{}),
-		"is not UTF-8":             withFooter(t, good, func(m *footer.FileMetaData) { m.Schema[2].Name = "\xee" }),
-		"no rows":                  fileOf[base](t),
-		"not a whole Parquet file": good[:len(good)-1],
+		`"note" is bool, but the table's is string`:                 fileOf(t, withNote[bool]{}),
+		"is not UTF-8":                                              withFooter(t, good, func(m *footer.FileMetaData) { m.Schema[2].Name = "\xee" }),
+		"no rows":                                                   fileOf[base](t),
+		"not a whole Parquet file":                                  good[:len(good)-1],
 	} {
 		tb := newTable("k")
 		tb.mustIngest(t, good, fileOf(t, withNote[string]{}))
@@ -338,10 +350,10 @@ func TestAnAddedNullableColumnMerges(t *testing.T) {
 func TestAMergeNamesTheLaterOfTwoFilesThatDisagreeOnAnUndeclaredColumn(t *testing.T) {
 	tb := newTable("k")
 	tb.mustIngest(t, fileOf(t, base{}))
-	declared := tb.spec.FormatOptions
+	declared := tb.spec
 	for _, data := range [][]byte{fileOf(t, withNote[string]{}), fileOf(t, withNote[bool]{})} {
 		tb.mustIngest(t, data)
-		tb.spec.FormatOptions = declared
+		tb.spec = declared
 	}
 	_, err := tb.tryMerge(tb.runs)
 	if bad, ok := errors.AsType[*worker.BadInputError](err); !ok || bad.Path != tb.runs[2].Files[0].Path {
@@ -373,6 +385,10 @@ func FuzzDescribe(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if tb := newTable("k"); tb.ingest(data) == nil {
 			tb.merge(t, 1)
+			if err := tb.put(data); err != nil {
+				t.Fatal(err)
+			}
+			tb.merge(t, 2)
 		}
 	})
 }

@@ -120,15 +120,15 @@ type rowGroup struct {
 
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
 func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass, error) {
-	keys, err := s.sortColumns(c.options.SortBy)
+	keys, err := s.sortColumns(c.table.SortBy)
 	if err != nil {
 		return nil, err
 	}
-	versions, err := s.versionColumn(c.options.Version)
+	versions, err := s.versionColumn(c.table.Version)
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.options.NewestWins}, readers: make([]column.Reader, len(runs))}
+	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.table.NewestWins}, readers: make([]column.Reader, len(runs))}
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), writer: &p.writer}
 		c.plan = column.Plan{Leaf: &leaf.stored, Categories: leaf.categories, ReadAsDictionary: leaf.isCategorical(), OnlyCodes: leaf.isPolarsCategorical()}
@@ -145,6 +145,17 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	}
 	p.sorter.buffers = p.buffers
 	return p, nil
+}
+
+// runWeighed is run for a pass that has an output, and whose inputs have been surveyed.
+func (p *pass) runWeighed() error {
+	if err := p.weigh(); err != nil {
+		return err
+	}
+	if p.rowsWithinKey > 0 {
+		p.out.oneGroupPerFile, p.out.groupBytes = true, min(p.out.groupBytes*groupsPerFile, maxGroupBytes)
+	}
+	return p.run()
 }
 
 func (p *pass) run() error {

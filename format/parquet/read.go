@@ -86,7 +86,7 @@ func (c *codec) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
 }
 
 func (c *codec) newRowReader(in *input) (*rowReader, error) {
-	keys, err := in.sortColumns(c.options.SortBy)
+	keys, err := in.sortColumns(c.table.SortBy)
 	if err != nil {
 		return nil, in.blame(err)
 	}
@@ -101,7 +101,7 @@ func (c *codec) newRowReader(in *input) (*rowReader, error) {
 	for _, leaf := range keys {
 		r.keys = append(r.keys, &r.leaves[leaf.index])
 	}
-	versions, err := in.versionColumn(c.options.Version)
+	versions, err := in.versionColumn(c.table.Version)
 	if versions != nil {
 		r.versions = &r.leaves[versions.index]
 	}

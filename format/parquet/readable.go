@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
+	"github.com/apache/arrow-go/v18/arrow"
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -31,7 +34,7 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err != nil {
 		return nil, err
 	}
-	if err := in.checkNames(); err != nil {
+	if err := columns.CheckNames(func(name string) bool { return in.column(name) != nil }); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
 	for _, check := range []func(*pass, *input) error{
@@ -44,34 +47,10 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	return c.codec.NewReader(file, size)
 }
 
-// checkReadable refuses a new file that would keep the Python package from reading its table, or that no merge can mend.
+// checkReadable refuses a file that is to be stored as it is, if the Python package could then not read its table.
 func (in *input) checkReadable() error {
-	p := &pass{ctx: context.Background()}
-	if err := p.checkWeights(in); err != nil {
+	if err := (&pass{ctx: context.Background()}).checkWeights(in); err != nil {
 		return fmt.Errorf("%w; write it in smaller row groups", err)
-	}
-	marks := in.marks()
-	if len(marks) == 0 {
-		return nil
-	}
-	lists, err := p.fixedListsWithNulls(in)
-	for _, n := range lists {
-		for n.parent != in.root {
-			n = n.parent
-		}
-		if marks[n.Name] != "" {
-			return fmt.Errorf("%w: its column %q must be a list of fixed size, which cannot be null", format.ErrUnsupported, n.Name)
-		}
-	}
-	return err
-}
-
-// checkNames refuses the names of the columns that pyarrow adds to every dataset.
-func (s *schema) checkNames() error {
-	for _, name := range []string{"__filename", "__fragment_index", "__batch_index", "__last_in_fragment"} {
-		if s.column(name) != nil {
-			return fmt.Errorf("pyarrow cannot query a table that has a column named %q; rename it", name)
-		}
 	}
 	return nil
 }
@@ -108,9 +87,9 @@ func (*pass) checkCategories(in *input) error {
 }
 
 func (p *pass) checkFixedLists(in *input) error {
-	lists, err := p.fixedListsWithNulls(in)
+	lists, err := p.findNullLists(in)
 	if err == nil && len(lists) > 0 {
-		return fmt.Errorf("pyarrow and pandas cannot read its column %q, which has a null list of fixed size", lists[0].path)
+		return fmt.Errorf("pyarrow and pandas cannot read its column %q, which has a null list of fixed size", lists[0].path())
 	}
 	return err
 }
@@ -141,7 +120,7 @@ func (p *pass) checkWeights(in *input) error {
 // checkWeight takes a file of one row group. pyarrow reads a flat column of one in pieces, unless its type is not the
 // plain one, to which the Python package then casts it.
 func (p *pass) checkWeight(in *input, leaf *node, l load) error {
-	if !leaf.isNested() && (leaf.arrow == nil || leaf.arrow.Type.ID() == leaf.arrowLeafType().ID()) {
+	if !leaf.isNested() && (leaf.part.arrow == nil || arrow.IsBinaryLike(leaf.part.arrow.Type.ID())) {
 		return nil
 	}
 	longest, err := in.longestEntry(leaf)
@@ -160,6 +139,27 @@ func (p *pass) checkWeight(in *input, leaf *node, l load) error {
 	for first := int64(0); first < in.rows; first += rows {
 		if s.upTo(first+rows)-s.upTo(first) > sizes.readableWeight {
 			return fmt.Errorf("pyarrow cannot read its column %q, which has over 2 GiB of text in one row group", leaf.path)
+		}
+	}
+	return nil
+}
+
+// checkPandasTypes fails if an older merge has told pandas to read as integers a column that has fractions.
+func (p *pass) checkPandasTypes(in *input) error {
+	for _, name := range columns.FrameOf(in.allMetadata()[columns.PandasKey]).Integers() {
+		n := in.column(name)
+		if n == nil || n.stored.Order != column.Floating {
+			continue
+		}
+		fractions := false
+		err := p.visit(in, n, func(v *column.Vector) {
+			fractions = fractions || slices.ContainsFunc(v.Numbers, func(bits uint64) bool { return math.Abs(math.Mod(n.stored.Float(bits), 1)) > 0 })
+		})
+		if err == nil && fractions {
+			err = fmt.Errorf("pandas cannot read its column %q, which has fractions and is described as integers", name)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

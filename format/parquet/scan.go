@@ -7,10 +7,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/big"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +21,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -43,14 +44,21 @@ func ScanRange(ctx context.Context, store worker.Store, table *tampv1.TableSpec,
 		return err
 	}
 	s := &scanner{codec: c, numbers: map[string]uint64{}}
+	dropped := map[string]bool{}
+	for _, name := range c.table.Dropped {
+		dropped[name] = true
+	}
 	show := func(cell *tampv1.Run, value []byte) error {
 		columns, err := s.decode(value[versionBytes:])
 		if err != nil {
 			return err
 		}
+		if len(dropped) > 0 {
+			maps.DeleteFunc(columns, func(name string, _ any) bool { return dropped[name] })
+		}
 		return visit(cell, columns)
 	}
-	if !c.options.NewestWins {
+	if !c.table.NewestWins {
 		return format.ScanRange(ctx, store, s, table, runs, keys, func(cell *tampv1.Run, row *format.Row) error { return show(cell, row.Value) })
 	}
 	// A version may decide for an older run, so all the rows of a key are read, oldest first.
@@ -92,7 +100,7 @@ type scanner struct {
 	parquetFormat
 	*codec
 	mu sync.RWMutex
-	// numbers has the place in columns of each schema's type text. columns has each one's top-level nodes by their ids.
+	// numbers has the place in columns of each schema's signature. columns has each one's top-level nodes by their ids.
 	numbers map[string]uint64
 	columns []map[uint64]*node
 }
@@ -112,22 +120,31 @@ func (s *scanner) number(reader format.Reader, err error) (format.Reader, error)
 		return nil, err
 	}
 	rows := reader.(*rowReader)
-	// The text leaves out the names of a map's key and value, and whether a list is an older one.
-	var text strings.Builder
-	rows.in.root.walk(func(n *node) { text.WriteString(n.Name + "\x00") })
-	text.WriteString(rows.in.root.text())
+	signature := rows.in.signature()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	number, known := s.numbers[text.String()]
+	number, known := s.numbers[signature]
 	if !known {
 		byID := map[uint64]*node{}
 		for _, top := range rows.in.root.children {
 			byID[top.id()] = top
 		}
+		s.findWidened(rows.in.schema)
 		number = uint64(len(s.columns))
-		s.numbers[text.String()], s.columns = number, append(s.columns, byID)
+		s.numbers[signature], s.columns = number, append(s.columns, byID)
 	}
 	return &numberedReader{rowReader: rows, number: number}, nil
+}
+
+// findWidened marks the floats that the table has as doubles, so that they show the same digits before a merge and after.
+func (s *scanner) findWidened(file *schema) {
+	doubles := map[string]bool{}
+	for _, c := range s.table.Columns {
+		c.Walk(func(path string, f *columns.Field) { doubles[path] = f.Type.Physical == "DOUBLE" })
+	}
+	for _, leaf := range file.leaves {
+		leaf.isWidened = doubles[leaf.part.path()]
+	}
 }
 
 type numberedReader struct {
@@ -282,7 +299,7 @@ func (n *node) show(plain []byte) any {
 	case footer.Boolean:
 		return v.Boolean()
 	case footer.Float:
-		return showFloat(float64(v.Float()), 32)
+		return showFloat(float64(v.Float()), 32<<column.One(n.isWidened))
 	case footer.Double:
 		return showFloat(v.Double(), 64)
 	case footer.Int32:
@@ -296,8 +313,7 @@ func (n *node) show(plain []byte) any {
 			return v.Uint64()
 		}
 	case footer.Int96:
-		day := time.Unix((int64(binary.LittleEndian.Uint32(plain[8:]))-julianDayOf1970)*86400, 0)
-		return day.Add(time.Duration(binary.LittleEndian.Uint64(plain))).UTC().Format(localTime)
+		return timeOfInt96(plain).UTC().Format(localTime)
 	default:
 	}
 	isInteger := n.Type.V == footer.Int32 || n.Type.V == footer.Int64
@@ -309,13 +325,13 @@ func (n *node) show(plain []byte) any {
 	case *footer.DateType:
 		return arrow.Date32(integer).FormattedString()
 	case *footer.TimeType:
-		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
+		at := arrow.Timestamp(integer).ToTime(n.unit())
 		if at.Equal(endOfDay) {
 			return endOfDayText
 		}
 		return at.Format(timeOfDay)
 	case *footer.TimestampType:
-		at := arrow.Timestamp(integer).ToTime(arrowUnits[t.Unit.String()])
+		at := arrow.Timestamp(integer).ToTime(n.unit())
 		if t.IsAdjustedToUTC {
 			return at.Format(time.RFC3339Nano)
 		}
@@ -332,6 +348,8 @@ func (n *node) show(plain []byte) any {
 	}
 	return append([]byte{}, plain...)
 }
+
+func (n *node) unit() arrow.TimeUnit { return (&columns.Field{Type: n.kind}).Unit() }
 
 const (
 	timeOfDay = "15:04:05.999999999"

@@ -1,34 +1,35 @@
 package parquet
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/parquet-go/parquet-go/deprecated"
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	"github.com/quarrystone/tamp/internal/columns"
 )
 
-// maxDepth bounds the nesting of a column, so that each of its levels fits in a byte.
-const maxDepth = 100
-
-// schema is a file's columns and metadata. It keeps the footer's own elements, which go into an
-// output as they are: parquet-go's types would lose some annotations and add others.
+// schema is a file's columns and metadata.
 type schema struct {
 	elements []element
 	root     *node
 	nodes    map[nodeKey]*node
 	// leaves are in the order of a row group's column chunks.
-	leaves   []*node
-	metadata keyValues
+	leaves []*node
+	// columns are the top-level parts.
+	columns       []*part
+	parts         map[partKey]*part
+	hasOlderLists bool
+	metadata      []footer.KeyValue
 	// arrow is nil if the file has no Arrow schema.
 	arrow *arrow.Schema
-	// rows is the count of each file that has the schema, or -1 if they differ.
-	rows int64
 }
 
 // node is a column, or a part of a nested one.
@@ -44,14 +45,17 @@ type node struct {
 	logical footer.LogicalTypeValue
 	// maxDefinition is the definition level at which the node is not null.
 	maxDefinition, maxRepetition byte
-	// arrow is nil if the file's Arrow schema says nothing of the node.
-	arrow *arrow.Field
-	// stored describes a leaf's pages.
+
+	// The rest are of a leaf. kind is its type, and stored describes its pages.
+	part   *part
+	kind   columns.Type
 	stored column.Leaf
-	// categories is set for a leaf with ordered categories, once they have been read.
+	// categories is set if it has ordered ones, once they have been read.
 	categories [][]byte
-	// found is what a job has seen of the node's values, in all its files that share the schema.
-	found traits
+	// hasWholeMicros is set for INT96 times that have been read, and that no Arrow schema gives a unit.
+	hasWholeMicros bool
+	// isWidened is set in a scan, for a float that is a double in the table.
+	isWidened bool
 }
 
 // nodeKey finds a node by its path. Paths alone are not unique, since a name may have a dot in it.
@@ -69,7 +73,7 @@ func (s *schema) isOf(metadata *fileMetadata) bool {
 	})
 }
 
-func newSchema(elements []element, metadata keyValues) (*schema, error) {
+func newSchema(elements []element, metadata []footer.KeyValue) (*schema, error) {
 	rest := elements
 	root, err := parseTree(&rest, 0)
 	if err != nil {
@@ -78,30 +82,69 @@ func newSchema(elements []element, metadata keyValues) (*schema, error) {
 	if len(rest) > 0 || root.isLeaf() {
 		return nil, errors.New("its schema is not one tree of columns")
 	}
-	s := &schema{elements: elements, root: root, nodes: make(map[nodeKey]*node, len(elements)), metadata: metadata}
+	s := &schema{elements: elements, root: root, nodes: make(map[nodeKey]*node, len(elements)), parts: make(map[partKey]*part, len(elements)), metadata: metadata}
 	if err := s.link(root); err != nil {
 		return nil, err
 	}
-	text, ok := metadata.get(arrowKey)
-	if !ok {
-		return s, nil
+	for _, top := range root.children {
+		s.columns = append(s.columns, s.addPart(nil, top.Name, top, false))
 	}
-	if s.arrow, err = decodeArrow(text); err != nil {
-		return nil, fmt.Errorf("its Arrow schema cannot be read: %w", err)
+	if err := s.attachArrow(); err != nil {
+		return nil, err
 	}
-	if s.arrow.NumFields() != len(root.children) {
-		return nil, errors.New("its Arrow schema has other columns than it has")
-	}
-	for i, top := range root.children {
-		top.attachArrow(s.arrow.Field(i))
+	for _, leaf := range s.leaves {
+		leaf.kind = leaf.storedType()
+		leaf.stored = leaf.describeStorage()
 	}
 	return s, nil
 }
 
+func (s *schema) attachArrow() error {
+	text, ok := s.allMetadata()[columns.ArrowKey]
+	if !ok {
+		return nil
+	}
+	message, err := base64.StdEncoding.DecodeString(text)
+	if err == nil {
+		s.arrow, err = columns.DecodeArrow(message)
+	}
+	if err != nil {
+		return fmt.Errorf("its Arrow schema cannot be read: %w", err)
+	}
+	if s.arrow.NumFields() != len(s.columns) {
+		return errors.New("its Arrow schema has other columns than it has")
+	}
+	for i, top := range s.columns {
+		top.attachArrow(s.arrow.Field(i))
+	}
+	return nil
+}
+
+// allMetadata returns the footer's metadata and the Arrow schema's. Some writers fill only one of the two.
+func (s *schema) allMetadata() map[string]string {
+	all := map[string]string{}
+	if s.arrow != nil {
+		all = s.arrow.Metadata().ToMap()
+	}
+	for _, entry := range slices.Backward(s.metadata) {
+		all[entry.Key] = entry.Value
+	}
+	return all
+}
+
+// signature differs between schemas whose leaves differ in their types or levels.
+func (s *schema) signature() string {
+	var text strings.Builder
+	s.root.walk(func(n *node) {
+		fmt.Fprintf(&text, "%q %d %d %v %v;", n.Name, n.repetition(), len(n.children), n.logical, n.kind)
+	})
+	return text.String()
+}
+
 // parseTree takes one subtree from the front of elements.
 func parseTree(elements *[]element, depth int) (*node, error) {
-	if len(*elements) == 0 || depth > maxDepth {
-		return nil, fmt.Errorf("its schema is cut short, or is nested over %d deep", maxDepth)
+	if len(*elements) == 0 || depth > columns.MaxDepth {
+		return nil, fmt.Errorf("its schema is cut short, or is nested over %d deep", columns.MaxDepth)
 	}
 	n := &node{element: (*elements)[0]}
 	n.logical, *elements = n.annotationOfAnyAge(), (*elements)[1:]
@@ -127,7 +170,7 @@ func parseTree(elements *[]element, depth int) (*node, error) {
 // link gives the nodes below n their parents, paths and levels, and lists the leaves.
 func (s *schema) link(n *node) error {
 	if n.isLeaf() {
-		n.index, n.stored, s.leaves = len(s.leaves), n.describeStorage(), append(s.leaves, n)
+		n.index, s.leaves = len(s.leaves), append(s.leaves, n)
 		return nil
 	}
 	for i, child := range n.children {
@@ -158,7 +201,7 @@ func (n *node) describeStorage() column.Leaf {
 		leaf.Width = int(n.TypeLength.V)
 	}
 	switch {
-	case !n.ordered():
+	case !n.kind.Ordered():
 	case leaf.Type == footer.Float || leaf.Type == footer.Double:
 		leaf.Order = column.Floating
 	case annotated[*footer.DecimalType](n), (leaf.Type == footer.Int32 || leaf.Type == footer.Int64) && !n.unsigned():

@@ -20,7 +20,7 @@ import (
 func KeyPrinter(table *tampv1.TableSpec) func(text, key []byte) []byte {
 	var types []keyType
 	if c, err := newCodec(table); err == nil {
-		for _, name := range c.options.SortBy {
+		for _, name := range c.table.SortBy {
 			t, err := c.keyTypeOf(name)
 			if err != nil {
 				break

@@ -5,10 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -16,11 +12,8 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-const footersAtOnce = 32
-
-// Upload checks a file with [Describe], declares any columns that it adds to the table, and stores
-// it under the ingest's lease. The caller commits the file that it returns. The name must be new
-// within the lease.
+// Upload checks a sorted file, declares any columns and wider types that it needs, and stores its rows in the table's
+// schema under the ingest's lease. The caller commits the file that it returns. The name must be new within the lease.
 func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, name string, file io.ReaderAt, size int64) (*tampv1.File, error) {
 	table, err := WithStoredColumns(ctx, store, ingest.Table, func() (*tampv1.Listing, error) {
 		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName()})
@@ -28,112 +21,110 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	if err != nil {
 		return nil, err
 	}
-	described, options, err := Describe(table, file, size)
+	w, err := NewWriter(table, worker.NewTask(ingest.Lease.Lease, store, ingest))
 	if err != nil {
 		return nil, err
 	}
-	// Declarations only grow, so a file that fits the lease's spec fits every later one.
-	if options != ingest.Table.GetFormatOptions() {
-		if err := DeclareFor(ctx, c, ingest, options); err != nil {
+	if err := w.Admit(ctx, file, size); err != nil {
+		return nil, err
+	}
+	if w.MustDeclare() {
+		if err := w.Check(ctx, file, size); err != nil {
+			return nil, err
+		}
+		if err := w.Declare(ctx, c, ingest.GetTableId()); err != nil {
 			return nil, err
 		}
 	}
-	stored, err := worker.NewTask(ingest.Lease.Lease, store, ingest).Upload(ctx, name, io.NewSectionReader(file, 0, size), size)
+	files, err := w.convert(ctx, w.task, file, size, func(output int) (string, error) {
+		if output > 0 {
+			return "", errors.New("pyarrow could not read so much of a nested column from one file; write it as several")
+		}
+		return name, nil
+	})
 	if err != nil {
-		return nil, err
+		return nil, w.refusal(err)
 	}
-	if stored.GetChecksum() != described.GetChecksum() {
-		return nil, errors.New("the file changed while it was being read; wait until its writer has finished")
-	}
-	described.Path = stored.Path
-	return described, nil
+	return files[0], nil
 }
 
-// WithStoredColumns returns a copy of a table's spec. If that declares no columns, as after an import that did not
-// check the store, the copy has those of the files that list gives. A writer must add its own to these, or it hides them.
-func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.TableSpec, list func() (*tampv1.Listing, error)) (*tampv1.TableSpec, error) {
-	table = proto.CloneOf(table)
+// A Writer is [Upload] in steps, for several files of which a refusal must leave no column behind. Admit each file. Then, if
+// MustDeclare, Check each and Declare. Then Upload each.
+type Writer struct {
+	*codec
+	task *worker.Task
+	// needed has the columns of the admitted files, and any that only stored files have told.
+	needed map[string]bool
+	must   bool
+}
+
+// NewWriter takes an ingest's task, and its table as [WithStoredColumns] returns it.
+func NewWriter(table *tampv1.TableSpec, task *worker.Task) (*Writer, error) {
 	c, err := newCodec(table)
-	if err != nil || len(c.options.Columns) > 0 {
-		return table, err
-	}
-	listing, err := list()
 	if err != nil {
 		return nil, err
 	}
-	var mu sync.Mutex
-	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(footersAtOnce)
-	for _, run := range listing.GetRuns() {
-		for _, file := range run.GetFiles() {
-			group.Go(func() error {
-				var declared *columns.Options
-				in, err := openInput(task.ReaderAt(ctx, file), int64(file.GetBytes()), nil)
-				if err == nil {
-					declared, err = in.declaration()
-				}
-				if err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					err = c.options.Admit(declared)
-				}
-				if err != nil {
-					return fmt.Errorf("the table declares no columns, and %q cannot tell them: %w", file.GetPath(), err)
-				}
-				return nil
-			})
-		}
+	w := &Writer{codec: c, task: task, needed: map[string]bool{}, must: table.GetFormatOptions() != task.Table.GetFormatOptions()}
+	for i := 0; w.must && i < len(c.table.Columns); i++ {
+		w.needed[c.table.Columns[i].Name] = true
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if len(c.options.Columns) > 0 {
-		table.FormatOptions = c.options.String()
-	}
-	return table, nil
+	return w, nil
 }
 
-// Declare adds to a table the columns of format options that [Describe] returned. It fails, and changes nothing, if
-// another writer has meanwhile declared columns with which they cannot be merged.
-func Declare(ctx context.Context, c *client.Client, table, formatOptions string) error {
-	return declare(ctx, c, table, 0, formatOptions)
-}
+func (w *Writer) refusal(err error) error { return refusal(w.task.Table, err) }
 
-// DeclareFor is [Declare] for an ingest's table. If that was dropped, it leaves a new one of the same name alone, and the commit is late.
-func DeclareFor(ctx context.Context, c *client.Client, ingest *client.Ingest, formatOptions string) error {
-	return declare(ctx, c, ingest.GetTable().GetName(), ingest.GetTableId(), formatOptions)
-}
-
-func declare(ctx context.Context, c *client.Client, table string, id uint64, formatOptions string) error {
-	wanted, err := columns.Parse(formatOptions)
+// Admit refuses a file whose columns do not fit the table's, or those of the files before it.
+func (w *Writer) Admit(ctx context.Context, file io.ReaderAt, size int64) error {
+	_, own, err := openNew(ctx, file, size)
 	if err != nil {
-		return err
+		return w.refusal(err)
 	}
-	for {
-		found, err := c.GetTable(ctx, table)
-		if err != nil || id != 0 && found.GetId() != id {
-			return err
-		}
-		current, err := newCodec(found.GetSpec())
-		if err != nil {
-			return err
-		}
-		if !current.options.SameKeys(wanted) {
-			return fmt.Errorf("the sort order or the version column of table %q has changed", table)
-		}
-		wider := current.options.Clone()
-		if err := wider.Admit(wanted); err != nil {
-			return fmt.Errorf("table %q cannot take the file: %w", table, err)
-		}
-		if wider.Equal(current.options) {
-			return nil
-		}
-		_, err = c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, Id: found.GetId(), Revision: found.GetRevision(), FormatOptions: wider.String()})
-		// After a conflict, or an outcome that a failover left unknown, the table itself says what remains to be done.
-		unknown := errors.Is(err, client.ErrUnknown) && ctx.Err() == nil
-		if !unknown && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-			return err
-		}
+	admitted, err := w.table.Admit(own, columns.Converted)
+	if err != nil {
+		return w.refusal(err)
 	}
+	for _, c := range own.Columns {
+		w.needed[c.Name] = true
+	}
+	w.must, w.table = w.must || admitted != w.table, admitted.Numbered()
+	return nil
+}
+
+// MustDeclare reports whether the files need a change of the table's schema. That only grows, so files that fit the
+// lease's fit every later one.
+func (w *Writer) MustDeclare() bool { return w.must }
+
+// Check reads all of a file, and refuses it if Upload would.
+func (w *Writer) Check(ctx context.Context, file io.ReaderAt, size int64) error {
+	c, err := w.newConversion(ctx, w.task, file, size)
+	if err == nil {
+		err = c.pass.run()
+	}
+	return w.refusal(err)
+}
+
+// Declare changes the schema of the table that has this id. If that was dropped, it leaves a new one of the same name
+// alone, and the commit is late.
+func (w *Writer) Declare(ctx context.Context, c *client.Client, id uint64) error {
+	wanted := w.table.Only(func(f *columns.Field) bool { return w.needed[f.Name] })
+	answer, err := declare(ctx, c, &tampv1.DeclareSchemaRequest{Table: w.task.Table.GetName(), Id: id, Columns: specWith(&tampv1.TableSpec{}, wanted)})
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+		return nil
+	}
+	if err == nil {
+		// Another writer may have come first, with other types or ids.
+		w.table, err = columns.Load(answer)
+	}
+	return err
+}
+
+// Upload stores a file's rows as one run, in files whose names start with name.
+func (w *Writer) Upload(ctx context.Context, name string, file io.ReaderAt, size int64) ([]*tampv1.File, error) {
+	files, err := w.convert(ctx, w.task, file, size, func(output int) (string, error) {
+		if output > 0 {
+			return fmt.Sprintf("%s-%d.parquet", name, output), nil
+		}
+		return name + ".parquet", nil
+	})
+	return files, w.refusal(err)
 }

@@ -64,7 +64,7 @@ type importing struct {
 	fresh []manifest.Run // Those that are not yet imported.
 	// spec is the table's. Checking the store adds the columns of Parquet files, which makes it differ from declared.
 	spec     *tampv1.TableSpec
-	declared string
+	declared *tampv1.TableSpec
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
@@ -248,7 +248,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	case missing && t.Spec == nil:
 		return fmt.Errorf(`there is no table %q: make it, or add a line {"spec":{"name":…,"format":…}}`, t.Name)
 	case missing:
-		t.spec, t.declared = t.Spec, t.Spec.FormatOptions
+		t.spec, t.declared = t.Spec, t.Spec
 		if f, notBuiltIn := formatOf(t.Spec); notBuiltIn == nil {
 			_, err = f.Codec(t.Spec)
 			return err
@@ -264,7 +264,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	}
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.
 	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
-	t.spec, t.declared = table.GetSpec(), table.GetSpec().GetFormatOptions()
+	t.spec, t.declared = table.GetSpec(), table.GetSpec()
 	return err
 }
 
@@ -284,10 +284,10 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 		t.id = table.GetId()
 	}
 	// Before the runs, so that no reader sees a file whose columns the table lacks.
-	if t.spec.FormatOptions != t.declared {
+	if t.spec != t.declared {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
-		if err := parquet.Declare(ctx, conn.Client, t.Name, t.spec.FormatOptions); err != nil {
+		if err := parquet.Declare(ctx, conn.Client, t.spec); err != nil {
 			return err
 		}
 	}

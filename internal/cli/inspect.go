@@ -30,12 +30,12 @@ type inspector struct {
 	spec  *tampv1.TableSpec
 
 	mu sync.Mutex
-	// options are the table's, with the columns of every Parquet file so far.
-	options string
+	// schema is the table's, with the columns of every Parquet file so far. It is nil until one adds some.
+	schema *columns.Schema
 }
 
 func newInspector(store worker.Store, spec *tampv1.TableSpec) *inspector {
-	return &inspector{store: store, spec: spec, options: spec.GetFormatOptions()}
+	return &inspector{store: store, spec: spec}
 }
 
 // canInspect is true of the built-in formats.
@@ -54,9 +54,9 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tamp
 	var file *tampv1.File
 	var err error
 	if i.spec.Format == parquet.Name {
-		var options string
-		if file, options, err = parquet.Inspect(i.spec, object, size); err == nil {
-			err = i.addColumns(options)
+		var wider *tampv1.TableSpec
+		if file, wider, err = parquet.Inspect(i.spec, object, size); err == nil && wider != i.spec {
+			err = i.addColumns(wider)
 		}
 	} else {
 		file, err = sstable.InspectFor(i.spec, object, size)
@@ -68,32 +68,30 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tamp
 	return file, nil
 }
 
-// addColumns takes the table's options as one file would leave them.
-func (i *inspector) addColumns(options string) error {
+// addColumns takes the table as one file would leave it.
+func (i *inspector) addColumns(wider *tampv1.TableSpec) error {
+	added, err := columns.LoadDeclaration(wider)
+	if err != nil {
+		return err
+	}
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if options == i.options || options == i.spec.FormatOptions {
-		return nil
+	if i.schema != nil {
+		if added, err = i.schema.Admit(added, columns.Stored); err != nil {
+			return fmt.Errorf("it cannot be merged with the other files: %w", err)
+		}
 	}
-	all, err := columns.Parse(i.options)
-	if err != nil {
-		return err
-	}
-	added, err := columns.Parse(options)
-	if err != nil {
-		return err
-	}
-	if err := all.Admit(added); err != nil {
-		return fmt.Errorf("it cannot be merged with the other files: %w", err)
-	}
-	i.options = all.String()
+	i.schema = added
 	return nil
 }
 
 // widened returns the table's spec with the columns of all the files.
 func (i *inspector) widened() *tampv1.TableSpec {
+	if i.schema == nil {
+		return i.spec
+	}
 	spec := proto.CloneOf(i.spec)
-	spec.FormatOptions = i.options
+	spec.FormatOptions, spec.Schema = i.schema.Texts()
 	return spec
 }
 

@@ -8,8 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"strconv"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
@@ -17,8 +16,8 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// uploadParquet stores each file as it is, as one run. It declares their columns last, so that
-// a put that is refused fixes no column's type.
+// uploadParquet converts each file to the table's schema, and stores it as one run. It checks them all before it
+// declares their columns, so that a put that is refused fixes no column's type.
 func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete || c.HeadingLine != 0 {
 		return nil, usagef("table %q takes only Parquet files, by name, and without --key, --delete or --heading-line", c.Table)
@@ -27,33 +26,61 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	if err != nil {
 		return nil, err
 	}
-	task := worker.NewTask(ingest.Lease.Lease, store, ingest)
-	partition, window := *cmp.Or(c.Partition, new("")), *cmp.Or(c.Window, new(int64))
-	neighbours := parquet.NewNeighbours(worker.NewTask(&tampv1.Lease{Table: spec}, store, nil), func() (*tampv1.Listing, error) {
-		ctx, cancel := conn.bound(ctx)
-		defer cancel()
-		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Partition: &partition, MinWindow: &window, MaxWindow: &window})
-	})
+	w, err := parquet.NewWriter(spec, worker.NewTask(ingest.Lease.Lease, store, ingest))
+	if err != nil {
+		return nil, err
+	}
+	if err := c.eachParquet(func(file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
+		return nil, err
+	}
+	if w.MustDeclare() {
+		if err := c.eachParquet(func(file io.ReaderAt, size int64) error { return w.Check(ctx, file, size) }); err != nil {
+			return nil, err
+		}
+		if err := c.declare(ctx, conn, w, ingest.GetTableId()); err != nil {
+			return nil, err
+		}
+	}
 	var runs []*tampv1.Run
-	for i, name := range c.Files {
-		file, err := uploadParquetFile(ctx, task, spec, neighbours, name, fmt.Sprintf("%d.parquet", i))
-		if errors.Is(err, parquet.ErrNoRows) && c.takesNoRows() {
-			continue
+	err = c.eachParquet(func(file io.ReaderAt, size int64) error {
+		files, err := w.Upload(ctx, strconv.Itoa(len(runs)), file, size)
+		if err == nil {
+			runs = append(runs, &tampv1.Run{Partition: *cmp.Or(c.Partition, new("")), Window: *cmp.Or(c.Window, new(int64)), Files: files})
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+		return err
+	})
+	return runs, err
+}
+
+func (c *putCmd) eachParquet(visit func(file io.ReaderAt, size int64) error) error {
+	for _, name := range c.Files {
+		if err := withFile(name, visit); err != nil && (!errors.Is(err, parquet.ErrNoRows) || !c.takesNoRows()) {
+			return fmt.Errorf("%s: %w", name, err)
 		}
-		runs = append(runs, &tampv1.Run{Partition: partition, Window: window, Files: []*tampv1.File{file}})
 	}
-	if spec.FormatOptions == ingest.Table.FormatOptions {
-		return runs, nil
+	return nil
+}
+
+func withFile(path string, visit func(file io.ReaderAt, size int64) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return visit(file, info.Size())
+}
+
+func (c *putCmd) declare(ctx context.Context, conn *connection, w *parquet.Writer, table uint64) error {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
 	if commits, err := c.willCommit(ctx, conn); !commits {
-		return runs, err
+		return err
 	}
-	return runs, parquet.DeclareFor(ctx, conn.Client, ingest, spec.FormatOptions)
+	return w.Declare(ctx, conn.Client, table)
 }
 
 // willCommit foresees the verdicts that add no rows. A replay goes on to its commit, which compares it with the original.
@@ -76,40 +103,11 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 	return err == nil, err
 }
 
-// uploadParquetFile adds the file's columns to spec.
-func uploadParquetFile(ctx context.Context, task *worker.Task, spec *tampv1.TableSpec, neighbours *parquet.Neighbours, path, name string) (*tampv1.File, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	described, options, err := parquet.Describe(spec, file, info.Size())
-	if err != nil {
-		return nil, err
-	}
-	if err := neighbours.Add(ctx, file, info.Size()); err != nil {
-		return nil, err
-	}
-	stored, err := task.Upload(ctx, name, io.NewSectionReader(file, 0, info.Size()), info.Size())
-	if err != nil {
-		return nil, err
-	}
-	if stored.GetChecksum() != described.GetChecksum() {
-		return nil, errors.New("it changed while it was being read; wait until its writer has finished")
-	}
-	spec.FormatOptions, described.Path = options, stored.Path
-	return described, nil
-}
-
-// withStoredColumns returns a copy of a table's spec. If the table has files and declares no columns, as after an
+// withStoredColumns returns a table's spec. If the table has files and declares no columns, as after an
 // unchecked import, it takes them from the files. The first put's columns would otherwise stand for all of them.
 func withStoredColumns(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec) (*tampv1.TableSpec, error) {
 	if spec.Format != parquet.Name {
-		return proto.CloneOf(spec), nil
+		return spec, nil
 	}
 	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
 		ctx, cancel := conn.bound(ctx)

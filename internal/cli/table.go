@@ -20,12 +20,14 @@ type tableCmd struct {
 	Create tableCreateCmd `cmd:"" help:"Make a table. Repeating this with the same flags is safe."`
 	List   tableListCmd   `cmd:"" aliases:"ls" help:"List tables."`
 	Show   tableShowCmd   `cmd:"" help:"Show a table's totals and policy."`
+	Schema tableSchemaCmd `cmd:"" help:"Show a Parquet table's columns, with their ids and types."`
 	Alter  tableAlterCmd  `cmd:"" help:"Change a table's policy, or pause its merging or deleting."`
 	Drop   tableDropCmd   `cmd:"" help:"Drop a table. Its files are deleted after the delete delay."`
 
 	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
+	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
 	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what a backup has of one."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
 	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
@@ -215,7 +217,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("table", fmt.Sprintf("%s (id %d, version %d)", t.Spec.Name, t.Id, t.Version))
 	g.row("format", t.Spec.Format)
 	if t.Spec.FormatOptions != "" {
-		g.row("format-options", t.Spec.FormatOptions)
+		g.row("format-options", briefOptions(t.Spec))
 	}
 	g.row("rule", mergeRule(t))
 	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))

@@ -1,8 +1,3 @@
-// Package columns holds what a Parquet table's format options declare, and the rules for which files fit them.
-// Writers, mergers and the coordinator's check of a writer's rights all use these rules. It reads no file.
-//
-// A declaration only ever grows: every file that fitted it before a change still fits it after. That is what lets a
-// writer check a file against the options of its lease, and lets any two files of a table be merged.
 package columns
 
 import (
@@ -10,32 +5,36 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
 
-// Options is TableSpec.format_options. Without SortBy, it also describes the columns of one file.
-type Options struct {
+// Keys are the format options that a table's owner chooses.
+type Keys struct {
 	SortBy []string `json:"sort_by"`
 	// NewestWins must agree with the table's merge rule. That rule is the API's default, which must not be enough to
 	// make a table drop rows.
 	NewestWins bool `json:"newest_wins,omitempty"`
 	// Version names the column that decides between rows of one key, before the order of their commits does.
 	Version string `json:"version,omitempty"`
+}
+
+// Options is TableSpec.format_options. Earlier releases refuse any other key, so the rest of a schema is in TableSpec.schema.
+type Options struct {
+	Keys
 	// Columns is empty until a file has declared them.
-	Columns List `json:"columns,omitempty"`
+	Columns TypeTexts `json:"columns,omitempty"`
 	// Marks say, for some top-level columns, what their stored values mean beyond their type.
 	Marks map[string]string `json:"marks,omitempty"`
-	// FieldIDs are by the path of a column or of a part of one.
+	// FieldIDs are those that writers chose and declared here, by the path of a column or of a part of one.
 	FieldIDs map[string]int32 `json:"field_ids,omitempty"`
 }
 
 // Column is a top-level column, with the text of its type.
 type Column struct{ Name, Type string }
 
-// List is a JSON object of types by name, in the order in which the columns were declared.
-type List []Column
+// TypeTexts is a JSON object of types by name, in the order in which the columns were declared.
+type TypeTexts []Column
 
 // Parse reads format options, and refuses any that it would ignore.
 func Parse(text string) (*Options, error) {
@@ -90,7 +89,7 @@ func appendJSON(to []byte, value any) []byte {
 }
 
 // MarshalJSON implements [json.Marshaler].
-func (l List) MarshalJSON() ([]byte, error) {
+func (l TypeTexts) MarshalJSON() ([]byte, error) {
 	text := []byte("{")
 	for i, c := range l {
 		if i > 0 {
@@ -102,7 +101,7 @@ func (l List) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
-func (l *List) UnmarshalJSON(text []byte) error {
+func (l *TypeTexts) UnmarshalJSON(text []byte) error {
 	var types map[string]string
 	if err := json.Unmarshal(text, &types); err != nil || types == nil {
 		return err
@@ -123,37 +122,12 @@ func (l *List) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// types returns the columns' types by name.
-func (l List) types() map[string]string {
-	types := make(map[string]string, len(l))
-	for _, c := range l {
-		types[c.Name] = c.Type
-	}
-	return types
-}
-
-// Clone returns a copy that can be changed.
-func (o *Options) Clone() *Options {
-	return &Options{slices.Clone(o.SortBy), o.NewestWins, o.Version, slices.Clone(o.Columns), maps.Clone(o.Marks), maps.Clone(o.FieldIDs)}
-}
-
 // SameKeys reports whether both sort rows alike, and keep the same ones.
-func (o *Options) SameKeys(other *Options) bool {
-	return slices.Equal(o.SortBy, other.SortBy) && o.NewestWins == other.NewestWins && o.Version == other.Version
+func (k *Keys) SameKeys(other *Keys) bool {
+	return slices.Equal(k.SortBy, other.SortBy) && k.NewestWins == other.NewestWins && k.Version == other.Version
 }
 
-// Equal ignores the order of the columns.
-func (o *Options) Equal(other *Options) bool {
-	return o.SameKeys(other) && maps.Equal(o.Columns.types(), other.Columns.types()) &&
-		maps.Equal(o.Marks, other.Marks) && maps.Equal(o.FieldIDs, other.FieldIDs)
-}
-
-// Extends reports whether a writer could have made the options after from those before, by declaring files.
-func Extends(before, after string) bool {
-	had, err := Parse(before)
-	if err != nil {
-		return false
-	}
-	has, err := Parse(after)
-	return err == nil && had.Admit(has) == nil && had.Equal(has)
+// isKey reports whether a column's values decide a row's place, so that files and the catalog must agree on their encoding.
+func (k *Keys) isKey(name string) bool {
+	return slices.Contains(k.SortBy, name) || k.Version != "" && name == k.Version
 }

@@ -37,7 +37,8 @@ func (x *Command) Token() (Token, bool) {
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.
 func (x *Outcome) RoughSize() int {
 	return 256 + len(x.GetPackedInputs()) + len(x.GetVerdict().GetReason()) +
-		len(x.GetLease().GetTable().GetFormatOptions()) + len(x.GetTable().GetSpec().GetFormatOptions())
+		len(x.GetLease().GetTable().GetFormatOptions()) + len(x.GetTable().GetSpec().GetFormatOptions()) +
+		len(x.GetLease().GetTable().GetSchema()) + len(x.GetTable().GetSpec().GetSchema())
 }
 
 // Refuse returns the outcome of a command that was not carried out.

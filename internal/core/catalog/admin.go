@@ -75,7 +75,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	t := c.byName[spec.GetName()]
 	switch {
-	case t != nil && !proto.Equal(t.spec, spec):
+	case t != nil && !proto.Equal(t.spec, overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:

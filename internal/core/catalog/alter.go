@@ -34,7 +34,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return noTable(req.GetTable())
 	}
 	fingerprint := fingerprintOf(req)
-	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions()})
+	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}

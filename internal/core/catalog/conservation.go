@@ -54,7 +54,8 @@ func (sum *contents) count(run *Run, visit *leavingRuns) {
 func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcome {
 	droppedRows := drops.Overwritten + drops.Tombstones
 	switch {
-	case drops != (wire.Drops{}) && !j.Table.NewestWins():
+	// Digests alone are dropped with a Parquet table's column, or as its values are widened.
+	case drops != (wire.Drops{}) && !j.Table.NewestWins() && (droppedRows > 0 || j.Table.spec.GetFormat() != parquetFormat):
 		return invalid("an append-only table drops no rows")
 	case drops.Tombstones > 0 && !j.mayDropTombstones:
 		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")

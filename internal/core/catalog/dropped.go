@@ -71,7 +71,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.droppedIDs[req.GetTable()] = t.table
 	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}
 	t.spec = clone(t.spec)
-	t.spec.FormatOptions = ""
+	t.spec.FormatOptions, t.spec.Schema = "", ""
 	c.setRetention(t, nil)
 	c.formats[t.spec.GetFormat()]--
 	if c.formats[t.spec.GetFormat()] == 0 {

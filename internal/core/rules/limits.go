@@ -30,7 +30,8 @@ const (
 	shardBits          = 6
 	maxLabelBytes      = 256
 	maxReasonBytes     = 4096
-	maxOptionsBytes    = 64 << 10
+	maxOptionsBytes    = 1280 << 10
+	maxSchemaBytes     = 640 << 10
 	maxRememberedBytes = 1024
 	maxRootBytes       = 128
 	maxFileNameBytes   = 64

@@ -18,8 +18,17 @@ func CheckSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
 	}
 	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
-		checkText("the format's options", spec.GetFormatOptions(), maxOptionsBytes), checkPolicy(spec.GetPolicy()),
+		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()),
 		checkText("the restoring producer", spec.GetRestoring(), maxLabelBytes))
+}
+
+// CheckSchemaSize reports why a table could not have the two texts that declare its columns.
+func CheckSchemaSize(spec interface {
+	GetFormatOptions() string
+	GetSchema() string
+},
+) error {
+	return cmp.Or(checkText("the format's options", spec.GetFormatOptions(), maxOptionsBytes), checkText("the schema", spec.GetSchema(), maxSchemaBytes))
 }
 
 func checkPolicy(p *tampv1.Policy) error {
@@ -48,7 +57,7 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 		return errors.New("the retention has a cutoff and no length")
 	}
 	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
-		checkText("the format's options", req.GetFormatOptions(), maxOptionsBytes),
+		CheckSchemaSize(req),
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
 		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),

@@ -96,6 +96,6 @@ func parquetOptions(rule tampv1.MergeRule) string {
 	if rule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		spec.FormatOptions = `{"sort_by":["key"],"newest_wins":true}`
 	}
-	_, options, _ := parquet.Describe(spec, bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
-	return options
+	_, wider, _ := parquet.Describe(spec, bytes.NewReader(encoded.Bytes()), int64(encoded.Len()))
+	return wider.GetFormatOptions()
 }

@@ -62,6 +62,8 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Overview_FullMethodName:         readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:      admins,
 	tampv1.Tamp_AlterTable_FullMethodName:       writers, // The handler lets them only declare columns.
+	tampv1.Tamp_GetSchema_FullMethodName:        readers,
+	tampv1.Tamp_DeclareSchema_FullMethodName:    writers, // The handler lets only admins drop columns.
 	tampv1.Tamp_DropTable_FullMethodName:        admins,
 	tampv1.Tamp_SubmitJob_FullMethodName:        writers,
 	tampv1.Tamp_ListUnneeded_FullMethodName:     readers,

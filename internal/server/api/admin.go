@@ -19,6 +19,11 @@ import (
 
 // CreateTable implements tampv1.TampServer.
 func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableRequest) (*tampv1.Table, error) {
+	if req.GetSpec().GetSchema() != "" {
+		if _, err := schemaOf(req.Spec); err != nil {
+			return nil, err
+		}
+	}
 	// The door may send a command more than once, so every one names the drop that it follows.
 	for droppedID := req.GetDroppedId(); ; {
 		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID), ImportName: req.ImportName}

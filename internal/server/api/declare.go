@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,9 @@ import (
 // only declare new columns of a Parquet table, without which it could not append them.
 func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest) (*wire.Command, error) {
 	cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
+	if req.Schema != "" {
+		return nil, badRequest(errors.New("a table's schema is set by Tamp; change it with DeclareSchema"))
+	}
 	caller := access.CallerOf(ctx)
 	denial := caller.RefusalUnlessAdmin()
 	declaration := &tampv1.AlterTableRequest{Table: req.Table, Id: req.Id, Revision: req.Revision, FormatOptions: req.FormatOptions}
@@ -30,23 +35,25 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, err
 	}
 	table := resp.GetTable()
-	if table.GetSpec().GetFormat() == "parquet" && columns.Extends(table.GetSpec().GetFormatOptions(), req.FormatOptions) {
-		cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}
-	}
-	switch {
-	case denial == nil:
-		return cmd, nil
-	case table.GetId() != req.Id || table.GetRevision() != req.Revision:
+	isCurrent := req.Id == 0 || table.GetId() == req.Id && table.GetRevision() == req.Revision
+	if denial != nil && !isCurrent {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
-	case cmd.Extends == nil:
+	}
+	var change columns.Change
+	if table.GetSpec().GetFormat() == parquetFormat {
+		// The catalog answers a request that is not current, and does not carry it out.
+		if change, err = columns.Alter(table.GetSpec(), req.FormatOptions); err != nil && isCurrent {
+			return nil, badRequest(fmt.Errorf("table %q cannot take the options: %w", req.Table, err))
+		}
+		if req.FormatOptions, req.Schema = change.FormatOptions, change.Schema; req.Id == 0 {
+			req.Id, req.Revision = table.GetId(), table.GetRevision()
+		}
+	}
+	if change.Extends {
+		cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}
+	} else if denial != nil {
 		denial.Reason += "; a writer may only add nullable columns to a Parquet table, or widen their types"
 		return nil, statusOfRefusal(denial)
 	}
-	// What is stored is what was judged, and not the writer's spelling of it, which another parser might read otherwise.
-	judged, err := columns.Parse(req.FormatOptions)
-	if err != nil {
-		return nil, badRequest(err)
-	}
-	req.FormatOptions = judged.String()
 	return cmd, nil
 }

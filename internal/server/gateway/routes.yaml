@@ -15,6 +15,8 @@ http:
     - {selector: tamp.v1.Tamp.GetTable, get: "/v1/tables/{table}"}
     - {selector: tamp.v1.Tamp.CreateTable, post: /v1/tables, body: spec}
     - {selector: tamp.v1.Tamp.AlterTable, patch: "/v1/tables/{table}", body: "*"}
+    - {selector: tamp.v1.Tamp.GetSchema, get: "/v1/tables/{table}/schema"}
+    - {selector: tamp.v1.Tamp.DeclareSchema, post: "/v1/tables/{table}/schema", body: "*"}
     - {selector: tamp.v1.Tamp.DropTable, delete: "/v1/tables/{table}"}
     - {selector: tamp.v1.Tamp.ListTables, get: /v1/tables}
     - {selector: tamp.v1.Tamp.ListJobs, get: /v1/jobs}

@@ -914,7 +914,8 @@ type Drops struct {
 	Tombstones  uint64 `protobuf:"varint,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The sum of the hashes of both kinds.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The same, of the hashes that make a file's column_digest.
+	// The same, of the hashes that make a file's column_digest. In a Parquet table, both sums also have what the
+	// hashes of the rows that are kept lose as columns are dropped or converted.
 	ColumnDigest  uint64 `protobuf:"fixed64,4,opt,name=column_digest,json=columnDigest,proto3" json:"column_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

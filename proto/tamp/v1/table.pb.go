@@ -259,6 +259,8 @@ type TableSpec struct {
 	Policy    *Policy   `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Passed to the format's writer and merger. Tamp reads only those of the format "parquet".
 	FormatOptions string `protobuf:"bytes,5,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
+	// Set by Tamp, in a Parquet table: what its schema has beyond the columns in format_options. GetSchema gives the whole.
+	Schema string `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Set while the table is being filled from a backup: the name of the producer that fills it. No other may write,
 	// and listings are refused, so that a part cannot be taken for the whole.
 	Restoring     string `protobuf:"bytes,120,opt,name=restoring,proto3" json:"restoring,omitempty"`
@@ -327,6 +329,13 @@ func (x *TableSpec) GetPolicy() *Policy {
 func (x *TableSpec) GetFormatOptions() string {
 	if x != nil {
 		return x.FormatOptions
+	}
+	return ""
+}
+
+func (x *TableSpec) GetSchema() string {
+	if x != nil {
+		return x.Schema
 	}
 	return ""
 }
@@ -1302,14 +1311,15 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\xd8\x01\n" +
+	"\f_own_planner\"\xf0\x01\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
 	"\n" +
 	"merge_rule\x18\x03 \x01(\x0e2\x12.tamp.v1.MergeRuleR\tmergeRule\x12'\n" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
-	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x1c\n" +
+	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
+	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\"\xc2\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +

@@ -1087,6 +1087,8 @@ type AlterTableRequest struct {
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
 	// A Parquet table that has files keeps its sort_by.
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
+	// Set by Tamp, with the format_options of a Parquet table.
+	Schema string `protobuf:"bytes,260,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
@@ -1179,6 +1181,13 @@ func (x *AlterTableRequest) GetRevision() uint64 {
 func (x *AlterTableRequest) GetFormatOptions() string {
 	if x != nil {
 		return x.FormatOptions
+	}
+	return ""
+}
+
+func (x *AlterTableRequest) GetSchema() string {
+	if x != nil {
+		return x.Schema
 	}
 	return ""
 }
@@ -2489,7 +2498,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2577,7 +2586,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xbd\x04\n" +
+	"\v_dropped_id\"\xd6\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2585,7 +2594,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\x04 \x01(\bH\x01R\x0edeletingPaused\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
-	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x120\n" +
+	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x12\x17\n" +
+	"\x06schema\x18\x84\x02 \x01(\tR\x06schema\x120\n" +
 	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
 	"\x06remove\x18\n" +
@@ -2674,7 +2684,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\x82\x12\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\x86\x13\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2688,7 +2698,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
 	"\n" +
-	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x126\n" +
+	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x12<\n" +
+	"\tGetSchema\x12\x19.tamp.v1.GetSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12D\n" +
+	"\rDeclareSchema\x12\x1d.tamp.v1.DeclareSchemaRequest\x1a\x14.tamp.v1.TableSchema\x126\n" +
 	"\tDropTable\x12\x19.tamp.v1.DropTableRequest\x1a\x0e.tamp.v1.Table\x12G\n" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
@@ -2792,25 +2804,28 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Job)(nil),                     // 57: tamp.v1.Job
 	(*Genesis)(nil),                 // 58: tamp.v1.Genesis
 	(*Settings)(nil),                // 59: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 60: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 61: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 62: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 63: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
-	(*AddNodesRequest)(nil),         // 67: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 68: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 69: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 70: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 71: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 72: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 73: tamp.v1.Credential
-	(*CredentialList)(nil),          // 74: tamp.v1.CredentialList
-	(*NodeStatus)(nil),              // 75: tamp.v1.NodeStatus
-	(*Placement)(nil),               // 76: tamp.v1.Placement
-	(*AddressList)(nil),             // 77: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 78: tamp.v1.ClusterStatus
+	(*GetSchemaRequest)(nil),        // 60: tamp.v1.GetSchemaRequest
+	(*DeclareSchemaRequest)(nil),    // 61: tamp.v1.DeclareSchemaRequest
+	(*ImportRequest)(nil),           // 62: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 63: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 64: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 65: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 66: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 67: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 68: tamp.v1.ListCredentialsRequest
+	(*AddNodesRequest)(nil),         // 69: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 70: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 71: tamp.v1.ListAddressesRequest
+	(*TableSchema)(nil),             // 72: tamp.v1.TableSchema
+	(*ImportResponse)(nil),          // 73: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 74: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 75: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 76: tamp.v1.Credential
+	(*CredentialList)(nil),          // 77: tamp.v1.CredentialList
+	(*NodeStatus)(nil),              // 78: tamp.v1.NodeStatus
+	(*Placement)(nil),               // 79: tamp.v1.Placement
+	(*AddressList)(nil),             // 80: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 81: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2860,70 +2875,74 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
 	12, // 45: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
 	13, // 46: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	15, // 47: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	28, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	26, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	60, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	61, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	62, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	63, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	64, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	65, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	66, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	22, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	24, // 61: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	23, // 62: tamp.v1.Tamp.GiveUpBackup:input_type -> tamp.v1.Backup
-	30, // 63: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	33, // 64: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	31, // 65: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	34, // 66: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	67, // 67: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	68, // 68: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	69, // 69: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	35, // 70: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	36, // 71: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 72: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45, // 73: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45, // 74: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45, // 75: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46, // 76: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46, // 77: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46, // 78: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 79: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 80: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 81: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	48, // 82: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	48, // 83: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	48, // 84: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 85: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 86: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	48, // 87: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29, // 88: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	27, // 89: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	70, // 90: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	71, // 91: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	48, // 92: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	72, // 93: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	73, // 94: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	73, // 95: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	74, // 96: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	23, // 97: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	25, // 98: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	23, // 99: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
-	75, // 100: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	59, // 101: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32, // 102: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	75, // 103: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	76, // 104: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	76, // 105: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	77, // 106: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	75, // 107: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	78, // 108: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	72, // [72:109] is the sub-list for method output_type
-	35, // [35:72] is the sub-list for method input_type
+	60, // 47: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	61, // 48: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	15, // 49: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 50: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 51: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 52: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	28, // 53: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	26, // 54: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	62, // 55: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	63, // 56: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	64, // 57: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	65, // 58: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	66, // 59: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	67, // 60: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	68, // 61: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	22, // 62: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	24, // 63: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	23, // 64: tamp.v1.Tamp.GiveUpBackup:input_type -> tamp.v1.Backup
+	30, // 65: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	33, // 66: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	31, // 67: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	34, // 68: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	69, // 69: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	70, // 70: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	71, // 71: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	35, // 72: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	36, // 73: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 74: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45, // 75: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45, // 76: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45, // 77: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46, // 78: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46, // 79: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46, // 80: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 81: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 82: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 83: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	48, // 84: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	48, // 85: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	72, // 86: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	72, // 87: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	48, // 88: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 89: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 90: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	48, // 91: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29, // 92: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	27, // 93: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	73, // 94: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	74, // 95: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	48, // 96: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	75, // 97: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	76, // 98: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	76, // 99: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	77, // 100: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	23, // 101: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	25, // 102: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	23, // 103: tamp.v1.Tamp.GiveUpBackup:output_type -> tamp.v1.Backup
+	78, // 104: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	59, // 105: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32, // 106: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	78, // 107: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	79, // 108: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	79, // 109: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	80, // 110: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	78, // 111: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	81, // 112: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	74, // [74:113] is the sub-list for method output_type
+	35, // [35:74] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2939,6 +2958,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
+	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_BeginIngest)(nil),

@@ -31,6 +31,8 @@ const (
 	Tamp_GetTable_FullMethodName         = "/tamp.v1.Tamp/GetTable"
 	Tamp_CreateTable_FullMethodName      = "/tamp.v1.Tamp/CreateTable"
 	Tamp_AlterTable_FullMethodName       = "/tamp.v1.Tamp/AlterTable"
+	Tamp_GetSchema_FullMethodName        = "/tamp.v1.Tamp/GetSchema"
+	Tamp_DeclareSchema_FullMethodName    = "/tamp.v1.Tamp/DeclareSchema"
 	Tamp_DropTable_FullMethodName        = "/tamp.v1.Tamp/DropTable"
 	Tamp_ListTables_FullMethodName       = "/tamp.v1.Tamp/ListTables"
 	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
@@ -82,6 +84,9 @@ type TampClient interface {
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*Table, error)
 	AlterTable(ctx context.Context, in *AlterTableRequest, opts ...grpc.CallOption) (*Table, error)
+	// These two are for Parquet tables.
+	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error)
+	DeclareSchema(ctx context.Context, in *DeclareSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error)
 	// Returns the table as it was.
 	DropTable(ctx context.Context, in *DropTableRequest, opts ...grpc.CallOption) (*Table, error)
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error)
@@ -261,6 +266,26 @@ func (c *tampClient) AlterTable(ctx context.Context, in *AlterTableRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Table)
 	err := c.cc.Invoke(ctx, Tamp_AlterTable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TableSchema)
+	err := c.cc.Invoke(ctx, Tamp_GetSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) DeclareSchema(ctx context.Context, in *DeclareSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TableSchema)
+	err := c.cc.Invoke(ctx, Tamp_DeclareSchema_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -559,6 +584,9 @@ type TampServer interface {
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(context.Context, *CreateTableRequest) (*Table, error)
 	AlterTable(context.Context, *AlterTableRequest) (*Table, error)
+	// These two are for Parquet tables.
+	GetSchema(context.Context, *GetSchemaRequest) (*TableSchema, error)
+	DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error)
 	// Returns the table as it was.
 	DropTable(context.Context, *DropTableRequest) (*Table, error)
 	ListTables(*ListTablesRequest, grpc.ServerStreamingServer[ListTablesResponse]) error
@@ -647,6 +675,12 @@ func (UnimplementedTampServer) CreateTable(context.Context, *CreateTableRequest)
 }
 func (UnimplementedTampServer) AlterTable(context.Context, *AlterTableRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method AlterTable not implemented")
+}
+func (UnimplementedTampServer) GetSchema(context.Context, *GetSchemaRequest) (*TableSchema, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSchema not implemented")
+}
+func (UnimplementedTampServer) DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeclareSchema not implemented")
 }
 func (UnimplementedTampServer) DropTable(context.Context, *DropTableRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropTable not implemented")
@@ -938,6 +972,42 @@ func _Tamp_AlterTable_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).AlterTable(ctx, req.(*AlterTableRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_GetSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).GetSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_GetSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).GetSchema(ctx, req.(*GetSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_DeclareSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeclareSchemaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).DeclareSchema(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_DeclareSchema_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).DeclareSchema(ctx, req.(*DeclareSchemaRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1424,6 +1494,14 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AlterTable",
 			Handler:    _Tamp_AlterTable_Handler,
+		},
+		{
+			MethodName: "GetSchema",
+			Handler:    _Tamp_GetSchema_Handler,
+		},
+		{
+			MethodName: "DeclareSchema",
+			Handler:    _Tamp_DeclareSchema_Handler,
 		},
 		{
 			MethodName: "DropTable",

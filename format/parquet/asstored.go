@@ -1,0 +1,159 @@
+package parquet
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/apache/arrow-go/v18/arrow"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	"github.com/quarrystone/tamp/internal/columns"
+)
+
+// A merge writes the table's schema. Files that were stored as they came, by an import or by an earlier release, may
+// have another, and are merged only if no reader would then read other values.
+
+// A merge writes the columns that none of its inputs has only if they are this few, since each costs as much as a full one.
+const maxAbsentColumns = 100
+
+// habits are ways of reading that no table's schema has. Inputs that share them keep them.
+type habits struct {
+	// frame is nil unless pandas reads an index, or labels that are not the columns' names.
+	frame *columns.Frame
+	// rawJSON has the paths of the JSON leaves that polars reads as bytes.
+	rawJSON map[string]bool
+}
+
+func (j *job) outputSchema() (*schema, error) {
+	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: j.maxItems(), reserve: j.task.ReserveMemory}
+	for _, in := range j.inputs {
+		if _, err := p.findNullLists(in); err != nil {
+			return nil, err
+		}
+	}
+	distinct := slices.CompactFunc(slices.Clone(j.inputs), func(a, b *input) bool { return a.schema == b.schema })
+	var kept habits
+	var err error
+	if kept.frame, err = p.sharedFrame(j.inputs); err != nil {
+		return nil, err
+	}
+	if kept.rawJSON, err = sharedRawJSON(distinct); err != nil {
+		return nil, err
+	}
+	table := j.columnsToWrite(distinct, kept)
+	for _, in := range distinct {
+		own, err := in.describe()
+		if err != nil {
+			return nil, in.blame(err)
+		}
+		if table, err = table.Admit(own, columns.Merged); err != nil {
+			return nil, in.blame(unfitError{err})
+		}
+	}
+	return targetOf(table, j.inputs, kept)
+}
+
+func (j *job) columnsToWrite(inputs []*input, kept habits) *columns.Schema {
+	absent := map[string]bool{}
+	for _, c := range j.table.Columns {
+		if !slices.ContainsFunc(inputs, func(in *input) bool { return in.column(c.Name) != nil }) {
+			absent[c.Name] = true
+		}
+	}
+	pads := len(absent) <= maxAbsentColumns && kept.frame == nil
+	// Only a file that has an open column can tell how it is read.
+	return j.table.Only(func(c *columns.Field) bool {
+		return !absent[c.Name] || !c.Nullable || pads && !c.Open && c.MayBeAbsent()
+	})
+}
+
+const howToConvert = "to convert it, replace its cell by the same rows"
+
+// sharedFrame blames the first input whose frame is not the plain one, unless all have the same.
+func (p *pass) sharedFrame(inputs []*input) (*columns.Frame, error) {
+	var first *input
+	var frame, shared columns.Frame
+	var layout string
+	layouts := map[string]bool{}
+	for i, in := range inputs {
+		if i == 0 || in.schema != inputs[i-1].schema {
+			frame = columns.FrameOf(in.allMetadata()[columns.PandasKey])
+			layout = frame.Layout()
+		}
+		rounded, err := p.roundedColumns(in, frame.Index())
+		if err != nil {
+			return nil, err
+		}
+		if layouts[layout+rounded] = true; layout != "" && first == nil {
+			first, shared = in, frame
+		}
+	}
+	switch {
+	case first == nil:
+		return nil, nil
+	case len(layouts) > 1:
+		return nil, first.blame(unfit("pandas reads it with an index or with labels that its neighbours do not have alike; %s", howToConvert))
+	}
+	return &shared, nil
+}
+
+// roundedColumns names those of an index that pandas reads as floats, as it does all integers there beside one null.
+func (p *pass) roundedColumns(in *input, index []string) (names string, _ error) {
+	for _, name := range index {
+		leaf := in.column(name)
+		if leaf == nil || leaf.part == nil || leaf.maxDefinition == 0 {
+			continue
+		}
+		if bits, _ := leaf.kind.Integer(); bits < 64 && !leaf.untyped() {
+			continue
+		}
+		nulls := false
+		if err := p.visit(in, leaf, func(v *column.Vector) { nulls = nulls || v.Nulls(&leaf.stored) > 0 }); err != nil {
+			return "", err
+		}
+		if nulls {
+			names += " " + name
+		}
+	}
+	return names, nil
+}
+
+// sharedRawJSON blames an input whose JSON no Arrow schema describes as text, if another's is so described.
+func sharedRawJSON(inputs []*input) (map[string]bool, error) {
+	raw, described := map[string]*input{}, map[string]bool{}
+	for _, in := range slices.Backward(inputs) {
+		for _, leaf := range in.leaves {
+			if leaf.kind.Logical != "JSON" {
+				continue
+			}
+			if t, ok := leaf.part.arrowType().(arrow.BinaryDataType); ok && t.IsUtf8() {
+				described[leaf.part.path()] = true
+			} else {
+				raw[leaf.part.path()] = in
+			}
+		}
+	}
+	paths := map[string]bool{}
+	for _, path := range slices.Sorted(maps.Keys(raw)) {
+		if paths[path] = true; described[path] {
+			return nil, raw[path].blame(unfit("polars reads its JSON column %q as bytes, and that of its neighbours as text; %s", path, howToConvert))
+		}
+	}
+	return paths, nil
+}
+
+// keepsDigest reports whether a file's rows have the same column digest in another schema.
+func (s *schema) keepsDigest(target *schema) bool {
+	if s.hasOlderLists || slices.ContainsFunc(s.columns, func(c *part) bool { return target.column(c.name) == nil }) {
+		return false
+	}
+	return !slices.ContainsFunc(target.leaves, func(leaf *node) bool { return newAdapter(s, leaf).changesBits })
+}
+
+// keepsRowDigest is keepsDigest for the older kind, which is also of each leaf's levels.
+func (s *schema) keepsRowDigest(target *schema) bool {
+	return !slices.ContainsFunc(s.columns, func(c *part) bool {
+		other := target.parts[partKey{nil, c.name}]
+		return other == nil || other.field().Text() != c.field().Text()
+	})
+}

@@ -1,0 +1,113 @@
+package columns
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Writers in other languages and of earlier releases declare columns by replacing a table's format options. An admin
+// may replace them by any.
+
+// A Change has the two texts that a table's spec is to have.
+type Change struct {
+	FormatOptions, Schema string
+	// Extends is set if the table only gains columns and wider types.
+	Extends bool
+}
+
+// Alter returns what new format options make of a table. Even with an error, the change has those options.
+func Alter(table Spec, formatOptions string) (Change, error) {
+	change := Change{FormatOptions: formatOptions}
+	before, err := Load(table)
+	if err != nil {
+		before = &Schema{}
+	}
+	wanted, err := LoadDeclaration(optionsOnly(formatOptions))
+	if err != nil {
+		// No writer can use such options, but a later change may mend them.
+		if table.GetSchema() != "" {
+			change.Schema = jsonText(supplement{Traits: before.Traits})
+		}
+		return change, nil
+	}
+	if i := slices.IndexFunc(before.Dropped, func(name string) bool { return wanted.Column(name) != nil }); i >= 0 {
+		return change, wasDropped(before.Dropped[i])
+	}
+	after, err := before.extended(wanted)
+	switch {
+	case err == nil:
+		// What is stored is what was judged, and not the writer's spelling of it, which another parser might read otherwise.
+		change.FormatOptions, change.Schema = after.Numbered().Texts()
+		change.Extends = true
+	case Extends(table.GetFormatOptions(), formatOptions):
+		return change, err // The writer could not see the ids that it clashes with.
+	default:
+		_, change.Schema = before.replaced(wanted).Numbered().Texts()
+	}
+	return change, nil
+}
+
+// replaced keeps what the table knows of each column that stays as it was, and the id of one that does not.
+func (s *Schema) replaced(wanted *Schema) *Schema {
+	out, had := *wanted, byName(s.Columns)
+	out.Traits, out.Columns = s.Traits, slices.Clone(wanted.Columns)
+	for i, c := range out.Columns {
+		switch old := had[c.Name]; {
+		case old != nil && old.Text() == c.Text() && old.mark == c.mark && (c.ID == NoID || c.ID == old.ID):
+			out.Columns[i] = old
+		case old != nil && c.ID == NoID:
+			c.ID = old.ID
+		}
+	}
+	return &out
+}
+
+// extended fails unless the wanted options only add to the table's.
+func (s *Schema) extended(wanted *Schema) (_ *Schema, err error) {
+	out := s
+	if len(wanted.Columns) > 0 {
+		if out, err = s.Admit(wanted, Stored); err != nil {
+			return nil, err
+		}
+	}
+	has, asked := out.options(), wanted.options()
+	if !s.SameKeys(&wanted.Keys) || !maps.Equal(has.Columns.types(), asked.Columns.types()) || !maps.Equal(has.Marks, asked.Marks) {
+		return nil, errors.New("the options do not only add columns, or widen their types")
+	}
+	for path, id := range s.chosenIDs {
+		if other, ok := wanted.chosenIDs[path]; !ok || other != id {
+			return nil, fmt.Errorf("the options do not keep the field id of %q", path)
+		}
+	}
+	altered := *out
+	altered.chosenIDs = wanted.chosenIDs
+	return &altered, nil
+}
+
+// Extends reports whether a writer could have made the options after from those before, by declaring files.
+func Extends(before, after string) bool {
+	had, err := LoadDeclaration(optionsOnly(before))
+	if err != nil {
+		return false
+	}
+	wanted, err := LoadDeclaration(optionsOnly(after))
+	if err == nil {
+		_, err = had.extended(wanted)
+	}
+	return err == nil
+}
+
+type optionsOnly string
+
+func (o optionsOnly) GetFormatOptions() string { return string(o) }
+func (optionsOnly) GetSchema() string          { return "" }
+
+func (l TypeTexts) types() map[string]string {
+	types := make(map[string]string, len(l))
+	for _, c := range l {
+		types[c.Name] = c.Type
+	}
+	return types
+}

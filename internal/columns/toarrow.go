@@ -1,0 +1,186 @@
+package columns
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+)
+
+const (
+	// ArrowKey is the entry of a file's metadata that has its Arrow schema.
+	ArrowKey = "ARROW:schema"
+	// These two are of an Arrow field's metadata.
+	fieldIDKey    = "PARQUET:field_id"
+	categoriesKey = "tamp.categories"
+)
+
+// Parquet has logical types of its own for these extensions.
+var builtInExtensions = map[string]string{"UUID": "arrow.uuid", "JSON": "arrow.json"}
+
+// Arrow returns the schema as Arrow's readers see it, with that metadata. They get the JSON leaves at rawJSON's paths as
+// polars does from a file that has no Arrow schema.
+func (s *Schema) Arrow(metadata map[string]string, rawJSON map[string]bool) *arrow.Schema {
+	fields := make([]arrow.Field, len(s.Columns))
+	for i, c := range s.Columns {
+		fields[i] = c.arrowField(c.Name, rawJSON)
+	}
+	return arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata)))
+}
+
+func (f *Field) arrowField(path string, rawJSON map[string]bool) arrow.Field {
+	parts := make([]arrow.Field, len(f.Fields))
+	for i, part := range f.Fields {
+		parts[i] = part.arrowField(path+"."+part.Name, rawJSON)
+	}
+	field, metadata := arrow.Field{Name: f.Name, Nullable: f.Nullable, Type: f.arrowType(parts)}, map[string]string{}
+	if rawJSON[path] {
+		field.Type = arrow.BinaryTypes.Binary
+	} else if name := builtInExtensions[f.Type.Logical]; name != "" && !f.Dictionary {
+		metadata[ipc.ExtensionTypeKeyName], metadata[ipc.ExtensionMetadataKeyName] = name, ""
+	}
+	for key, value := range f.Metadata {
+		metadata[key] = string(value)
+	}
+	if f.ID != NoID {
+		metadata[fieldIDKey] = strconv.Itoa(int(f.ID))
+	}
+	if f.NeedsCategories() {
+		metadata[categoriesKey] = string(f.Categories)
+	}
+	field.Metadata = arrow.MetadataFrom(metadata)
+	return field
+}
+
+func (f *Field) arrowType(parts []arrow.Field) arrow.DataType {
+	switch {
+	case f.Kind == Struct:
+		return arrow.StructOf(parts...)
+	case f.Kind == Map:
+		parts[0].Nullable = false // Some older writers have nullable keys, which Arrow does not.
+		return arrow.MapOfFields(parts[0], parts[1])
+	case f.Kind == List && f.Size > 0:
+		return arrow.FixedSizeListOfField(f.Size, parts[0])
+	case f.Kind == List && f.Large:
+		return arrow.LargeListOfField(parts[0])
+	case f.Kind == List:
+		return arrow.ListOfField(parts[0])
+	case f.Dictionary:
+		return &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: f.arrowLeaf(), Ordered: f.Ordered}
+	}
+	return f.arrowLeaf()
+}
+
+var arrowUnits = map[string]arrow.TimeUnit{
+	"s": arrow.Second, "ms": arrow.Millisecond, "us": arrow.Microsecond, "ns": arrow.Nanosecond,
+	"MILLIS": arrow.Millisecond, "MICROS": arrow.Microsecond, "NANOS": arrow.Nanosecond,
+}
+
+// arrowTypes is by logical type, and for a leaf with none of these by physical type.
+var arrowTypes = map[string]arrow.DataType{
+	"BOOLEAN": arrow.FixedWidthTypes.Boolean, "NULL": arrow.Null, "DATE": arrow.FixedWidthTypes.Date32,
+	"INT8": arrow.PrimitiveTypes.Int8, "INT16": arrow.PrimitiveTypes.Int16, "INT32": arrow.PrimitiveTypes.Int32, "INT64": arrow.PrimitiveTypes.Int64,
+	"UINT8": arrow.PrimitiveTypes.Uint8, "UINT16": arrow.PrimitiveTypes.Uint16, "UINT32": arrow.PrimitiveTypes.Uint32, "UINT64": arrow.PrimitiveTypes.Uint64,
+	"FLOAT16": arrow.FixedWidthTypes.Float16, "FLOAT": arrow.PrimitiveTypes.Float32, "DOUBLE": arrow.PrimitiveTypes.Float64,
+	"BYTE_ARRAY": arrow.BinaryTypes.Binary, "STRING": arrow.BinaryTypes.String, "JSON": arrow.BinaryTypes.String,
+}
+
+// Unit is that in which a leaf of times or durations is stored, or for INT96 is read.
+func (f *Field) Unit() arrow.TimeUnit {
+	switch unit, _ := f.Type.Clock(); {
+	case f.Type.Physical != "INT96":
+		return arrowUnits[unit]
+	case f.Nanos:
+		return arrow.Nanosecond
+	}
+	return arrow.Microsecond
+}
+
+func (f *Field) arrowLeaf() arrow.DataType {
+	kind, zone := f.clock()
+	precision, scale := f.Type.Decimal()
+	unit := f.Unit()
+	if f.Seconds {
+		unit = arrow.Second
+	}
+	switch {
+	case kind == "TIMESTAMP":
+		return &arrow.TimestampType{Unit: unit, TimeZone: zone}
+	case kind == "DURATION":
+		return &arrow.DurationType{Unit: unit}
+	case kind == "TIME" && f.Type.Physical == "INT32":
+		return &arrow.Time32Type{Unit: unit}
+	case kind == "TIME":
+		return &arrow.Time64Type{Unit: unit}
+	case precision > 38:
+		return &arrow.Decimal256Type{Precision: precision, Scale: scale}
+	case precision > 0:
+		return &arrow.Decimal128Type{Precision: precision, Scale: scale}
+	case f.Date64:
+		return arrow.FixedWidthTypes.Date64
+	case f.Large && f.Type.Logical == "STRING":
+		return arrow.BinaryTypes.LargeString
+	case f.Large:
+		return arrow.BinaryTypes.LargeBinary
+	}
+	for _, name := range []string{f.Type.Logical, f.Type.Physical} {
+		if t := arrowTypes[name]; t != nil {
+			return t
+		}
+	}
+	return &arrow.FixedSizeBinaryType{ByteWidth: int(f.Type.Length)}
+}
+
+var pyarrowSpelling = strings.NewReplacer("utf8", "string", "float16", "halffloat", "float32", "float", "float64", "double", "decimal(", "decimal128(")
+
+// ArrowName names a field's type for a message, as pyarrow does.
+func (f *Field) ArrowName() string {
+	parts := make([]string, len(f.Fields))
+	for i, part := range f.Fields {
+		if parts[i] = part.ArrowName(); f.Kind == Struct {
+			parts[i] = part.Name + ": " + parts[i]
+		}
+	}
+	switch inner := strings.Join(parts, ", "); {
+	case f.Kind == Struct:
+		return "struct<" + inner + ">"
+	case f.Kind == Map:
+		return "map<" + inner + ">"
+	case f.Size > 0:
+		return fmt.Sprintf("fixed_size_list<%s>[%d]", inner, f.Size)
+	case f.Kind == List:
+		return "list<" + inner + ">"
+	case builtInExtensions[f.Type.Logical] != "":
+		return "extension<" + builtInExtensions[f.Type.Logical] + ">"
+	}
+	return pyarrowSpelling.Replace(f.arrowLeaf().String())
+}
+
+// WriterOptions returns how pyarrow must be set to write the schema. It stores all decimals alike, and all timestamps.
+func (s *Schema) WriterOptions() (decimalsAsIntegers, int96 bool, err error) {
+	// These have a column for each way that is needed. A decimal's key depends on how it is stored, but no value does.
+	decimals, timestamps := map[bool]string{}, map[bool]string{}
+	for _, c := range s.Columns {
+		c.Walk(func(path string, f *Field) {
+			if precision, _ := f.Type.Decimal(); precision > 0 && precision <= 18 && s.isKey(c.Name) {
+				decimals[f.Type.IsInteger()] = path
+			}
+			if kind, _ := f.clock(); kind == "TIMESTAMP" {
+				timestamps[f.Type.Physical == "INT96"] = path
+			}
+		})
+	}
+	for _, ways := range []map[bool]string{decimals, timestamps} {
+		if len(ways) > 1 {
+			err = fmt.Errorf(`the table stores columns %q in two ways, which pyarrow cannot write in one file; add a file with "tamp put", which converts it`,
+				slices.Sorted(maps.Values(ways)))
+		}
+	}
+	_, decimalsAsIntegers = decimals[true]
+	_, int96 = timestamps[true]
+	return decimalsAsIntegers, int96, err
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const parquetFormat = "parquet"
+
+func schemaOf(spec *tampv1.TableSpec) (*columns.Schema, error) {
+	if spec.GetFormat() != parquetFormat {
+		return nil, badRequest(fmt.Errorf("table %q has the format %q, and only a Parquet table has a schema", spec.GetName(), spec.GetFormat()))
+	}
+	schema, err := columns.Load(spec)
+	if err != nil {
+		return nil, badRequest(fmt.Errorf("table %q has unusable format options: %w", spec.GetName(), err))
+	}
+	return schema, nil
+}
+
+// GetSchema implements tampv1.TampServer.
+func (s *Service) GetSchema(ctx context.Context, req *tampv1.GetSchemaRequest) (*tampv1.TableSchema, error) {
+	found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+	if err != nil {
+		return nil, err
+	}
+	spec := found.GetTable().GetSpec()
+	schema, err := schemaOf(spec)
+	if err != nil {
+		return nil, err
+	}
+	answer := &tampv1.TableSchema{FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema()}
+	answer.ArrowSchema, err = columns.EncodeArrow(schema.Arrow(schema.Metadata(), nil))
+	return answer, err
+}
+
+// DeclareSchema implements tampv1.TampServer. It judges the request against the table as it is, and logs the outcome on
+// condition that the table has not changed since.
+func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRequest) (*tampv1.TableSchema, error) {
+	caller := access.CallerOf(ctx)
+	if denial := caller.RefusalUnlessAdmin(); denial != nil && len(req.Drop) > 0 {
+		return nil, statusOfRefusal(denial)
+	}
+	if err := checkDeclaration(req); err != nil {
+		return nil, badRequest(err)
+	}
+	if req.Spec != nil {
+		return judgeDeclaration(req.Spec, req)
+	}
+	for {
+		found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+		if err != nil {
+			return nil, err
+		}
+		table := found.GetTable()
+		if req.Id != 0 && req.Id != table.GetId() {
+			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was dropped after this request was made, and another has its name")
+		}
+		answer, err := judgeDeclaration(table.GetSpec(), req)
+		if err != nil || !answer.Changed || req.DryRun {
+			return answer, err
+		}
+		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{
+			Table: req.Table, Id: table.GetId(), Revision: table.GetRevision(), FormatOptions: answer.FormatOptions, Schema: answer.Schema,
+		}}}
+		// A drop ends the ingests that are open, whose rows may have the column.
+		if len(req.Drop) == 0 {
+			cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}
+		}
+		outcome, err := s.command(ctx, cmd)
+		if outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return answer, err
+		}
+	}
+}
+
+func checkDeclaration(req *tampv1.DeclareSchemaRequest) error {
+	given := 0
+	for _, has := range []bool{len(req.ArrowSchema) > 0, req.Columns != nil, len(req.Drop) > 0} {
+		if has {
+			given++
+		}
+	}
+	switch {
+	case given != 1:
+		return errors.New("give one of arrow_schema, columns and drop")
+	case req.Spec != nil && !req.DryRun:
+		return errors.New("a spec can stand in for the table's only in a dry run")
+	}
+	return errors.Join(rules.CheckSchemaSize(req.Spec), rules.CheckSchemaSize(req.Columns))
+}
+
+// judgeDeclaration depends on nothing but its arguments.
+func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) (*tampv1.TableSchema, error) {
+	before, err := schemaOf(spec)
+	if err != nil {
+		return nil, err
+	}
+	after, rows, err := declared(before, req)
+	if err != nil {
+		return &tampv1.TableSchema{Misfit: err.Error()}, nil //nolint:nilerr // A misfit is an answer.
+	}
+	answer := &tampv1.TableSchema{Changed: after != before, FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema()}
+	if after = after.Numbered(); answer.Changed {
+		answer.FormatOptions, answer.Schema = after.Texts()
+		if err := rules.CheckSchemaSize(answer); err != nil {
+			misfit := fmt.Sprintf(`the table's %d columns and %d dropped ones would take too much room: %v; drop some with "tamp table drop-columns", `+
+				"or give them shorter names or less metadata", len(after.Columns), len(after.Dropped), err)
+			return &tampv1.TableSchema{Misfit: misfit}, nil
+		}
+	}
+	if len(req.ArrowSchema) == 0 {
+		return answer, nil
+	}
+	written := after.For(rows)
+	if answer.DecimalsAsIntegers, answer.Int96, err = written.WriterOptions(); err != nil && !req.AsStored {
+		return &tampv1.TableSchema{Misfit: err.Error()}, nil
+	}
+	answer.ArrowSchema, err = columns.EncodeArrow(written.Arrow(written.Metadata(), nil))
+	return answer, err
+}
+
+// declared returns the table's schema after a request, and that of the request's rows.
+func declared(table *columns.Schema, req *tampv1.DeclareSchemaRequest) (after, rows *columns.Schema, err error) {
+	switch {
+	case len(req.Drop) > 0:
+		after, err = table.Drop(req.Drop)
+		return after, nil, err
+	case req.Columns != nil:
+		if rows, err = columns.LoadDeclaration(req.Columns); err == nil && !rows.SameKeys(&table.Keys) {
+			err = errors.New("its sort order or its version column has changed")
+		}
+	default:
+		rows, err = columns.FromArrowMessage(req.ArrowSchema)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	mode := columns.Converted
+	if req.AsStored {
+		mode = columns.Stored
+	}
+	after, err = table.Admit(rows, mode)
+	return after, rows, err
+}
