@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/apache/arrow-go/v18/arrow/float16"
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
@@ -134,7 +133,7 @@ func floatConverter(source, leaf *node) converter {
 	return func(to, from *column.Vector, item int) bool {
 		var value float64
 		if source.stored.HasTexts() {
-			value = float64(float16.FromLEBytes(from.Texts[item].Data).Float32())
+			value = halfFloat(binary.LittleEndian.Uint16(from.Texts[item].Data))
 		} else {
 			value = source.stored.Float(from.Numbers[item])
 		}
@@ -145,6 +144,21 @@ func floatConverter(source, leaf *node) converter {
 		to.Numbers = append(to.Numbers, bits)
 		return true
 	}
+}
+
+// halfFloat is not arrow-go's, which misreads the numbers that are below the least normal one.
+func halfFloat(bits uint16) float64 {
+	exponent, fraction := int(bits>>10&0x1f), float64(bits&0x3ff)
+	value := math.Ldexp(1024+fraction, exponent-25)
+	switch {
+	case exponent == 0:
+		value = math.Ldexp(fraction, -24)
+	case exponent == 0x1f && fraction == 0:
+		value = math.Inf(1)
+	case exponent == 0x1f:
+		value = math.NaN()
+	}
+	return math.Copysign(value, float64(int16(bits)))
 }
 
 // decimalConverter fails only at a value that has more digits than its own file's type allows.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/columns"
 )
 
 var (
@@ -24,14 +25,7 @@ func TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	python(t, "faithful.py", "write", dir, strconv.Itoa(*firstSeed), strconv.Itoa(*schemas))
-	cases, err := filepath.Glob(filepath.Join(dir, "*"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	refused := 0
-	for _, folder := range cases {
-		t.Run(filepath.Base(folder), func(t *testing.T) { refused += mergeCase(t, folder) })
-	}
+	refused := mergeCases(t, dir)
 	// Writers sometimes store the same rows as different types, such as DuckDB's timestamps, which have no zone.
 	if t.Logf("%d generated files were refused", refused); refused > *schemas/2 {
 		t.Error("that is too many for the test to mean much")
@@ -39,56 +33,119 @@ func TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs(t *testing.T) {
 	python(t, "faithful.py", "check", dir)
 }
 
-// mergeCase removes the inputs that are refused, merges the others in two steps, and counts the refusals of generated files.
-func mergeCase(t *testing.T, folder string) (refused int) {
-	inputs, _ := filepath.Glob(filepath.Join(folder, "in*"))
-	words, _ := os.ReadFile(filepath.Join(folder, "refused"))
-	tb := newTable("k")
-	for i, path := range inputs {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
+func TestAWriterAdmitsWhatEveryOtherDoes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	python(t, "cases.py", "write", dir)
+	mergeCases(t, dir)
+	python(t, "cases.py", "check", dir)
+}
+
+// mergeCases counts the refusals of generated files.
+func mergeCases(t *testing.T, dir string) (refused int) {
+	cases, err := filepath.Glob(filepath.Join(dir, "*"))
+	if err != nil || len(cases) == 0 {
+		t.Fatal(cases, err)
+	}
+	for _, folder := range cases {
+		t.Run(filepath.Base(folder), func(t *testing.T) {
+			c := &mergeCase{T: t, table: newTable("k"), folder: folder}
+			refused += c.storeInputs()
+			c.mergeInputs()
+		})
+	}
+	return refused
+}
+
+// A mergeCase has a folder, as faithful.py describes it.
+type mergeCase struct {
+	*testing.T
+	*table
+	folder string
+}
+
+func (c *mergeCase) read(name string) string {
+	data, _ := os.ReadFile(filepath.Join(c.folder, name))
+	return string(data)
+}
+
+func (c *mergeCase) write(name string, data []byte) {
+	if err := os.WriteFile(filepath.Join(c.folder, name), data, 0o600); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *mergeCase) remove(name string) {
+	if err := os.RemoveAll(filepath.Join(c.folder, name)); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *mergeCase) storeInput(name string) error {
+	data := []byte(c.read(name))
+	switch c.read("mode") {
+	case "put":
+		err := c.put(data)
+		if err == nil {
+			c.write("put"+name, c.store.Object(c.runs[len(c.runs)-1].Files[0].Path))
 		}
-		switch err = tb.ingest(data); {
-		case words != nil && i == len(inputs)-1:
-			if err == nil || !strings.Contains(err.Error(), string(words)) {
-				t.Fatalf("got %v, want %q in it", err, words)
+		return err
+	case "older":
+		defer func() { c.spec.Schema = "" }()
+	}
+	return c.ingest(data)
+}
+
+// storeInputs removes those that are refused.
+func (c *mergeCase) storeInputs() (refused int) {
+	inputs, _ := filepath.Glob(filepath.Join(c.folder, "in*"))
+	words := c.read("refused")
+	for i, path := range inputs {
+		switch err := c.storeInput(filepath.Base(path)); {
+		case words != "" && words != "stays" && i == len(inputs)-1:
+			if err == nil || !strings.Contains(err.Error(), words) {
+				c.Fatalf("got %v, want %q in it", err, words)
 			}
 		case err == nil:
 			continue
-		case strings.Contains(filepath.Base(folder), "generated") && strings.Contains(err.Error(), "but the table's is"):
-			t.Log(err)
+		case strings.Contains(c.Name(), "generated") && strings.Contains(err.Error(), "but the table's is"):
+			c.Log(err)
 			refused++
 		default:
-			t.Fatal(err)
+			c.Fatal(err)
 		}
-		if err := os.Remove(path); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if strings.HasPrefix(filepath.Base(folder), "unmergeable") {
-		if _, err := tb.tryMerge(tb.runs); !errors.Is(err, format.ErrUnsupported) {
-			t.Errorf("the merge gave %v", err)
-		}
-		if err := os.RemoveAll(folder); err != nil {
-			t.Fatal(err)
-		}
-		return 0
-	}
-	// These inputs are as earlier releases left some outputs.
-	if err := tb.scanStrictly(t); (err != nil) != strings.HasPrefix(filepath.Base(folder), "unreadable") {
-		t.Errorf("a strict scan of the inputs gave %v", err)
-	}
-	defer func() {
-		if err := tb.scanStrictly(t); err != nil {
-			t.Error(err)
-		}
-	}()
-	tb.merge(t, min(2, len(tb.runs)))
-	for i, data := range tb.merge(t, len(tb.runs)) {
-		if err := os.WriteFile(filepath.Join(folder, fmt.Sprintf("out%d.parquet", i)), data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		c.remove(filepath.Base(path))
 	}
 	return refused
+}
+
+// mergeInputs takes two steps.
+func (c *mergeCase) mergeInputs() {
+	if c.read("refused") == "stays" {
+		if _, err := c.tryMerge(c.runs); !errors.Is(err, format.ErrUnsupported) {
+			c.Errorf("the merge gave %v", err)
+		}
+		c.remove("")
+		return
+	}
+	// These inputs are as earlier releases left some outputs.
+	if err := c.scanStrictly(c.T); (err != nil) != (strings.Contains(c.Name(), "unreadable") && c.read("mode") != "put") {
+		c.Errorf("a strict scan of the inputs gave %v", err)
+	}
+	c.merge(c, min(2, len(c.runs)))
+	for i, data := range c.merge(c, len(c.runs)) {
+		c.write(fmt.Sprintf("out%d.parquet", i), data)
+	}
+	if err := c.scanStrictly(c.T); err != nil {
+		c.Error(err)
+	}
+	schema, err := columns.Load(c.spec)
+	if err != nil {
+		c.Fatal(err)
+	}
+	message, err := columns.EncodeArrow(schema.Arrow(schema.Metadata(), nil))
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.write("schema", message)
 }

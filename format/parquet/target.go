@@ -68,8 +68,9 @@ var countName = regexp.MustCompile(`(?i)((^|[^a-z])(n|num|number.?of|total|file)
 	`|(^|[.:/])((n|num|number.?of|total).?)?(count|length)$`)
 
 // countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
+// A new file that is converted keeps its count.
 func (in *input) countsRows(key, value string) bool {
-	return value == strconv.FormatInt(in.rows, 10) && countName.MatchString(key)
+	return in.declared != nil && value == strconv.FormatInt(in.rows, 10) && countName.MatchString(key)
 }
 
 func groupElement(name string, repetition footer.FieldRepetitionType, children int) element {

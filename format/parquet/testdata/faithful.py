@@ -1,10 +1,13 @@
 """Checks that pyarrow, pandas, polars and DuckDB each read from a merge's output what they read from its inputs.
 
 "write FOLDER SEED COUNT" makes a folder of inputs for each named case, and for COUNT generated schemas. Every row has
-its own value of the sort column "k". A file named "refused" holds words that the refusal of the last input must have.
+its own value of the sort column "k". A file named "mode" says how they reach the table: "put" converts them, "import"
+stores them as they are, and "older" does so as earlier releases did. One named "refused" holds any words that the
+refusal of the last input must have, or "stays" if it is the merge that refuses.
 "check FOLDER" compares the outputs with the inputs that were taken.
 """
 
+import base64
 import contextlib
 import datetime as dt
 import json
@@ -27,6 +30,8 @@ import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
 Writer = Callable[[Path], object]
 Rows = dict[int, dict[str, Any]]
 rng = random.Random()
+RETYPED = {"raw-json", "mixed-json", "mixed-days"}
+MODES = ("put", "import", "older")
 COUNTS = dict.fromkeys([b"file_row_count", b"app-num-rows", b"sourceRecordCount", b"file_rows"], b"1")
 NOT_COUNTS = dict.fromkeys([b"account", b"country", b"vector_length", b"count"], b"2")
 
@@ -53,14 +58,15 @@ LEAVES = [
     Family(words),
     Family(words),
     leaf(lambda: rng.random() < 0.5, pa.bool_()),
-    leaf(lambda: rng.randrange(-128, 128), pa.int8()),
-    leaf(lambda: rng.getrandbits(32), pa.uint32()),
+    leaf(lambda: rng.randrange(-128, 128), pa.int8(), pa.int8(), pa.int16(), pa.int64()),
+    leaf(lambda: rng.getrandbits(32), pa.uint32(), pa.uint32(), pa.int64()),
+    leaf(lambda: rng.getrandbits(32), pa.uint32(), pa.uint64()),
     leaf(lambda: rng.getrandbits(50) - 2**49, pa.int64()),
-    leaf(lambda: rng.choice([0.0, -0.0, float("inf"), rng.random()]), pa.float32()),
+    leaf(lambda: rng.choice([0.0, -0.0, float("inf"), rng.random()]), pa.float32(), pa.float64()),
     leaf(lambda: rng.choice([float("nan"), rng.random()]), pa.float64()),
     leaf(lambda: rng.randbytes(rng.randrange(3)), pa.binary(), pa.large_binary()),
     leaf(lambda: rng.randbytes(3), pa.binary(3)),
-    leaf(lambda: Decimal(rng.randrange(-(10**8), 10**8)).scaleb(-2), pa.decimal128(9, 2)),
+    leaf(lambda: Decimal(rng.randrange(-(10**8), 10**8)).scaleb(-2), *(pa.decimal128(p, 2) for p in (9, 9, 15, 25))),
     leaf(lambda: Decimal(rng.randrange(-(10**25), 10**25)), pa.decimal128(30, 0)),
     leaf(lambda: dt.date(1000, 1, 1) + dt.timedelta(rng.randrange(400_000)), pa.date32()),
     leaf(lambda: rng.getrandbits(34), pa.timestamp("s"), pa.timestamp("ms")),
@@ -254,13 +260,40 @@ def columns(**values: Any) -> Writer:
     return arrow(pa.table(values))
 
 
-def named_cases() -> dict[str, tuple[str, list[Writer]]]:
+def indexed(ids: list[int | None], k: int) -> Writer:
+    writer: Writer = pd.DataFrame({"k": [k]}, index=pd.Index(ids, dtype="Int64", name="id")).to_parquet
+    return writer
+
+
+def raw_json(k: int) -> Writer:
+    return lambda path: duckdb.sql(f"select {k}::bigint k, '[1]'::json v").write_parquet(str(path))
+
+
+def narrow_categorical(first: int) -> Writer:
+    narrow = pl.Series(["a"], dtype=pl.Categorical(pl.Categories("narrow", "", pl.UInt8)))
+    schema = pl.DataFrame({"k": [1], "v": narrow}).to_arrow(compat_level=pl.CompatLevel.oldest()).schema
+    k = range(first, first + 200)
+    return arrow(pa.table({"k": k, "v": list(map(str, k))}).cast(schema))
+
+
+def null_point(k: int) -> Writer:
+    geo = {"version": "1.0.0", "primary_column": "g", "columns": {"g": {"encoding": "WKB", "geometry_types": []}}}
+    return arrow(pa.table({"k": [k], "g": [None]}, metadata={"geo": json.dumps(geo)}))
+
+
+def only(put: str = "", stored: str = "", older: str | None = "stays") -> dict[str, str]:
+    """Gives a case's outcome in each mode. None leaves a mode out."""
+    return {"put": put, "import": stored} | ({} if older is None else {"older": older})
+
+
+def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
     """Gives the words of each case's refusal, if it has one, and its inputs."""
     old, hosts = dt.date(1000, 1, 1), [[f"web{i}-{j}" for j in range(100)] for i in range(3)]
     ids = pa.array([uuid.UUID(int=5).bytes], pa.uuid())
     pairs = pa.array([[1, 2]], pa.list_(pa.int64(), 2))
     far, near, wide = dt.date(9999, 12, 31), 10**18, pa.decimal128(30, 0)
     far_ms = (far - dt.date(1970, 1, 1)).days * 86_400_000
+    times = pa.array([-1], pa.timestamp("us"))
     integers = pa.table(pd.DataFrame({"k": [1, 2], "v": pd.array([1, 2], "Int8")}))
     whole_prices, narrow_ids = (integers.set_column(1, "v", integers["v"].cast(kind)) for kind in ("double", "int64"))
     deltas = {"use_dictionary": False, "column_encoding": {"v": "DELTA_LENGTH_BYTE_ARRAY"}}
@@ -285,15 +318,29 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
         "unreadable-categoricals": ("", [arrow(pa.table(small), use_dictionary=False)]),
         "unreadable-pairs": ("", [columns(k=[1], v=pairs), columns(k=[2], v=pa.array([None], pairs.type))]),
         "null-tensor": ("cannot be null", [tensor(1, 2, 3), tensor(2, 2, 3, values=None)]),
-        "far-int96": ("", [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")]),
-        "fine-int96": ("", [int96(1, near // 1000, "us"), int96(2, near + 1, "ns")]),
+        "far-int96": (
+            only("", "cast it to timestamp[us]", ""),
+            [int96(1, far_ms * 1000, "us"), int96(2, far_ms, "ms"), int96(3, near, "ns")],
+        ),
+        "fine-int96": (only("", "cast it", ""), [int96(1, near + 1, "ns"), int96(2, near // 1000, "us")]),
+        "int96-for-timestamps": (
+            only("", "stored as INT96", "stored as INT96"),
+            [columns(k=[1], v=times), int96(2, near, "ns")],
+        ),
+        "timestamps-for-int96": (
+            only("", "table's is INT96", "table's is INT96"),
+            [int96(1, far_ms, "ms"), columns(k=[2], v=times)],
+        ),
         "row-counts": ("", [arrow(pa.table({"k": [k]}, metadata={"num_rows": "1", "version": "1"})) for k in range(2)]),
         "named-row-counts": ("", [arrow(pa.table({"k": [k]}, metadata=COUNTS | {b"arrows": b"1"})) for k in range(2)]),
         "not-row-counts": ("", [arrow(pa.table({"k": range(n)}, metadata=NOT_COUNTS)) for n in (2, 1)]),
-        "unmergeable-intervals": ("", [frame([1]), frame([2], v=pd.interval_range(0, periods=1))]),
+        "integer-intervals": ("intervals of floats", [frame([1]), frame([2], v=pd.interval_range(0, periods=1))]),
         "float-intervals": ("", [frame([1]), frame([2], v=pd.interval_range(0.5, periods=1))]),
-        "unmergeable-zones": ("", [int96(1, near, "ns", "Asia/Tokyo"), int96(2, near, "ns")]),
-        "unmergeable-units": ("", [int96(1, far_ms, "ms"), int96(2, near + 1, "ns")]),
+        "int96-zones": (
+            only("tz=Asia/Tokyo", "tz=Asia/Tokyo"),
+            [int96(1, near, "ns", "Asia/Tokyo"), int96(2, near, "ns")],
+        ),
+        "int96-units": (only("cannot hold exactly", "cast it"), [int96(1, far_ms, "ms"), int96(2, near + 1, "ns")]),
         "whole-prices": ("", [arrow(whole_prices), frame([3, 4], v=[1.5, 2.5])]),
         "narrow-ids": ("", [arrow(narrow_ids), frame([3], v=[2**60 + 1])]),
         "unreadable-prices": ("", [arrow(whole_prices.set_column(1, "v", [[1.5, 2.5]]))]),
@@ -316,11 +363,21 @@ def named_cases() -> dict[str, tuple[str, list[Writer]]]:
         "uuids": ("", [arrow(pa.table({"k": [1], "v": ids})), by_duckdb(pa.table({"k": [2], "v": ids}))]),
         "large-integers": ("", [frame([1], a=[2**60 + 1]), frame([2], b=pd.array([2**60 + 1], "Int64")), frame([3])]),
         "index": ("", [pd.DataFrame({"k": [i]}, pd.Index([f"r{i}"], name="i")).to_parquet for i in range(2)]),
+        "other-indexes": (only("", "stays"), [frame([0]), indexed([2**60 + 1], 1)]),
+        "null-in-an-index": (only("", "stays"), [indexed([2**60 + 1], 1), indexed([None], 2)]),
+        "large-index": ("", [indexed([2**60 + 1], 1), indexed([2**60 + 3], 2)]),
+        "raw-json": (only("", "", ""), [raw_json(1), raw_json(2), columns(k=[3])]),
+        "mixed-json": (only("", "stays"), [raw_json(1), columns(k=[2], v=pa.array(["1"], pa.json_()))]),
+        "date64": ("", [columns(k=[k], v=pa.array([old], pa.date64())) for k in range(2)]),
+        "mixed-days": (only("", "cast it"), [columns(k=[1], v=pa.array([old], pa.date64())), columns(k=[2], v=[old])]),
+        "narrow-categoricals": ("", [narrow_categorical(0), narrow_categorical(200)]),
+        "null-geometry": ("", [null_point(0), point(1), columns(k=[2], g=[None])]),
+        "null-geometry-and-bytes": ("the mark", [null_point(0), columns(k=[2], g=[b"plain"])]),
         "range-index": ("index=True", [frame([0]), pd.DataFrame({"k": [1]}, pd.RangeIndex(7, 8, name="i")).to_parquet]),
         "case": ("only in case", [frame([1], host=["a"]), frame([2], Host=["b"])]),
-        "field-ids": ("", [with_ids(1, "a", 2), with_ids(2, "b", 3), frame([3], a=[1])]),
-        "renamed": ("cannot be renamed", [with_ids(1, "host", 2), with_ids(2, "machine", 2)]),
-        "added-again": ("field id 3", [with_ids(1, "note", 2), with_ids(2, "note", 3)]),
+        "field-ids": (only(older=None), [with_ids(1, "a", 2), with_ids(2, "b", 3), frame([3], a=[1])]),
+        "renamed": (only("", "cannot be renamed", None), [with_ids(1, "host", 2), with_ids(2, "machine", 2)]),
+        "added-again": (only("", "field id 3", None), [with_ids(1, "note", 2), with_ids(2, "note", 3)]),
         "boxes": ("", [point(0), point(50)]),
         "other-systems": ("EPSG:3857", [point(0), point(50, crs={"id": {"authority": "EPSG", "code": 3857}})]),
         "spark-columns": ("", [spark(1, "a", 1, legacy=True), spark(2, "d", old), spark(3, "b", 2, "2.4.8")]),
@@ -333,13 +390,14 @@ def write(root: Path, seed: int, count: int) -> None:
     cases = named_cases()
     for i in range(seed, seed + count):
         rng.seed(i)
-        cases[f"generated-{i}"] = "", generated()
+        cases[f"generated-{i}"] = {MODES[i % len(MODES)]: ""}, generated()
     for name, (refusal, writers) in cases.items():
-        (root / name).mkdir()
-        if refusal:
-            (root / name / "refused").write_text(refusal)
-        for i, writer in enumerate(writers):
-            writer(root / name / f"in{i}.parquet")
+        for mode, words in (dict.fromkeys(MODES, refusal) if isinstance(refusal, str) else refusal).items():
+            (folder := root / f"{name}.{mode}").mkdir()
+            (folder / "mode").write_text(mode)
+            (folder / "refused").write_text(words)
+            for i, writer in enumerate(writers):
+                writer(folder / f"in{i}.parquet")
 
 
 def plain(value: Any) -> Any:
@@ -369,6 +427,8 @@ def without_floats(value: Any) -> Any:
 def read_pandas(path: Path) -> list[dict[str, Any]]:
     read = pd.read_parquet(path)
     rows = read.reset_index(drop=read.index.name is None).astype(object).to_dict("records")
+    if path.parent.suffix != ".put" and read.index.name:
+        rows = [row | {"index": read.index.name} for row in rows]
     # The order of ordered categories decides how their values compare.
     orders = {f"order of {n}": list(t.categories) for n, t in read.dtypes.items() if getattr(t, "ordered", False)}
     return [without_floats(row) | {n: o for n, o in orders.items() if pd.notna(row[n[9:]])} for row in rows]
@@ -466,12 +526,33 @@ def field_ids(paths: list[Path]) -> set[tuple[str, int]]:
     return set(duckdb.sql(query).fetchall())
 
 
+def check_schema(folder: Path, inputs: list[Path], output: Path) -> None:
+    unnumbered = "field_id is null and repetition_type <> 'REPEATED' and name <> 'schema'"
+    assert not duckdb.sql(f"from parquet_schema('{output}') where {unnumbered}").fetchall(), "a field has no id"
+    assert field_ids(inputs) <= field_ids([output]), "an id has changed"
+    if folder.suffix != ".put":
+        return
+    declared = pa.ipc.read_schema(pa.py_buffer((folder / "schema").read_bytes()))
+    written = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(pq.read_metadata(output).metadata[b"ARROW:schema"])))
+    assert written.remove_metadata().equals(declared.remove_metadata(), check_metadata=True), "not the table's fields"
+    assert (declared.metadata or {}).items() <= (written.metadata or {}).items(), "not the table's metadata"
+
+
 def check(folder: Path) -> int:
     """Returns how many readers could read the inputs."""
-    inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
+    given, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
+    inputs = sorted(folder.glob("put*.parquet")) or given
+    # A conversion keeps the values too. It does make polars read a date64, or JSON, as the table has it.
+    for reader in [] if inputs == given else set(READERS) - ({"polars"} if folder.stem in RETYPED else set()):
+        for before, after in zip(given, inputs, strict=True):
+            try:
+                want = rows_of(reader, [before])
+            except (Exception, pl.exceptions.PanicException):  # noqa: BLE001, S112
+                continue
+            assert (got := rows_of(reader, [after])) == want, f"{reader} read {want} as given, and {got} as stored"
     compared = 0
     for reader in READERS:
-        want: Rows = {}
+        want = {}
         readable = 0
         for path in inputs:
             with contextlib.suppress(Exception, pl.exceptions.PanicException):
@@ -493,13 +574,15 @@ def check(folder: Path) -> int:
     for output in outputs:
         spread = encodings(output) - {"PLAIN", "RLE", "RLE_DICTIONARY"} - shared
         assert not spread, f"{spread} is not in every input"
-    assert field_ids(inputs) == field_ids(outputs)
     for output in outputs:
+        check_schema(folder, inputs, output)
         metadata = pq.read_metadata(output).metadata or {}
-        assert all("bbox" not in c for c in json.loads(metadata.get(b"geo", "{}")).get("columns", {}).values())
-        assert folder.name != "row-counts" or (metadata.get(b"num_rows"), metadata[b"version"]) == (None, b"1")
-        assert folder.name != "named-row-counts" or (b"arrows" in metadata and not COUNTS.keys() & metadata.keys())
-        assert folder.name != "not-row-counts" or NOT_COUNTS.items() <= metadata.items()
+        geo = json.loads(metadata.get(b"geo", "{}"))
+        assert all("bbox" not in c for c in geo.get("columns", {}).values())
+        assert ("g" in pq.read_schema(output).names) == (geo.get("primary_column") in geo.get("columns", {}))
+        assert folder.stem != "row-counts" or (metadata.get(b"num_rows"), metadata[b"version"]) == (None, b"1")
+        assert folder.stem != "named-row-counts" or (b"arrows" in metadata and not COUNTS.keys() & metadata.keys())
+        assert folder.stem != "not-row-counts" or NOT_COUNTS.items() <= metadata.items()
         assert len(inputs) == 1 or b"file" not in metadata, "one input's metadata was kept"
     return compared
 

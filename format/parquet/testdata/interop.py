@@ -3,6 +3,7 @@
 import datetime as dt
 import json
 import random
+import re
 import sys
 import uuid
 from collections.abc import Callable, Iterable
@@ -192,6 +193,22 @@ def same(got: Any, want: Any) -> bool:
     return bool(got.equals(want))
 
 
+def stored_types(path: Path) -> list[Any]:
+    """Some writers say that a plain integer is one."""
+    return [
+        (c.physical_type, c.length, c.max_definition_level, c.max_repetition_level)
+        + (
+            re.sub(
+                r"Int\(bitWidth=(32|64), isSigned=true\)|, (is_from|force_set)_converted_type=\w+",
+                "",
+                str(c.logical_type),
+            )
+            or "None",
+        )
+        for c in pq.ParquetFile(path).schema
+    ]
+
+
 def check(folder: Path) -> None:
     inputs, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
     assert len(outputs) == 1, outputs
@@ -202,9 +219,11 @@ def check(folder: Path) -> None:
         want = want.sort_by(by(sort_by))
     assert sorted(got.column_names) == sorted(want.column_names)
     for name in want.column_names:
-        assert got.schema.field(name).equals(
-            want.schema.field(name), check_metadata=not folder.name.startswith("mixed")
-        ), name
+        own = want.schema.field(name)
+        assert got.schema.field(name).equals(own), name
+        assert (
+            folder.name.startswith("mixed") or (own.metadata or {}).items() <= got.schema.field(name).metadata.items()
+        )
         assert "uid" in sort_by or same(got[name], want[name]), name
     # DuckDB's file has no owner, so the output, which has its rows too, must not name one.
     metadata = dict(got.schema.metadata or {})
@@ -214,7 +233,7 @@ def check(folder: Path) -> None:
             assert got[column["name"]].type == pa.type_for_alias(column["numpy_type"].lower())
     assert metadata == ({} if folder.name == "mixed-columns" else want.schema.metadata or {})
     if not folder.name.startswith(("added", "mixed")):
-        assert pq.ParquetFile(outputs[0]).schema.equals(pq.ParquetFile(inputs[0]).schema)
+        assert stored_types(outputs[0]) == stored_types(inputs[0])
 
     before = duckdb.read_parquet([str(path) for path in inputs], union_by_name=True)
     after = duckdb.read_parquet(str(outputs[0]))

@@ -196,9 +196,9 @@ func writeParquet(t *testing.T, w *manifest.Writer, store worker.Store) {
 	var file bytes.Buffer
 	must(t, parquetgo.Write(&file, []request{{"a\x00", -1, new(-0.5)}, {"b", 30, nil}}))
 	spec := &tampv1.TableSpec{Name: "columns", Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["host","ms","load"]}`}
-	described, options, err := parquet.Describe(spec, bytes.NewReader(file.Bytes()), int64(file.Len()))
+	described, spec, err := parquet.Describe(spec, bytes.NewReader(file.Bytes()), int64(file.Len()))
 	must(t, err)
-	described.Path, spec.FormatOptions = "old/columns.parquet", options
+	described.Path = "old/columns.parquet"
 	must(t, store.Put(t.Context(), described.Path, bytes.NewReader(file.Bytes()), int64(file.Len())))
 	must(t, w.Table(&tampv1.Table{Spec: spec}, nil))
 	must(t, w.Run(spec.Name, &tampv1.Run{Files: []*tampv1.File{described}}))

@@ -63,7 +63,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_CreateTable_FullMethodName:      admins,
 	tampv1.Tamp_AlterTable_FullMethodName:       writers, // The handler lets them only declare columns.
 	tampv1.Tamp_GetSchema_FullMethodName:        readers,
-	tampv1.Tamp_DeclareSchema_FullMethodName:    writers, // The handler lets only admins drop columns.
+	tampv1.Tamp_DeclareSchema_FullMethodName:    readers, // The handler lets them make only a dry run, and only admins drop columns.
 	tampv1.Tamp_DropTable_FullMethodName:        admins,
 	tampv1.Tamp_SubmitJob_FullMethodName:        writers,
 	tampv1.Tamp_ListUnneeded_FullMethodName:     readers,
@@ -166,3 +166,6 @@ func (c *Caller) refusal(r rule) *tampv1.Refusal {
 func RoleName(role tampv1.Role) string {
 	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
 }
+
+// RefusalUnlessWriter returns nil if the caller may write to its tables.
+func (c *Caller) RefusalUnlessWriter() *tampv1.Refusal { return c.refusal(writers) }

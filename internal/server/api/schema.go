@@ -31,7 +31,10 @@ func (s *Service) GetSchema(ctx context.Context, req *tampv1.GetSchemaRequest) (
 	if err != nil {
 		return nil, err
 	}
-	spec := found.GetTable().GetSpec()
+	return wholeSchema(found.GetTable().GetSpec())
+}
+
+func wholeSchema(spec *tampv1.TableSpec) (*tampv1.TableSchema, error) {
 	schema, err := schemaOf(spec)
 	if err != nil {
 		return nil, err
@@ -48,10 +51,15 @@ func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRe
 	if denial := caller.RefusalUnlessAdmin(); denial != nil && len(req.Drop) > 0 {
 		return nil, statusOfRefusal(denial)
 	}
+	if denial := caller.RefusalUnlessWriter(); denial != nil && !req.DryRun {
+		return nil, statusOfRefusal(denial)
+	}
 	if err := checkDeclaration(req); err != nil {
 		return nil, badRequest(err)
 	}
-	if req.Spec != nil {
+	if req.Spec != nil && declarationsIn(req) == 0 {
+		return wholeSchema(req.Spec)
+	} else if req.Spec != nil {
 		return judgeDeclaration(req.Spec, req)
 	}
 	for {
@@ -81,15 +89,18 @@ func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRe
 	}
 }
 
-func checkDeclaration(req *tampv1.DeclareSchemaRequest) error {
-	given := 0
+func declarationsIn(req *tampv1.DeclareSchemaRequest) (given int) {
 	for _, has := range []bool{len(req.ArrowSchema) > 0, req.Columns != nil, len(req.Drop) > 0} {
 		if has {
 			given++
 		}
 	}
+	return given
+}
+
+func checkDeclaration(req *tampv1.DeclareSchemaRequest) error {
 	switch {
-	case given != 1:
+	case declarationsIn(req) > 1, declarationsIn(req) == 0 && req.Spec == nil:
 		return errors.New("give one of arrow_schema, columns and drop")
 	case req.Spec != nil && !req.DryRun:
 		return errors.New("a spec can stand in for the table's only in a dry run")

@@ -81,9 +81,9 @@ type DeclareSchemaRequest struct {
 	AsStored bool `protobuf:"varint,5,opt,name=as_stored,json=asStored,proto3" json:"as_stored,omitempty"`
 	// Columns that leave the table. Merges then discard their values, and their names cannot be used again. For admins.
 	Drop []string `protobuf:"bytes,6,rep,name=drop,proto3" json:"drop,omitempty"`
-	// Only judge the request.
+	// Only judge the request. A reader may ask that.
 	DryRun bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// With dry_run: stands in for the table's spec. The table need not exist.
+	// With dry_run: stands in for the table's spec. The table need not exist. With nothing to declare, the answer has the whole schema.
 	Spec          *TableSpec `protobuf:"bytes,8,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
