@@ -138,6 +138,8 @@ func releaseFor(err error) *tampv1.ReleaseRequest {
 		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE
 	case isLocalFault(err):
 		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT
+	case isBad && errors.Is(bad, ErrUnfit):
+		release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT, bad.Path
 	case isBad:
 		release.Cause, release.BadPath = tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad.Path
 	}

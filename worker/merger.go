@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -80,6 +81,10 @@ type BadInputError struct {
 
 func (e *BadInputError) Error() string { return "bad input " + e.Path + ": " + e.Err.Error() }
 func (e *BadInputError) Unwrap() error { return e.Err }
+
+// ErrUnfit, inside a [BadInputError], says that the file is sound, but that this merge would change its values.
+// Once it is quarantined, it is not tried again by itself.
+var ErrUnfit = errors.New("a merge would change its values")
 
 // StoreDownError says that the object store did not serve. It costs the job no attempt, and the worker backs off
 // unless the store answers for other tables.

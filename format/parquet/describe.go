@@ -13,10 +13,13 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // An unfitError is about a sound file that a table cannot take, or a merge cannot rewrite, without changing a value.
 type unfitError struct{ error }
+
+func (unfitError) Is(target error) bool { return target == worker.ErrUnfit }
 
 func unfit(format string, args ...any) error { return unfitError{fmt.Errorf(format, args...)} }
 

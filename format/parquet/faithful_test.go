@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/worker"
 )
 
 var (
@@ -122,7 +123,7 @@ func (c *mergeCase) storeInputs() (refused int) {
 // mergeInputs takes two steps.
 func (c *mergeCase) mergeInputs() {
 	if c.read("refused") == "stays" {
-		if _, err := c.tryMerge(c.runs); !errors.Is(err, format.ErrUnsupported) {
+		if _, err := c.tryMerge(c.runs); !errors.Is(err, format.ErrUnsupported) || !errors.Is(err, worker.ErrUnfit) {
 			c.Errorf("the merge gave %v", err)
 		}
 		c.remove("")

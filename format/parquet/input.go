@@ -102,8 +102,7 @@ func (in *input) bytesPerRow() (most int64) {
 func (in *input) blame(err error) error { return blame(in.declared, err) }
 
 func blame(file *tampv1.File, err error) error {
-	_, isUnfit := errors.AsType[unfitError](err)
-	if (isUnfit && file != nil || errors.Is(err, errors.ErrUnsupported)) && !errors.Is(err, format.ErrUnsupported) {
+	if (errors.Is(err, worker.ErrUnfit) && file != nil || errors.Is(err, errors.ErrUnsupported)) && !errors.Is(err, format.ErrUnsupported) {
 		err = fmt.Errorf("%w: %w", format.ErrUnsupported, err)
 	}
 	if _, own := errors.AsType[*worker.ScratchError](err); own || err == nil || file == nil || errors.Is(err, column.ErrTooManyItems) {

@@ -84,6 +84,9 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 			return Type{}, fmt.Errorf("column %q is %s, stored as %s, and would order rows by other keys than the table's, which is %s; cast it to %s",
 				path, own.ArrowName(), own.Type.Physical, declared.Type, declared.ArrowName())
 		}
+		if a.mode != Converted && wider.isLongDecimal() != own.Type.isLongDecimal() {
+			return Type{}, otherType(path, own, declared)
+		}
 		a.evolved = a.evolved || wider != declared.Type
 		return wider, nil
 	}

@@ -3,6 +3,7 @@ package columns
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -70,9 +71,23 @@ func (f *Field) arrowType(parts []arrow.Field) arrow.DataType {
 	case f.Kind == List:
 		return arrow.ListOfField(parts[0])
 	case f.Dictionary:
-		return &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int32, ValueType: f.arrowLeaf(), Ordered: f.Ordered}
+		return &arrow.DictionaryType{IndexType: f.codeType(), ValueType: f.arrowLeaf(), Ordered: f.Ordered}
 	}
 	return f.arrowLeaf()
+}
+
+// codeType gives an Enum the codes that polars does, since it cannot read a nested one that has others.
+func (f *Field) codeType() arrow.DataType {
+	if f.enumValues() == "" {
+		return arrow.PrimitiveTypes.Int32
+	}
+	switch count := len(f.OrderedCategories()); {
+	case count <= math.MaxUint8:
+		return arrow.PrimitiveTypes.Uint8
+	case count <= math.MaxUint16:
+		return arrow.PrimitiveTypes.Uint16
+	}
+	return arrow.PrimitiveTypes.Uint32
 }
 
 var arrowUnits = map[string]arrow.TimeUnit{
@@ -116,7 +131,7 @@ func (f *Field) arrowLeaf() arrow.DataType {
 		return &arrow.Time32Type{Unit: unit}
 	case kind == "TIME":
 		return &arrow.Time64Type{Unit: unit}
-	case precision > 38:
+	case f.Type.isLongDecimal():
 		return &arrow.Decimal256Type{Precision: precision, Scale: scale}
 	case precision > 0:
 		return &arrow.Decimal128Type{Precision: precision, Scale: scale}

@@ -110,6 +110,12 @@ func (t Type) Ordered() bool {
 	return t.Physical != "INT96"
 }
 
+// isLongDecimal reports whether it has more digits than 128 bits hold. DuckDB reads such a one as a float, and polars wrongly.
+func (t Type) isLongDecimal() bool {
+	precision, _ := t.Decimal()
+	return precision > 38
+}
+
 // widerNumber returns the narrowest type that holds two integers, two floats, or two decimals of one scale.
 func widerNumber(table, file Type) (_ Type, ok bool) {
 	bits, signed := table.Integer()
@@ -127,7 +133,7 @@ func widerNumber(table, file Type) (_ Type, ok bool) {
 	case table.FloatBits() > 0 && file.FloatBits() > table.FloatBits():
 		return file, true
 	case precision > 0 && otherPrecision > precision && scale == otherScale:
-		return decimalType(otherPrecision, scale, table), true
+		return decimalType(otherPrecision, scale, table), table.isLongDecimal() == file.isLongDecimal()
 	}
 	return table, table.FloatBits() > 0 && file.FloatBits() > 0 || precision > 0 && otherPrecision > 0 && scale == otherScale
 }

@@ -1,9 +1,14 @@
 package server_test
 
 import (
+	"strconv"
 	"testing"
 
+	"github.com/apache/arrow-go/v18/arrow"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -45,5 +50,67 @@ func TestOnlyAddedColumnsLeaveAnIngestOpen(t *testing.T) {
 		if _, err = ingest.Commit(t.Context()); (err != nil) != c.late {
 			t.Errorf("after v became %s, the commit gives %v", c.kind, err)
 		}
+	}
+}
+
+func arrowSchema(t *testing.T, names ...string) []byte {
+	var fields []arrow.Field
+	for _, name := range names {
+		fields = append(fields, arrow.Field{Name: name, Type: arrow.PrimitiveTypes.Int64, Nullable: true})
+	}
+	message, err := columns.EncodeArrow(arrow.NewSchema(fields, nil))
+	check(t, err)
+	return message
+}
+
+func TestWritersThatDeclareAtOnceEachGetTheIDsThatTheTableKeeps(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: `{"sort_by":["k"]}`})
+	check(t, err)
+	writer, answers := s.client("writer", s.addresses...), make([]*tampv1.TableSchema, 16)
+	var group errgroup.Group
+	for i := range answers {
+		request := &tampv1.DeclareSchemaRequest{Table: "rows", ArrowSchema: arrowSchema(t, "k", strconv.Itoa(i))}
+		group.Go(func() (err error) {
+			answers[i], err = writer.DeclareSchema(t.Context(), request)
+			return err
+		})
+	}
+	check(t, group.Wait())
+	whole, err := writer.GetSchema(t.Context(), "rows")
+	check(t, err)
+	table, err := columns.DecodeArrow(whole.GetArrowSchema())
+	check(t, err)
+	for i, answer := range answers {
+		own, err := columns.DecodeArrow(answer.GetArrowSchema())
+		check(t, err)
+		if kept, _ := table.FieldsByName(strconv.Itoa(i)); len(kept) != 1 || own.NumFields() != 2 || !own.Field(1).Equal(kept[0]) {
+			t.Errorf("writer %d was told %v, and the table has %v", i, own, kept)
+		}
+	}
+}
+
+func TestOnlyAnAdminDropsAColumnAndThatEndsOpenIngests(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64"}}`})
+	check(t, err)
+	ingest, err := s.root.BeginIngest(t.Context(), "rows")
+	check(t, err)
+	drop, add := &tampv1.DeclareSchemaRequest{Table: "rows", Drop: []string{"v"}}, &tampv1.DeclareSchemaRequest{Table: "rows", ArrowSchema: arrowSchema(t, "k", "w")}
+	for role, request := range map[string]*tampv1.DeclareSchemaRequest{"writer": drop, "reader": add} {
+		if _, err := s.client(role, s.addresses...).DeclareSchema(t.Context(), request); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+			t.Errorf("a %s got %v", role, err)
+		}
+	}
+	add.DryRun = true
+	if answer, err := s.client("reader", s.addresses...).DeclareSchema(t.Context(), add); !answer.GetChanged() {
+		t.Errorf("a reader's dry run gave %v: %v", answer, err)
+	}
+	answer, err := s.root.DeclareSchema(t.Context(), drop)
+	if want := `{"sort_by":["k"],"columns":{"k":"INT64"}}`; answer.GetFormatOptions() != want {
+		t.Errorf("the drop gave %v: %v", answer, err)
+	}
+	if _, err := ingest.Commit(t.Context()); err == nil {
+		t.Error("an ingest from before the drop committed")
 	}
 }

@@ -73,6 +73,9 @@ CASES = {
         [rows([Decimal("-1.25")], pa.decimal32(9, 2)), rows([Decimal(10**20)], pa.decimal128(30, 2))],
         pa.decimal128(30, 2),
     ),
+    "long-decimal": Case(
+        [rows([1], pa.decimal128(38, 0)), rows([1], pa.decimal256(39, 0))], refusal="cast it to decimal128(38, 0)"
+    ),
     "other-scale": Case(
         [rows([1], pa.decimal128(9, 2)), rows([1], pa.decimal128(9, 3))], refusal="cast it to decimal128(9, 2)"
     ),

@@ -181,6 +181,13 @@ def enum(k: list[int], values: list[str], categories: list[str]) -> Writer:
     return writer
 
 
+def nested_enums(k: int) -> Writer:
+    kinds = {f"of{n}": pl.Struct({"x": pl.Enum(list(map(str, range(n))))}) for n in (255, 256, 257)}
+    kinds["free"] = pl.Struct({"x": pl.Categorical})
+    writer: Writer = pl.DataFrame({"k": [k]} | {name: [{"x": "7"}] for name in kinds}).cast(kinds).write_parquet
+    return writer
+
+
 def levels(k: list[int], values: list[str], order: str = "low mid high") -> Writer:
     return frame(k, v=pd.Categorical(values, order.split(), ordered=True))
 
@@ -352,6 +359,7 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
         "ordered": ("", [frame([0]), levels([1, 2], ["high", "low"]), levels([3, 4], ["mid", "low"])]),
         "other-orders": ("ordered 3;low", [levels([1], ["low"]), levels([2], ["low"], "high mid low")]),
         "enums": ("", [enum([1, 2], ["c", "a"], list("zacb")), enum([3, 4], ["b", "a"], list("zacb")), frame([5])]),
+        "nested-enums": ("", [nested_enums(k) for k in range(2)]),
         "other-enums": ("enum", [enum([1, 2], ["old", "ok"], ["ok", "old"]), enum([3], ["new"], ["ok", "new"])]),
         "tensor-in-one-file": ("cannot be null", [tensor(1, 2, 3), frame([2])]),
         "periods": ("", [period(1, "D"), period(2, "D"), frame([3])]),

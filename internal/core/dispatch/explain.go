@@ -203,7 +203,9 @@ func (d *Dispatcher) explainTrouble(t *table, quarantined bool) string {
 			continue
 		}
 		next := "is being tried again"
-		if due := d.retries.due[j.ID]; due > d.now && d.catalog.Waiting(j.ID) != nil {
+		if due := d.retries.due[j.ID]; staysUnmerged(j) {
+			next = `waits for "tamp jobs retry"`
+		} else if due > d.now && d.catalog.Waiting(j.ID) != nil {
 			next = fmt.Sprintf("is tried again in %v", roundUp(due-d.now))
 		} else if d.catalog.Waiting(j.ID) != nil {
 			next = "waits to be tried again"

@@ -78,7 +78,7 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 		w.inARow, w.sinceCommit = 0, 0
 		delete(w.tables, table)
 	}
-	blames := end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT
+	blames := end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT || end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
 	if !blames && !mayBeWorkersFault(end.Cause) {
 		return
 	}

@@ -38,6 +38,23 @@ func TestAQuarantineIsTriedAgainOnTimeWhateverTheLeaders(t *testing.T) {
 	}
 }
 
+func TestAFileThatDoesNotFitItsNeighboursStaysAsItIs(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.ingest("t", 0, ones(10)...)
+	for _, worker := range []string{"w1", "w2"} {
+		job := r.grant(r.plan(worker))
+		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+	}
+	r.drain()
+	r.pass(24 * time.Hour)
+	r.lead()
+	for job := r.start(); job != nil; job = r.start() {
+		if inputs(job)[0].GetPosition() == 1 {
+			t.Fatalf("it is tried again: %v", job)
+		}
+	}
+}
+
 // Every row that a delete covered is looked for in the listed files, once the purge period since that delete is over.
 func TestDeletedRowsLeaveWithinThePurgePeriod(t *testing.T) {
 	const period, keys = 100 * time.Second, 300

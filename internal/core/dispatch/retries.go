@@ -21,6 +21,7 @@ const (
 	maxStrikes         = 5
 	maxNarrowedStrikes = 2
 	quarantineRetry    = 10 * time.Minute
+	never              = 100 * 365 * 24 * time.Hour
 )
 
 // retries holds the leader's plans for the jobs that wait.
@@ -92,6 +93,12 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	return &wire.Narrow{Job: uint64(j.ID)}
 }
 
+// staysUnmerged reports whether a job holds a file that does not fit its neighbours. Tried alone it could pass, and would
+// then fail beside them again.
+func staysUnmerged(j *catalog.Job) bool {
+	return j.Trouble.GetQuarantined() && j.Trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
+}
+
 func backoff(j *catalog.Job) time.Duration {
 	trouble := j.Trouble
 	doubling := func(n uint32) time.Duration {
@@ -101,6 +108,8 @@ func backoff(j *catalog.Job) time.Duration {
 		return firstBackoff << min(n-freeRetries-1, 16)
 	}
 	switch {
+	case staysUnmerged(j):
+		return never
 	case trouble.GetQuarantined():
 		return quarantineRetry
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:

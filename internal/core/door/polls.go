@@ -119,7 +119,7 @@ func (d *Door) finish(w *waiter, outcome *wire.Outcome) {
 // otherwise get the retry too, though the fault may be its own, and it takes two workers to blame a file.
 func (s *Session) leaveRetryToOthers(now time.Duration, cause tampv1.ReleaseCause) {
 	if cause == tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT ||
-		cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT {
+		cause == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT || cause == tampv1.ReleaseCause_RELEASE_CAUSE_WORKER_FAULT {
 		if now >= s.leaveJobsUntil {
 			s.jobsToLeave, s.leaveJobsUntil = 0, now+leaveJobsFor
 		}

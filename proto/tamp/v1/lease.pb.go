@@ -31,6 +31,8 @@ const (
 	ReleaseCause_RELEASE_CAUSE_FAILED     ReleaseCause = 2
 	// The input named by bad_path is missing or damaged.
 	ReleaseCause_RELEASE_CAUSE_BAD_INPUT ReleaseCause = 3
+	// The input named by bad_path is sound, but a merge would change its values. Once quarantined, it is not tried again.
+	ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT ReleaseCause = 260
 	// The worker's own machine is at fault, such as its temporary folder. It costs the job no attempt.
 	ReleaseCause_RELEASE_CAUSE_WORKER_FAULT ReleaseCause = 70
 	// The outputs are too many for one commit. The next attempt gets a larger target_file_bytes.
@@ -40,18 +42,20 @@ const (
 // Enum value maps for ReleaseCause.
 var (
 	ReleaseCause_name = map[int32]string{
-		0:  "RELEASE_CAUSE_HANDED_BACK",
-		1:  "RELEASE_CAUSE_STORE_DOWN",
-		2:  "RELEASE_CAUSE_FAILED",
-		3:  "RELEASE_CAUSE_BAD_INPUT",
-		70: "RELEASE_CAUSE_WORKER_FAULT",
-		71: "RELEASE_CAUSE_RESULT_TOO_LARGE",
+		0:   "RELEASE_CAUSE_HANDED_BACK",
+		1:   "RELEASE_CAUSE_STORE_DOWN",
+		2:   "RELEASE_CAUSE_FAILED",
+		3:   "RELEASE_CAUSE_BAD_INPUT",
+		260: "RELEASE_CAUSE_UNFIT_INPUT",
+		70:  "RELEASE_CAUSE_WORKER_FAULT",
+		71:  "RELEASE_CAUSE_RESULT_TOO_LARGE",
 	}
 	ReleaseCause_value = map[string]int32{
 		"RELEASE_CAUSE_HANDED_BACK":      0,
 		"RELEASE_CAUSE_STORE_DOWN":       1,
 		"RELEASE_CAUSE_FAILED":           2,
 		"RELEASE_CAUSE_BAD_INPUT":        3,
+		"RELEASE_CAUSE_UNFIT_INPUT":      260,
 		"RELEASE_CAUSE_WORKER_FAULT":     70,
 		"RELEASE_CAUSE_RESULT_TOO_LARGE": 71,
 	}
@@ -1547,12 +1551,13 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\x12\x1c\n" +
-	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\xc6\x01\n" +
+	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\xe6\x01\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +
 	"\x14RELEASE_CAUSE_FAILED\x10\x02\x12\x1b\n" +
 	"\x17RELEASE_CAUSE_BAD_INPUT\x10\x03\x12\x1e\n" +
+	"\x19RELEASE_CAUSE_UNFIT_INPUT\x10\x84\x02\x12\x1e\n" +
 	"\x1aRELEASE_CAUSE_WORKER_FAULT\x10F\x12\"\n" +
 	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\xa7\x02\n" +
 	"\vVerdictKind\x12\x1c\n" +
