@@ -157,7 +157,7 @@ def plain(value: Any) -> Any:
 
 def ids_of(field: Any, path: str) -> Iterator[tuple[str, int]]:
     yield path, int(field.metadata[b"PARQUET:field_id"])
-    kind = getattr(field.type, "storage_type", field.type)
+    kind = field.type
     parts = [kind.key_field, kind.item_field] if pa.types.is_map(kind) else map(kind.field, range(kind.num_fields))
     for part in parts:
         yield from ids_of(part, f"{path}.{part.name}")

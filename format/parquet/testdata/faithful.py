@@ -332,7 +332,7 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
         "fine-int96": (only("", "cast it", ""), [int96(1, near + 1, "ns"), int96(2, near // 1000, "us")]),
         "int96-for-timestamps": (
             only("", "stored as INT96", "stored as INT96"),
-            [columns(k=[1], v=times), int96(2, near, "ns")],
+            [columns(k=[1], v=times), int96(2, near // 1000, "us")],
         ),
         "timestamps-for-int96": (
             only("", "table's is INT96", "table's is INT96"),
