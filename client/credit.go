@@ -60,7 +60,7 @@ type origin struct {
 }
 
 // covers reports whether a block is of this origin. One that was granted just after a move of the store can arrive before
-// the news, and would commit what its holder uploads to the old one. A node of an earlier release does not say.
+// the news, and would commit what its holder uploads to the old one. A cluster without a store names none.
 func (o *origin) covers(block *tampv1.Lease) bool {
 	return block.GetToken().GetIncarnation() == o.incarnation && block.GetDurationMs() == o.durationMs &&
 		(block.GetStore() == nil || block.GetStore().SameObjects(o.store))
@@ -169,7 +169,7 @@ func (c *credit) unlockAndRefill(now time.Duration) {
 		c.size = max(c.size/2, minBlockTokens)
 	}
 	c.asking, c.askedAt = true, now
-	request, from := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size)}, c.origin
+	request, from := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size), Capabilities: c.client.config.Capabilities}, c.origin
 	c.mu.Unlock()
 	c.client.session.ask(newCall(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: request}}, func(answer *tampv1.Answer) {
 		c.answered(answer, from, now)
