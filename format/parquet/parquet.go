@@ -16,6 +16,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -36,13 +39,36 @@ type parquetFormat struct{}
 
 func (parquetFormat) Name() string { return Name }
 
+// Capabilities are those of a worker that has the format. See [worker.Capable].
+func (parquetFormat) Capabilities() []string { return []string{"parquet+schema"} }
+
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 
 // codec is a [format.FileMerger].
 type codec struct{ table *columns.Schema }
 
+// recentSchemas saves a worker parsing a table's columns for each job. Tables with the same ones share an entry.
+var recentSchemas [16]atomic.Pointer[loadedSchema]
+
+type loadedSchema struct {
+	formatOptions, text string
+	schema              *columns.Schema
+}
+
+func loadSchema(table *tampv1.TableSpec) (*columns.Schema, error) {
+	slot := &recentSchemas[xxhash.Sum64String(table.GetFormatOptions())%uint64(len(recentSchemas))]
+	if last := slot.Load(); last != nil && last.formatOptions == table.GetFormatOptions() && last.text == table.GetSchema() {
+		return last.schema, nil
+	}
+	schema, err := columns.Load(table)
+	if err == nil {
+		slot.Store(&loadedSchema{table.GetFormatOptions(), table.GetSchema(), schema})
+	}
+	return schema, err
+}
+
 func newCodec(table *tampv1.TableSpec) (*codec, error) {
-	options, err := columns.Load(table)
+	options, err := loadSchema(table)
 	if err != nil {
 		return nil, fmt.Errorf(`table %q has unusable format options: %w; a Parquet table needs JSON such as {"sort_by":["host","time"]}`, table.GetName(), err)
 	}

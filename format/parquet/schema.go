@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
+	"strconv"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/parquet-go/parquet-go/deprecated"
@@ -134,11 +134,15 @@ func (s *schema) allMetadata() map[string]string {
 
 // signature differs between schemas whose leaves differ in their types or levels.
 func (s *schema) signature() string {
-	var text strings.Builder
+	var text []byte
 	s.root.walk(func(n *node) {
-		fmt.Fprintf(&text, "%q %d %d %v %v;", n.Name, n.repetition(), len(n.children), n.logical, n.kind)
+		text = append(strconv.AppendQuote(text, n.Name), byte(n.repetition()))
+		text = append(strconv.AppendInt(text, int64(len(n.children)), 10), n.kind.String()...)
+		if !n.isLeaf() && n.logical != nil {
+			text = append(text, n.logical.String()...)
+		}
 	})
-	return text.String()
+	return string(text)
 }
 
 // parseTree takes one subtree from the front of elements.

@@ -16,7 +16,7 @@ type needs struct{ ofWriters, ofWorkers string }
 
 // needsOf is the one place that says what a table needs. Where several rules apply it names the latest, so a capability
 // includes the earlier ones of its format. It is part of how entries are applied: a released level's answers may not change.
-var needsOf = func(*tampv1.TableSpec) needs { return needs{} }
+var needsOf = needsOfParquet
 
 // WorkKind returns what a worker must have asked for to get a table's jobs: its format, or the capability that it needs.
 func WorkKind(spec *tampv1.TableSpec) string {

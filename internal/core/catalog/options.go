@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -12,6 +13,15 @@ import (
 // format, and only to tell which changes the table's files can bear.
 
 const parquetFormat = "parquet"
+
+// needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged: those that
+// have had a column widened or dropped, and those that declare a list in a layout that merges no longer write.
+func needsOfParquet(spec *tampv1.TableSpec) needs {
+	if spec.GetFormat() == parquetFormat && (strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) || strings.Contains(spec.GetFormatOptions(), " REPEATED")) {
+		return needs{ofWorkers: "parquet+schema"}
+	}
+	return needs{}
+}
 
 // changesOrder reports whether files written with new options would be sorted otherwise than the table's are.
 func changesOrder(spec *tampv1.TableSpec, options string) bool {
