@@ -39,18 +39,20 @@ func TestAQuarantineIsTriedAgainOnTimeWhateverTheLeaders(t *testing.T) {
 }
 
 func TestAFileThatDoesNotFitItsNeighboursStaysAsItIs(t *testing.T) {
-	r := newRig(t, nil, "t")
-	r.ingest("t", 0, ones(10)...)
-	for _, worker := range []string{"w1", "w2"} {
-		job := r.grant(r.plan(worker))
-		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
-	}
-	r.drain()
-	r.pass(24 * time.Hour)
-	r.lead()
-	for job := r.start(); job != nil; job = r.start() {
-		if inputs(job)[0].GetPosition() == 1 {
-			t.Fatalf("it is tried again: %v", job)
+	for _, workers := range [][]string{{"w1", "w2"}, {"w1", "w1", "w1", "w1", "w1"}} {
+		r := newRig(t, nil, "t")
+		r.ingest("t", 0, ones(10)...)
+		for _, worker := range workers {
+			r.pass(5 * time.Second)
+			job := r.grant(r.plan(worker))
+			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
+		}
+		r.pass(24 * time.Hour)
+		r.lead()
+		for job := r.start(); job != nil; job = r.start() {
+			if inputs(job)[0].GetPosition() == 1 {
+				t.Fatalf("after the reports of %v, it is tried again: %v", workers, job)
+			}
 		}
 	}
 }

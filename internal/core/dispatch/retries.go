@@ -86,6 +86,11 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	if d.doubts(j.Worker(), j) || (j.Indivisible() && d.awaitsSoundWorker(j)) {
 		return nil
 	}
+	// Halving would not find a file that is sound by itself.
+	if trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT && len(blames) > 0 {
+		last := blames[len(blames)-1]
+		return &wire.Narrow{Job: uint64(j.ID), Quarantine: last.GetPosition(), Path: last.GetPath()}
+	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.
 	if j.Indivisible() {
 		return &wire.Narrow{Job: uint64(j.ID), Quarantine: uint64(j.Positions()[0])}
