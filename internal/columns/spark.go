@@ -3,6 +3,7 @@ package columns
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -107,9 +108,7 @@ func sparkStruct(fields []*Field) object {
 	var described []any
 	for _, f := range fields {
 		entry := object{"name": f.Name, "type": f.sparkType(), "nullable": f.Nullable, "metadata": object{}}
-		for key, value := range f.Spark {
-			entry[key] = value
-		}
+		maps.Copy(entry, f.Spark)
 		described = append(described, entry)
 	}
 	return object{"type": "struct", "fields": described}
