@@ -75,3 +75,14 @@ program that means pyarrow's rules, so that refusal is gone, and `scan_pyarrow_d
 
 A union joins its snapshots' fragments in one dataset of our class. A range of keys is a filter, which a fragment cannot carry, so a union copies those rows.
 To cut the fragments of every such snapshot would also mend pyarrow's own `UnionDataset`, but would copy half of each file at a range's ends before any query. It was not built.
+
+## Writing in the table's schema
+
+**Decision, which stands.** The package has no rule of admission. It sends the rows' Arrow schema to the cluster in a dry run, and keeps the answer by the table's two texts and that schema, so a steady writer asks once.
+
+- **It declares last.** The files are written by the dry run's answer, and the columns are declared after the upload, so rows that are refused leave none behind. If another writer has come first and the answer differs, the files are written again. To declare first would need a second pass over the values.
+- **It converts a row group at a time**, after the sort. Converting first would fail on over 2 GiB of large strings for a table of plain ones.
+- **It has its own recursion for nested types.** Building a map with `Array.from_buffers` aborted the process, and `flatten` fails on lists of an extension that are all empty. The random test found both.
+- **A tensor's element lost its id**, since pyarrow's extension makes its own storage type. So an extension of a nested type is written as its storage, with its name in the metadata.
+
+The random test also showed that a decimal must not widen past 38 digits: polars then reads 0, and DuckDB another number. Both misread such decimals in any file, so the test leaves them out there.

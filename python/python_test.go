@@ -4,6 +4,8 @@
 package python_test
 
 import (
+	"context"
+	"log"
 	"os"
 	"os/exec"
 	"path"
@@ -19,6 +21,12 @@ import (
 )
 
 func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == "upload" {
+		if err := upload(context.Background(), os.Args[2], os.Args[3]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	if local.IsChild() || os.Getenv("RUN_AS_TAMP") != "" {
 		cli.Main()
 	}

@@ -9,8 +9,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arguments import WINDOWS, instance, text, whole_number
+from ._columns import plain
+from ._converting import column_as
 from ._errors import BadDataError
 from ._run import without_views
+from ._schemas import Fit
 
 # One for all the rows, or one for each.
 Partitions: TypeAlias = "str | Sequence[str] | pa.Array | pa.ChunkedArray"
@@ -21,9 +24,7 @@ _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa.Array | pa.ChunkedArray":
     """Returns the window of each timestamp: its start, in Unix seconds. Windows are counted from 1970, in UTC."""
-    seconds, rest = divmod(instance("length", length, dt.timedelta, "a datetime.timedelta"), dt.timedelta(seconds=1))
-    if seconds < 1 or rest:
-        raise ValueError(f"a window is a whole number of seconds long, and not {length}")
+    seconds = seconds_in("length", length)
     if not isinstance(times, pa.Array | pa.ChunkedArray):
         times = _arrow("time", times)
     if not pa.types.is_timestamp(times.type):
@@ -33,6 +34,42 @@ def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa
     number = pc.divide(ticks, step)
     number = pc.subtract(number, pc.less(ticks, pc.multiply(number, step)).cast(pa.int64()))
     return pc.multiply(number, seconds)
+
+
+def seconds_in(what: str, length: dt.timedelta) -> int:
+    seconds, rest = divmod(instance(what, length, dt.timedelta, "a datetime.timedelta"), dt.timedelta(seconds=1))
+    if seconds < 1 or rest:
+        raise ValueError(f"{what} is {length}, and a window is a whole number of seconds long")
+    return seconds
+
+
+def tied(
+    rows: pa.Table, fit: Fit, partition: "Partitions | None", window: "Windows | None"
+) -> tuple[Partitions, Windows]:
+    """Takes each half of the rows' cells from their own column, if the table names one."""
+
+    def values(name: str, what: str) -> pa.ChunkedArray:
+        column = column_as(rows[name], fit.schema.field(name))
+        if (column := column.cast(plain(column.type))).null_count:
+            raise BadDataError(f'column "{name}" gives each row its {what}, so it cannot be null')
+        return column
+
+    def agreed(name: str, what: str, found: pa.ChunkedArray, given: Any) -> pa.ChunkedArray:
+        if given is not None:
+            other = given if isinstance(given, str | int) else _column(what, given, len(rows), found.type)
+            if (row := pc.index(pc.equal(found, other), False).as_py()) >= 0:
+                raise BadDataError(
+                    f'column "{name}" puts row {row} in {what} {found[row].as_py()!r}, and another was given; give no {what}'
+                )
+        return found
+
+    if name := fit.options.partition_by:
+        partition = agreed(name, "partition", values(name, "partition").cast(pa.string()), partition)
+    if name := fit.options.window_by:
+        times = values(name, "window")
+        times = times if pa.types.is_timestamp(times.type) else times.cast(pa.timestamp("s"))
+        window = agreed(name, "window", windows_of(times, dt.timedelta(seconds=fit.options.window_seconds)), window)
+    return "" if partition is None else partition, 0 if window is None else window
 
 
 def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[tuple[str, int, pa.Table]]:
@@ -59,13 +96,14 @@ def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[
         start += len(members)
 
 
-def checked_cell(partition: Any, window: Any) -> tuple[Partitions, Windows]:
-    """Returns each as one plain value, or as an Arrow column."""
-    is_column = hasattr(partition, "__len__") and not isinstance(partition, str | bytes)
-    return (
-        _arrow("partition", partition) if is_column else text("the partition", partition),
-        _arrow("window", window) if hasattr(window, "__len__") else whole_number("the window", window, WINDOWS),
-    )
+def checked_cell(partition: Any, window: Any) -> "tuple[Partitions | None, Windows | None]":
+    """Returns each that is given as one plain value, or as an Arrow column."""
+    if partition is not None:
+        is_column = hasattr(partition, "__len__") and not isinstance(partition, str | bytes)
+        partition = _arrow("partition", partition) if is_column else text("the partition", partition)
+    if window is not None:
+        window = _arrow("window", window) if hasattr(window, "__len__") else whole_number("the window", window, WINDOWS)
+    return partition, window
 
 
 def _arrow(what: str, values: Any) -> pa.ChunkedArray:

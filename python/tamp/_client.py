@@ -1,5 +1,6 @@
-import base64
 import dataclasses
+import datetime as dt
+import json
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
@@ -8,22 +9,22 @@ from urllib.parse import urlencode
 import pyarrow as pa
 
 from ._arguments import instance, name, names, seconds, text, whole_number
-from ._cells import Partitions, Windows, by_cell
-from ._columns import columns_of
-from ._errors import BadDataError, Error, NoVerdictError, RefusedError
-from ._flush import Append, Appended, FlushError, flush, in_parallel
+from ._cells import Partitions, Windows, seconds_in
+from ._describing import readers_metadata
+from ._errors import Error, NoVerdictError, RefusedError
+from ._flush import Append, Appended, FlushError, flush
 from ._follow import Follower
 from ._keys import Key
 from ._lease import Grant, Lease
-from ._listing import Selection, columns_of_files, table_path
-from ._marks import has_categories_in_data
-from ._nodes import LOCAL_CLUSTER, Message, Nodes
+from ._listing import Selection, columns_of_files
+from ._nodes import LOCAL_CLUSTER, Message, Nodes, table_path
 from ._options import Options
 from ._replacing import Replacement
-from ._rows import as_table, fit_nulls
-from ._run import Part, SortedRows, sort_types
+from ._rows import as_table
+from ._schemas import Schemas
 from ._snapshot import Snapshot
-from ._store import Stores, checksum
+from ._store import Stores
+from ._writing import Writer
 
 
 class Client:
@@ -59,7 +60,8 @@ class Client:
             timeout,
         )
         self._stores = Stores(filesystem)
-        self._store_in_doubt = filesystem is not None
+        self._schemas = Schemas(self._nodes)
+        self._writer = Writer(self._nodes, self._stores, self._schemas, store_in_doubt=filesystem is not None)
 
     def close(self) -> None:
         self._nodes.close()
@@ -78,64 +80,73 @@ class Client:
         sort_by: Sequence[str],
         newest_wins: bool = False,
         version: str | None = None,
+        partition_by: str | None = None,
+        window_by: str | None = None,
+        window_length: dt.timedelta | None = None,
         policy: Mapping[str, int] | None = None,
     ) -> None:
-        """Makes a table. If it exists with this sort_by, any new columns are added and its policy stays as it is.
+        """Makes a table. If it exists with these keys, it gets any new columns and wider types, and keeps its policy.
 
         With newest_wins, it keeps one row for each value of the sort columns: the one that is highest in the version
         column if it has one, and of those the last appended.
+        partition_by and window_by name the columns that give each row its cell. The second needs window_length.
         policy has the fields of the API's Policy, such as {"fan_in": 4}.
         """
-        table, sort_by = name("table", table), names("sort_by", sort_by)
         instance("schema", schema, pa.Schema, "a pyarrow.Schema")
         instance("newest_wins", newest_wins, bool, "True or False")
+        sort_by = names("sort_by", sort_by)
         if version is not None and (not name("version", version) or not newest_wins or version in sort_by):
             raise ValueError("version needs newest_wins=True, and names a column that is not in sort_by")
-        sort_types(columns_of(schema), sort_by)
-        # Ordered categories are in the rows, so the first append declares such a column.
-        known = [pa.field(f.name, pa.null()) if has_categories_in_data(f) else f for f in schema]
-        empty = fit_nulls(pa.Table.from_batches([], pa.schema(known, schema.metadata)), {})
-        keyed = Options(list(sort_by), newest_wins, version)
-        options = keyed.admit(keyed.of_rows(empty))
+        if (window_by is None) != (window_length is None):
+            raise ValueError("give window_by and window_length together")
+        keys = Options(
+            sort_by,
+            newest_wins,
+            version,
+            None if partition_by is None else name("partition_by", partition_by),
+            None if window_by is None else name("window_by", window_by),
+            0 if window_length is None else seconds_in("window_length", window_length),
+        )
         spec = {
-            "name": table,
+            "name": name("table", table),
             "format": "parquet",
             "merge_rule": "MERGE_RULE_NEWEST_WINS" if newest_wins else "MERGE_RULE_APPEND_ONLY",
             "policy": _policy(policy),
-            "format_options": options.text(),
+            "format_options": json.dumps(keys.chosen(), ensure_ascii=False),
         }
+        schema = schema.with_metadata(readers_metadata(schema))
         try:
-            self._nodes.create_table(spec)
+            self._nodes.create_table(self._schemas.judge(spec, schema).spec)
         except RefusedError as refusal:
             if refusal.code != "EXISTS":
                 raise
-            self._declare(table, options)
+            self._extend(table, keys, schema)
 
-    def _declare(self, table: str, options: Options, table_id: str | None = None) -> None:
-        while True:
-            current = self._nodes.call("GET", table_path(table))["table"]
-            if table_id not in (None, current["id"]):
-                return  # The lease's table was dropped, so its commit will be late.
-            declared = found = Options.of_table(current["spec"])
-            if declared.sort_by != options.sort_by:
-                raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
-            if (declared.newest_wins, declared.version) != (options.newest_wins, options.version):
-                rule = f"newest_wins={declared.newest_wins} and version={declared.version!r}"
-                raise RefusedError("EXISTS", f"table {table!r} exists, and has {rule}")
-            if not declared.columns and int(current["files"]):
-                with self.snapshot(table) as snapshot:
-                    columns = columns_of_files(snapshot.files, snapshot._store)
-                found = dataclasses.replace(declared, columns=columns, marks=options.marks)
-            wider = found.admit(options)
-            if wider == declared:
-                return
-            change = {"id": current["id"], "revision": current["revision"]}
-            try:
-                self._nodes.call("PATCH", table_path(table), change | {"format_options": wider.text()})
-                return
-            except RefusedError as refusal:
-                if refusal.code != "CONFLICT":
-                    raise
+    def _extend(self, table: str, keys: Options, schema: pa.Schema) -> None:
+        current = self._nodes.call("GET", table_path(table))["table"]
+        declared = Options.of_table(spec := current["spec"])
+        if declared.sort_by != keys.sort_by:
+            raise RefusedError("EXISTS", f"table {table!r} exists, and is sorted by {declared.sort_by}")
+        # A table may have been tied to its columns since a program was written.
+        if (declared.newest_wins, declared.version) != (keys.newest_wins, keys.version) or not (
+            keys.chosen().items() <= declared.chosen().items()
+        ):
+            raise RefusedError("EXISTS", f"table {table!r} exists, and has the options {json.dumps(declared.chosen())}")
+        if not declared.columns:
+            spec = self._with_stored_columns(spec, current["id"])
+        if self._schemas.judge(spec, schema).is_due:
+            self._schemas.declare(spec, current["id"], schema)
+
+    def _with_stored_columns(self, spec: Message, table_id: str) -> Message:
+        """Files may have been committed with no columns declared. Other columns would hide theirs."""
+        if not int(self._nodes.call("GET", table_path(spec["name"]))["table"]["files"]):
+            return spec
+        with self.snapshot(spec["name"]) as snapshot:
+            return self._schemas.with_stored(spec, columns_of_files(snapshot.files, snapshot._store), table_id)
+
+    def drop_columns(self, table: str, columns: Sequence[str]) -> None:
+        """Hides columns at once. Merges then discard their values, and their names cannot be used again."""
+        self._schemas.drop(name("table", table), names("columns", columns))
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""
@@ -149,12 +160,13 @@ class Client:
         *,
         producer: str = "",
         sequence: int = 0,
-        partition: Partitions = "",
-        window: Windows = 0,
+        partition: "Partitions | None" = None,
+        window: "Windows | None" = None,
     ) -> Appended:
         """Sorts the rows and adds them in one transaction.
 
         partition and window are each one value, or a column with one for each row, such as windows_of makes.
+        They are by default "" and 0, or come from the rows if the table has partition_by or window_by.
         With a producer, whose sequence starts at 1 and rises by 1, a repeat of the call adds nothing, at any age.
         One that Tamp cannot compare with the original raises SequenceUsedError.
         """
@@ -178,8 +190,10 @@ class Client:
         With no rows it erases them. partition and window may be left out where all of the cells have the same.
         """
         replacement, rows = Replacement(read), as_table(rows)
-        partition = replacement.partition(bool(rows.num_rows)) if partition is None else partition
-        window = replacement.window(bool(rows.num_rows)) if window is None else window
+        if partition is None and not read._options.partition_by:
+            partition = replacement.partition(bool(rows.num_rows))
+        if window is None and not read._options.window_by:
+            window = replacement.window(bool(rows.num_rows))
         cells = Append(read.table, rows, producer=producer, sequence=sequence, partition=partition, window=window)
         return self._commit(dataclasses.replace(cells, _replaces=replacement))
 
@@ -201,62 +215,15 @@ class Client:
         return appended
 
     def _write(self, lease: Grant, append: Append) -> list[Message]:
-        """Uploads one run for each cell that has rows."""
         if not append.rows.num_rows:
             return []
-        spec = lease.granted["table"]
-        declared = Options.of_table(spec)
-        rows = fit_nulls(append.rows, declared.columns)
-        own = declared.of_rows(rows)
-        # Declarations only grow, so rows that fit the lease's spec fit every later one.
-        adds_columns = declared.admit(own) != declared
-        target_bytes = int(spec["policy"]["target_file_bytes"])
-
-        def write_run(numbered: tuple[int, tuple[str, int, pa.Table]]) -> Message:
-            number, (partition, window, cell) = numbered
-            ordered = SortedRows(cell, own)
-            if append._replaces:
-                append._replaces.note(partition, window, ordered.keys)
-            parts = ordered.parts(target_bytes)
-            files = [self._upload(lease, f"{number}-{i}.parquet", part) for i, part in enumerate(parts)]
-            return {"partition": partition, "window": window, "files": files}
-
         try:
-            runs = in_parallel(write_run, list(enumerate(by_cell(rows, append.partition, append.window))))
-            # Last, so that rows that are refused leave no column behind.
-            if adds_columns:
-                self._declare(spec["name"], own, lease.granted["table_id"])
-        except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, pa.ArrowCapacityError) as error:
-            raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
+            spec = lease.granted["table"]
+            if not Options.of_table(spec).columns:
+                spec = self._with_stored_columns(spec, lease.granted["table_id"])
+            return self._writer.write(lease, spec, append)
         except NoVerdictError as error:
             raise Error(f"nothing was added: {error}") from None
-        return runs
-
-    def _upload(self, lease: Grant, file_name: str, part: Part) -> Message:
-        path = lease.granted["prefix"] + file_name
-        self._stores.of(lease.granted).put(path, part.data)
-        if self._store_in_doubt and lease.granted.get("store_moved"):
-            self._confirm_store(lease, path)
-        lease.progress += 1
-        return {
-            "path": path,
-            "bytes": len(part.data),
-            "rows": part.rows,
-            "min_key": base64.b64encode(part.min_key).decode(),
-            "max_key": base64.b64encode(part.max_key).decode(),
-            "checksum": checksum(part.data),
-            "tombstones": 0,
-        }
-
-    def _confirm_store(self, lease: Grant, uploaded: str) -> None:
-        """A filesystem that was given may lead to where the store once was. One upload that the cluster finds settles it."""
-        query = table_path(lease.granted["table"]["name"]) + "/object?" + urlencode({"path": uploaded})
-        if not self._nodes.call("GET", query)["found"]:
-            raise Error(
-                f"nothing was added: the store has moved to {lease.granted['store']['endpoint']}, which lacks the "
-                "upload. Make a new Client, with a filesystem for that store"
-            )
-        self._store_in_doubt = False
 
     def snapshot(
         self,
@@ -286,7 +253,9 @@ class Client:
             store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
             if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
-            return selection.snapshot(listed, [run for part in parts for run in part["runs"]], store, pin)
+            return selection.snapshot(
+                listed, [run for part in parts for run in part["runs"]], store, self._schemas, pin
+            )
         except BaseException:
             if pin:
                 pin.close()
@@ -296,7 +265,7 @@ class Client:
         self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None
     ) -> Follower:
         """Returns a follower, which gives a snapshot of each new version and fetches only what changed."""
-        return Follower(self._nodes, self._stores, Selection(table, partition, min_window, max_window))
+        return Follower(self._nodes, self._stores, self._schemas, Selection(table, partition, min_window, max_window))
 
 
 def _file(what: str, path: str | os.PathLike[str] | None) -> str | None:

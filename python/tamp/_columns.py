@@ -2,23 +2,20 @@
 
 import json
 import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._errors import BadDataError, Error
-from ._widen import widen
+from ._errors import Error
 
 Columns = dict[str, str]
 
-# The type of a column that has had only nulls. It gives way to the first real type that a writer brings.
-UNTYPED = "INT32/NULL"
-
 # pyarrow adds columns of these names to every dataset, and cannot scan one that has its own.
 RESERVED_NAMES = ("__filename", "__fragment_index", "__batch_index", "__last_in_fragment")
-# In Parquet's levels, of which a list or a map takes two.
-_MAX_DEPTH = 100
+EXTENSION_KEY = b"ARROW:extension:name"
+TEXTS = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 
 _UNITS = {"MILLIS": "ms", "MICROS": "us", "NANOS": "ns"}
 _JSON_UNITS = {"milliseconds": "MILLIS", "microseconds": "MICROS", "nanoseconds": "NANOS"}
@@ -39,40 +36,6 @@ _ARROW_TYPES = {
 } | {f"{sign}INT{bits}": pa.type_for_alias(f"{sign}int{bits}") for sign in ("", "U") for bits in (8, 16, 32, 64)}
 
 
-def columns_of(schema: pa.Schema) -> Columns:
-    """Returns the type text of each column, as pyarrow would store it."""
-    for field in schema:
-        if len(schema.get_all_field_indices(field.name)) > 1:
-            raise BadDataError(f"two columns are named {field.name!r}; rename one")
-        if field.name in RESERVED_NAMES:
-            raise BadDataError(f"pyarrow cannot query a table that has a column named {field.name!r}; rename it")
-        _check_nesting(field.name, field.type, 1)
-    empty = pa.BufferOutputStream()
-    try:
-        pq.ParquetWriter(empty, schema).close()
-    except pa.ArrowException as error:
-        raise BadDataError(f"Parquet cannot store the schema: {error}") from error
-    return _columns(schema, pq.read_metadata(pa.BufferReader(empty.getvalue())).schema)
-
-
-def _check_nesting(column: str, kind: pa.DataType, depth: int) -> None:
-    if pa.types.is_dictionary(kind) and plain(kind.value_type).num_fields:
-        raise BadDataError(
-            f"column {column!r} has categories of type {kind.value_type}, which pyarrow cannot write to Parquet. "
-            "Make them text, as with the labels of pandas.cut"
-        )
-    kind = plain(kind)
-    if depth > _MAX_DEPTH:
-        raise BadDataError(f"column {column!r} is nested over {_MAX_DEPTH} levels deep, of which each list takes two")
-    if pa.types.is_fixed_size_list(kind) and not kind.list_size:
-        raise BadDataError(f"column {column!r} has a list of fixed size 0, which cannot be read back")
-    members = [kind.field(i) for i in range(kind.num_fields)]
-    if len({member.name for member in members}) < len(members):
-        raise BadDataError(f"column {column!r} has a struct with two fields of one name; rename one")
-    for member in members:
-        _check_nesting(column, member.type, depth + (1 if pa.types.is_struct(kind) or pa.types.is_map(kind) else 2))
-
-
 def plain(kind: pa.DataType) -> pa.DataType:
     """Returns what an extension or a dictionary stores."""
     if isinstance(kind, pa.BaseExtensionType):
@@ -82,12 +45,8 @@ def plain(kind: pa.DataType) -> pa.DataType:
 
 def columns_in(footer: pq.FileMetaData) -> Columns:
     """Returns the type text of each column of a file."""
-    return _columns(footer.schema.to_arrow_schema(), footer.schema)
-
-
-def _columns(schema: pa.Schema, stored: pq.ParquetSchema) -> Columns:
-    leaves = (stored.column(i) for i in range(len(stored)))
-    return {field.name: _text(field, leaves) for field in schema}
+    leaves = map(footer.schema.column, range(footer.num_columns))
+    return {field.name: _text(field, leaves) for field in footer.schema.to_arrow_schema()}
 
 
 def _text(field: pa.Field, leaves: Iterator[pq.ColumnSchema]) -> str:
@@ -127,39 +86,6 @@ def _annotation(leaf: pq.ColumnSchema, kind: pa.DataType) -> str:
     return name
 
 
-def _nullable(text: str) -> bool:
-    return not text.endswith((" NOT NULL", " REPEATED"))
-
-
-def admit(declared: Columns, columns: Columns) -> Columns:
-    """Returns the table's columns widened, and with any new ones added, unless the two could not be merged."""
-    for name, text in declared.items():
-        if name not in columns and not _nullable(text):
-            raise BadDataError(f"column {name!r} is missing, and is {text} in the table")
-    admitted = dict(declared)
-    for name, text in columns.items():
-        wider = widen(declared.get(name, text), text)
-        if wider is None:
-            wanted = _Parser(declared[name]).field(name).type
-            raise BadDataError(f"column {name!r} is {text}, but the table's is {declared[name]}; cast it to {wanted}")
-        if declared and name not in declared and not _nullable(text):
-            raise BadDataError(
-                f"new column {name!r} is {text}, but earlier rows have no value for it; make it nullable"
-            )
-        admitted[name] = wider
-    _check_new_names(declared, admitted)
-    return admitted
-
-
-def _check_new_names(declared: Columns, admitted: Columns) -> None:
-    """SQL engines ignore case, so a query on the older name could get the newer column."""
-    first: dict[bytes, str] = {}
-    for name in admitted:
-        older = first.setdefault(name.encode().lower(), name)
-        if older != name and name not in declared:
-            raise BadDataError(f"column {name!r} differs only in case from {older!r}, which SQL cannot tell apart")
-
-
 def holds(kind: pa.DataType, test: Callable[[pa.DataType], bool]) -> bool:
     """Reports whether a type, or any type inside it, passes a test."""
     return bool(test(kind)) or any(holds(kind.field(i).type, test) for i in range(kind.num_fields))
@@ -181,19 +107,49 @@ def is_unusual_json(kind: pa.DataType) -> bool:
 
 
 def retyped(field: pa.Field, change: Callable[[pa.DataType], pa.DataType]) -> pa.Field:
-    """Changes a field's type, and each type inside it."""
+    """Changes a field's type, and each type inside it but for those of an extension."""
+    kind = field.type
+    if pa.types.is_dictionary(kind):
+        kind = pa.dictionary(kind.index_type, change(kind.value_type), kind.ordered)
+    elif kind.num_fields:
+        kind = with_members(kind, [retyped(member, change) for member, _ in members_of(field, [])])
+    return field.with_type(change(kind))
+
+
+def members_of(field: pa.Field, chunks: Sequence[pa.Array]) -> list[tuple[pa.Field, list[pa.Array]]]:
+    """Returns the fields of a struct, the key and value of a map, or the element of a list, with their arrays."""
     kind = field.type
     if pa.types.is_map(kind):
-        kind = pa.map_(retyped(kind.key_field, change), retyped(kind.item_field, change), kind.keys_sorted)
-    elif pa.types.is_struct(kind):
-        kind = pa.struct(retyped(member, change) for member in kind)
-    elif pa.types.is_dictionary(kind):
-        kind = pa.dictionary(kind.index_type, change(kind.value_type), kind.ordered)
-    elif pa.types.is_large_list(kind):
-        kind = pa.large_list(retyped(kind.value_field, change))
-    elif pa.types.is_list(kind) or pa.types.is_fixed_size_list(kind):
-        kind = pa.list_(retyped(kind.value_field, change), getattr(kind, "list_size", -1))
-    return field.with_type(change(kind))
+        return [(kind.key_field, [c.keys for c in chunks]), (kind.item_field, [c.items for c in chunks])]
+    if pa.types.is_struct(kind):
+        return [(member, [c.field(i) for c in chunks]) for i, member in enumerate(kind)]
+    return [(kind.value_field, [c.values for c in chunks])] if kind.num_fields else []
+
+
+def items_of(lists: pa.Array) -> pa.Array:
+    """Arrow's flatten fails if there are none, and they are of an extension."""
+    return lists.flatten() if pc.sum(lists.value_lengths()).as_py() else lists.values[:0]
+
+
+def with_members(kind: pa.DataType, members: Sequence[pa.Field]) -> pa.DataType:
+    """Takes them as members_of gives them."""
+    if pa.types.is_map(kind):
+        return pa.map_(*members, kind.keys_sorted)
+    if pa.types.is_struct(kind):
+        return pa.struct(members)
+    if pa.types.is_fixed_size_list(kind):
+        return pa.list_(members[0], kind.list_size)
+    others = {pa.LargeListType: pa.large_list, pa.ListViewType: pa.list_view, pa.LargeListViewType: pa.large_list_view}
+    return others.get(type(kind), pa.list_)(members[0])
+
+
+def parts_of(field: pa.Field, chunks: Sequence[pa.Array]) -> Iterator[tuple[pa.Field, Sequence[pa.Array]]]:
+    """Yields a column, and each part of it at any depth."""
+    yield field, chunks
+    if isinstance(field.type, pa.BaseExtensionType):
+        field, chunks = field.with_type(field.type.storage_type), [chunk.storage for chunk in chunks]
+    for member in members_of(field, chunks):
+        yield from parts_of(*member)
 
 
 def schema_of(columns: Mapping[str, str]) -> pa.Schema:

@@ -58,9 +58,11 @@ def files_dataset(
     # Bounds that leave NaNs out cannot say where a range of floats ends.
     seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
+    known = options.dropped | set(schema.names)
+
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
         whole = opener.open(file, parquet)
-        if undeclared := set(whole.physical_schema.names) - set(schema.names):
+        if undeclared := set(whole.physical_schema.names) - known:
             raise Error(
                 f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
                 "Declare it, by repeating create_table with a schema that has it"

@@ -37,8 +37,8 @@ class Append:
     _: KW_ONLY
     producer: str = ""
     sequence: int = 0
-    partition: Partitions = ""
-    window: Windows = 0
+    partition: "Partitions | None" = None
+    window: "Windows | None" = None
     # Set by Client.replace: the cells that the rows take the place of.
     _replaces: Replacement | None = None
 

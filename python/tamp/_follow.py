@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from ._arguments import seconds
 from ._listing import Selection
 from ._nodes import Message, Nodes
+from ._schemas import Schemas
 from ._snapshot import Snapshot
 from ._store import Stores
 
@@ -35,9 +36,10 @@ class Follower:
     always means that the table is idle.
     """
 
-    def __init__(self, nodes: Nodes, stores: Stores, selection: Selection) -> None:
+    def __init__(self, nodes: Nodes, stores: Stores, schemas: Schemas, selection: Selection) -> None:
         self._nodes = nodes
         self._stores = stores
+        self._schemas = schemas
         self._selection = selection
         self._cursor = ""
         self._runs: list[Message] = []
@@ -79,7 +81,9 @@ class Follower:
         return bool(moved)
 
     def _snapshot(self) -> Snapshot:
-        return self._selection.snapshot(self._head["table"], self._runs, self._stores.of(self._head), self._hold)
+        return self._selection.snapshot(
+            self._head["table"], self._runs, self._stores.of(self._head), self._schemas, self._hold
+        )
 
 
 def _place(run: Message, position: str = "position") -> tuple[bytes, int, int]:

@@ -1,19 +1,20 @@
 """Turns the API's listings into snapshots."""
 
 import base64
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from urllib.parse import quote, urlencode
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from urllib.parse import urlencode
 
 import pyarrow as pa
 
 from ._arguments import WINDOWS, name, text, whole_number
-from ._columns import Columns, admit, columns_in
+from ._columns import Columns, columns_in
 from ._errors import Error
 from ._keys import Key, KeyRange
-from ._nodes import Message
+from ._nodes import Message, table_path
 from ._opening import File
 from ._options import Options
+from ._schemas import Schemas
 from ._snapshot import Hold, Snapshot
 from ._store import Store
 
@@ -51,12 +52,15 @@ class Selection:
         query = self.cells() | more | ({"backup": self.backup} if self.backup else {})
         return f"{table_path(self.table)}/files?{urlencode(query)}"
 
-    def snapshot(self, listed: Message, runs: Sequence[Message], store: Store, hold: Hold | None) -> Snapshot:
+    def snapshot(
+        self, listed: Message, runs: Sequence[Message], store: Store, schemas: Schemas, hold: Hold | None
+    ) -> Snapshot:
         """listed is the table as the listing gave it."""
         pairs = [(file, _file_of(file, run, store)) for run in runs for file in run["files"]]
-        options = Options.of_table(listed["spec"])
+        options = Options.of_table(spec := listed["spec"])
         if not options.columns:
-            options = replace(options, columns=columns_of_files([file for _, file in pairs], store))
+            spec = schemas.with_stored(spec, columns_of_files([file for _, file in pairs], store))
+            options = Options.of_table(spec)
         rows = None
         if options.columns and (self.min_key is not None or self.max_key is not None):
             keys = KeyRange(options, self.min_key, self.max_key)
@@ -65,7 +69,9 @@ class Selection:
                 p for p in pairs if keys.overlaps(*(base64.b64decode(p[0][end]) for end in ("min_key", "max_key")))
             ]
         files = [file for _, file in pairs]
-        snapshot = Snapshot(hold, store, self.table, int(listed["version"]), options, files, rows)
+        snapshot = Snapshot(
+            hold, store, self.table, int(listed["version"]), options, files, rows, lambda: schemas.whole(spec)
+        )
         if self.min_key is None and self.max_key is None and not self.backup:
             snapshot._read = self._replacement(listed, runs)
         return snapshot
@@ -85,17 +91,10 @@ def _file_of(file: Message, run: Message, store: Store) -> File:
     return File(path, *sizes, run["partition"], int(run["window"]), int(run["position"]), file.get("checksum"))
 
 
-def columns_of_files(files: Sequence[File], store: Store) -> Columns:
+def columns_of_files(files: Sequence[File], store: Store) -> Iterator[Columns]:
     """Reads every footer. Only a table whose files were committed with no columns declared needs this."""
-    columns: Columns = {}
     for file in files:
         try:
-            columns = admit(columns, columns_in(store.opener.footer(file)))
+            yield columns_in(store.opener.footer(file))
         except (Error, OSError, pa.ArrowInvalid) as error:
             raise Error(f"the table declares no columns, and {file.path} cannot tell them: {error}") from error
-    return columns
-
-
-def table_path(table: str) -> str:
-    # A bare "." or ".." would be taken for a step in the path.
-    return "/v1/tables/" + quote(name("table", table), safe="").replace(".", "%2E")

@@ -9,8 +9,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from . import _thrift
-from ._columns import holds, is_unusual_json, is_view, plain, stores
-from ._marks import parts_of
+from ._columns import holds, is_unusual_json, is_view, parts_of, plain, stores
 
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
@@ -79,7 +78,7 @@ def doubtful_leaves(footer: pq.FileMetaData) -> set[int]:
 def has_nan(file: ds.ParquetFileFragment, columns: Sequence[str]) -> bool:
     for batch in file.to_batches(columns={name: ds.field(name) for name in columns}):
         for column, values in zip(batch.schema, batch.columns, strict=True):
-            for _, field, (part,) in parts_of(column, [values], ""):
+            for field, (part,) in parts_of(column, [values]):
                 if pa.types.is_floating(plain(field.type)) and pc.any(part.cast(pa.float64()).is_nan()).as_py():
                     return True
     return False

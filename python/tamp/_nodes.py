@@ -12,7 +12,9 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
+from ._arguments import name
 from ._errors import Error, NoVerdictError, RefusedError
 from ._forks import refuse_a_fork
 
@@ -327,3 +329,8 @@ def _read_secret(path: str) -> str:
     if not form.fullmatch(secret):
         raise ValueError(f'{path} is not a credential; make one with "tamp credential create"')
     return secret
+
+
+def table_path(table: str) -> str:
+    # A bare "." or ".." would be taken for a step in the path.
+    return "/v1/tables/" + quote(name("table", table), safe="").replace(".", "%2E")

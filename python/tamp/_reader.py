@@ -2,13 +2,15 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, Literal, Self, overload
+from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._arguments import instance, names
 from ._columns import retyped
+from ._converting import column_as
+from ._describing import categories_of
 from ._duckdb import add_view, duckdb_schema
 from ._forks import refuse_a_fork
 
@@ -25,6 +27,10 @@ class Reader(ABC):
 
     @abstractmethod
     def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset: ...
+
+    @abstractmethod
+    def _marked(self) -> dict[str, pa.Field]:
+        """Returns the table's own fields for the columns that mean more than their plain types, by name."""
 
     @abstractmethod
     def close(self) -> None: ...
@@ -51,12 +57,11 @@ class Reader(ABC):
 
     def pandas(self, columns: Sequence[str] | None = None) -> "pandas.DataFrame":
         """Returns the rows in columns of Arrow's types. NumPy's would round an integer that is beside a null."""
-        rows = self._table(self.schema, columns)
+        rows, marked = self._table(self.schema, columns), self._marked()
         import pandas
 
-        return pandas.DataFrame(
-            dict(zip(rows.column_names, map(pandas.arrays.ArrowExtensionArray, rows.columns), strict=True)), copy=False
-        )
+        arrays = {name: _for_pandas(rows[name], marked.get(name)) for name in rows.column_names}
+        return pandas.DataFrame(arrays, copy=False)
 
     @overload
     def polars(self, columns: Sequence[str] | None = None, *, lazy: Literal[False] = False) -> "polars.DataFrame": ...
@@ -72,12 +77,20 @@ class Reader(ABC):
         import polars
 
         schema = pa.schema(retyped(field, _for_polars) for field in self.schema)
-        if not instance("lazy", lazy, bool, "True or False"):
-            return polars.DataFrame(self._table(schema, columns))
-        places = list(map(schema.names.index, self._chosen(columns)))
+        instance("lazy", lazy, bool, "True or False")
+        chosen = self._chosen(columns)
+        enums = {
+            name: polars.Enum(categories.to_pylist())
+            for name, field in self._marked().items()
+            if name in chosen
+            and (categories := categories_of(field)) is not None
+            and schema.field(name).type == pa.string()
+        }
+        if not lazy:
+            return polars.DataFrame(self._table(schema, chosen)).cast(enums)
         # pyarrow would take NaN and null otherwise in a filter.
         query = polars.scan_pyarrow_dataset(self._dataset(schema, for_view=True), allow_pyarrow_filter=False)
-        return query if columns is None else query.select(polars.nth(places))
+        return query.select(polars.nth(list(map(schema.names.index, chosen)))).cast(enums)
 
     def _table(self, schema: pa.Schema, columns: Sequence[str] | None) -> pa.Table:
         chosen = self._chosen(columns)
@@ -90,6 +103,19 @@ class Reader(ABC):
         if missing := set(chosen) - set(self.schema.names):
             raise ValueError(f"table {self.table!r} has no column {min(missing)!r}")
         return chosen
+
+
+def _for_pandas(column: pa.ChunkedArray, marked: pa.Field | None) -> Any:
+    import pandas
+
+    if marked is None:
+        return pandas.arrays.ArrowExtensionArray(column)
+    # pandas registers its extensions as it first makes one, and Arrow looks for them as it reads a schema.
+    pa.array(pandas.array([], "period[D]"))
+    [marked] = pa.ipc.read_schema(pa.schema([marked]).serialize())
+    if pa.types.is_dictionary(marked.type) or getattr(marked.type, "extension_name", "").startswith("pandas."):
+        return column_as(column, marked).to_pandas().array
+    return pandas.arrays.ArrowExtensionArray(column)
 
 
 def _for_polars(kind: pa.DataType) -> pa.DataType:

@@ -6,7 +6,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from ._columns import UNTYPED, Columns, holds, is_view, schema_of, stores
+from ._columns import is_view, stores
 from ._errors import BadDataError
 from ._run import without_views
 
@@ -87,31 +87,3 @@ def _repeats_column(frame: Any, level: int) -> bool:
             f"the index {name!r} has other values than the column of that name; rename or drop one of them"
         )
     return True
-
-
-def fit_nulls(rows: pa.Table, declared: Columns) -> pa.Table:
-    """Gives the table's types to columns for which Arrow found no values, such as a list that is always empty."""
-    for i, field in enumerate(rows.schema):
-        known = declared.get(field.name, UNTYPED)
-        if not holds(field.type, pa.types.is_null) or (known == UNTYPED and field.type == pa.null()):
-            continue
-        if known == UNTYPED:
-            raise BadDataError(
-                f"column {field.name!r} is {field.type}, so a part of it could never hold a value; give it its type"
-            )
-        wanted = schema_of({field.name: known})[0]
-        if wanted.nullable and _fills_in(field.type, wanted.type):
-            rows = rows.set_column(i, wanted, rows[i].cast(wanted.type))
-    return rows
-
-
-def _fills_in(found: pa.DataType, wanted: pa.DataType) -> bool:
-    """Reports whether two types differ only where the first has no type, so that a cast changes no value."""
-    if pa.types.is_null(found) or found == wanted:
-        return True
-    if found.id != wanted.id or not 0 < found.num_fields == wanted.num_fields:
-        return False
-    pairs = [(found.field(i), wanted.field(i)) for i in range(found.num_fields)]
-    if pa.types.is_struct(found) and any(a.name != b.name for a, b in pairs):
-        return False
-    return all(_fills_in(a.type, b.type) for a, b in pairs)

@@ -1,6 +1,7 @@
 """Sorts rows and cuts them into the files of one run. format/parquet/README.md defines the keys."""
 
 import bisect
+import functools
 import math
 import struct
 from collections.abc import Iterator, Sequence
@@ -12,10 +13,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._columns import UNTYPED, Columns, holds, is_unusual_json, is_view, plain, retyped, schema_of, stores
+from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
+from ._converting import converted
+from ._describing import notes_of
 from ._errors import BadDataError
-from ._marks import TEXTS, parts_of
-from ._options import Options
+from ._schemas import Fit
 from ._seal import sealed
 
 _MAX_KEY_BYTES = 4096
@@ -75,47 +77,46 @@ def winners(keys: Sequence[pa.ChunkedArray], versions: pa.ChunkedArray | None) -
 
 
 class SortedRows:
-    def __init__(self, rows: pa.Table, options: Options) -> None:
-        """options has the rows' own columns."""
-        columns, keys = options.columns, sort_keys(rows, options.columns, options.sort_by)
-        if (longest := _longest_key(keys)) > _MAX_KEY_BYTES:
+    def __init__(self, rows: pa.Table, fit: Fit) -> None:
+        options, rows = fit.options, without_views(rows)
+        deciding = converted(rows, pa.schema(map(fit.schema.field, filter(None, [*options.sort_by, options.version]))))
+        self.keys = sort_keys(deciding, options.columns, options.sort_by)
+        self._declared = [options.columns[name] for name in options.sort_by]
+        if (longest := _longest_key(self.keys, self._declared)) > _MAX_KEY_BYTES:
             raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
-        versions = rows[options.version] if options.version else None
-        self._order = winners(keys, versions) if options.newest_wins else _order(keys)
-        self.keys = keys
-        for field, column in zip(rows.schema, rows.columns, strict=True):
-            for chunk in column.chunks:
-                _check_required(field.name, field, chunk)
-        rows = without_views(rows)
+        versions = deciding[options.version] if options.version else None
+        self._order = winners(self.keys, versions) if options.newest_wins else _order(self.keys)
+        self._rows, self._settings = rows.take(self._order), fit.settings
         # A column with no type is left out, and so reads as null whatever type it gets later.
-        untyped = [name for name, text in columns.items() if text == UNTYPED]
-        self._rows = _without_null_vectors(rows.drop_columns(untyped).take(self._order), options)
+        typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
+        self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
-        return b"".join(_encode(column[at].as_py(), column.type) for column in self.keys)
+        return b"".join(map(_encode_stored, (column[at] for column in self.keys), self._declared))
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
         step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, _decoded_bytes(self._rows)))
-        bounded = _leaves_with_true_bounds(self._rows)
+        bounded = _leaves_with_true_bounds(self._rows, self._schema)
         end = 0
         while end < count:
             start, sink = end, pa.BufferOutputStream()
             with pq.ParquetWriter(
                 sink,
-                self._rows.schema,
+                self._schema,
                 compression="zstd",
                 write_page_checksum=True,
                 write_page_index=True,
                 write_statistics=bounded,
+                **self._settings,
             ) as writer:
                 while end == start or (end < count and sink.tell() < target_bytes):
                     group, end = end, min(end + step, count)
                     # The files of a run must not share a key.
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
-                    writer.write_table(self._rows.slice(group, end - group), min(2 * step, _ROW_GROUP_ROWS))
+                    writer.write_table(converted(self._rows[group:end], self._schema), min(2 * step, _ROW_GROUP_ROWS))
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data := sink.getvalue()))
             _check_chunks(footer)
@@ -132,64 +133,11 @@ def without_views(rows: pa.Table) -> pa.Table:
     return rows if fields == list(rows.schema) else rows.cast(pa.schema(fields, rows.schema.metadata))
 
 
-def _without_null_vectors(rows: pa.Table, options: Options) -> pa.Table:
-    """pyarrow cannot read back a null in a list of fixed size, so such a column is stored in lists of any size."""
-    for i, field in enumerate(rows.schema):
-        if not holds(field.type, lambda kind: pa.types.is_fixed_size_list(plain(kind))):
-            continue
-        if not any(map(_has_null_vector, rows[i].chunks)):
-            continue
-        if field.name in options.marks:
-            raise BadDataError(f"column {field.name!r} must be a list of fixed size, which cannot be null")
-        loose = retyped(field, lambda kind: pa.list_(kind.value_field) if pa.types.is_fixed_size_list(kind) else kind)
-        rows = rows.set_column(i, loose, rows[i].cast(loose.type))
-    return rows
-
-
-def _check_required(column: str, field: pa.Field, values: pa.Array) -> None:
-    """pyarrow's writer checks only leaves, and makes up values for a required struct or list that is null."""
-    if isinstance(values.type, pa.BaseExtensionType):
-        values = values.storage
-    kind = values.type
-    if not kind.num_fields:
-        return
-    if values.null_count and not field.nullable:
-        raise BadDataError(f"column {column!r} has a null in a {kind} that is not nullable")
-    if not holds(kind, _has_required_group):
-        return
-    if pa.types.is_map(kind):
-        # Only a list can be flattened.
-        values = pa.Array.from_buffers(
-            pa.list_(kind.field(0)), len(values), values.buffers()[:2], offset=values.offset, children=[values.values]
-        )
-    parts = values.drop_null().flatten() if pa.types.is_struct(kind) else [values.flatten()]
-    for i, part in enumerate(parts):
-        _check_required(column, kind.field(i), part)
-
-
-def _has_required_group(kind: pa.DataType) -> bool:
-    kind = plain(kind)
-    return any(not kind.field(i).nullable and plain(kind.field(i).type).num_fields for i in range(kind.num_fields))
-
-
-def _has_null_vector(values: pa.Array) -> bool:
-    if isinstance(values.type, pa.BaseExtensionType):
-        values = values.storage
-    if pa.types.is_fixed_size_list(values.type) and values.null_count:
-        return True
-    if pa.types.is_struct(values.type):
-        # A field is then null where its struct is.
-        return any(map(_has_null_vector, values.flatten()))
-    if pa.types.is_map(values.type):
-        return _has_null_vector(values.values)
-    return bool(values.type.num_fields) and _has_null_vector(values.flatten())
-
-
 def _decoded_bytes(rows: pa.Table) -> int:
     """Counts a category's text in each row that has it, as a reader of strings must hold it."""
     total = int(rows.nbytes)
     for column, values in zip(rows.schema, rows.columns, strict=True):
-        for _, field, chunks in parts_of(column, values.chunks, ""):
+        for field, chunks in parts_of(column, values.chunks):
             if pa.types.is_dictionary(field.type) and field.type.value_type in TEXTS:
                 total += sum(pc.sum(pc.binary_length(c.dictionary).take(c.indices)).as_py() or 0 for c in chunks)
     return total
@@ -202,13 +150,13 @@ def _check_chunks(footer: pq.FileMetaData) -> None:
                 raise BadDataError(f"a few rows take over 1 GiB in column {chunk.path_in_schema!r}, which is the limit")
 
 
-def _leaves_with_true_bounds(rows: pa.Table) -> list[str] | bool:
+def _leaves_with_true_bounds(rows: pa.Table, schema: pa.Schema) -> list[str] | bool:
     """Parquet's minimum and maximum leave NaN out, and readers that trust them would skip its rows."""
     unbounded = {name for name in rows.column_names if _has_nan(rows[name])}
     if not unbounded:
         return True
     empty = pa.BufferOutputStream()
-    pq.write_table(rows.drop_columns(list(unbounded)).slice(0, 0), empty)
+    pq.write_table(pa.Table.from_batches([], pa.schema(f for f in schema if f.name not in unbounded)), empty)
     return [leaf.path for leaf in pq.read_metadata(pa.BufferReader(empty.getvalue())).schema]
 
 
@@ -247,25 +195,31 @@ def _quick_to_compare(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return pa.chunked_array([pc.rank(encoded.dictionary).take(encoded.indices)])
 
 
-def _longest_key(keys: Sequence[pa.ChunkedArray]) -> int:
-    def lengths(column: pa.ChunkedArray) -> Any:
+def _longest_key(keys: Sequence[pa.ChunkedArray], declared: Sequence[str]) -> int:
+    def lengths(column: pa.ChunkedArray, text: str) -> Any:
         if column.type == pa.large_binary():
             return pc.add(pc.add(pc.binary_length(column), pc.count_substring(column, "\0")), 3).fill_null(1)
-        width = 33 if pa.types.is_decimal(column.type) else 2 if column.type == pa.bool_() else 9
+        width = (
+            33
+            if pa.types.is_decimal(column.type) and not text.startswith("INT")
+            else 2
+            if column.type == pa.bool_()
+            else 9
+        )
         return pc.if_else(column.is_valid(), width, 1)
 
-    total = lengths(keys[0])
-    for column in keys[1:]:
-        total = pc.add(total, lengths(column))
-    return int(pc.max(total).as_py())
+    return int(pc.max(functools.reduce(pc.add, map(lengths, keys, declared))).as_py())
 
 
 def encode_value(value: pa.Scalar, declared: str) -> bytes:
     """Returns the part of a key for a sort column that has that type text."""
-    stored = _as_stored(pa.chunked_array([pa.repeat(value, 1)]), value.type)
-    if pa.types.is_decimal(stored.type) and declared.startswith("INT"):
-        return _encode(_unscaled(stored[0].as_py(), stored.type), pa.int64())
-    return _encode(stored[0].as_py(), stored.type)
+    return _encode_stored(_as_stored(pa.chunked_array([pa.repeat(value, 1)]), value.type)[0], declared)
+
+
+def _encode_stored(value: pa.Scalar, declared: str) -> bytes:
+    if pa.types.is_decimal(value.type) and declared.startswith("INT") and value.is_valid:
+        return _encode(_unscaled(value.as_py(), value.type), pa.int64())
+    return _encode(value.as_py(), value.type)
 
 
 def _encode(value: Any, kind: pa.DataType) -> bytes:

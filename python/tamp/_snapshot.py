@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from itertools import groupby
 from typing import Protocol
 
@@ -37,11 +38,13 @@ class Snapshot(Reader):
         options: Options,
         files: list[File],
         rows: ds.Expression | None,
+        whole_schema: Callable[[], pa.Schema],
     ) -> None:
         self.table = table
         self.version = version
         self.schema = schema_of(options.columns)
         self._options = options
+        self._whole_schema = whole_schema
         self.files = files
         self._store = store
         # A snapshot of a backup has none.
@@ -56,6 +59,10 @@ class Snapshot(Reader):
     def filesystem(self) -> "pa.fs.FileSystem":
         refuse_a_fork()
         return self._store.filesystem
+
+    def _marked(self) -> dict[str, pa.Field]:
+        marks = self._options.marks
+        return {field.name: field for field in self._whole_schema() if field.name in marks} if marks else {}
 
     def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
         refuse_a_fork()

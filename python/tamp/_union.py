@@ -22,6 +22,9 @@ class Union(Reader):
         parts = [snapshot._dataset(snapshot.schema, for_view=True) for snapshot in self.snapshots]
         return joined(parts, schema, for_view=for_view)
 
+    def _marked(self) -> dict[str, pa.Field]:
+        return {name: field for snapshot in self.snapshots for name, field in snapshot._marked().items()}
+
     def close(self) -> None:
         for snapshot in self.snapshots:
             snapshot.close()
@@ -48,8 +51,15 @@ def union(snapshots: Iterable[Snapshot], *, table: str | None = None) -> Union:
 
 def _schema_of(snapshots: Sequence[Snapshot]) -> pa.Schema:
     fields: dict[str, pa.Field] = {}
+    marks: dict[str, str | None] = {}
     for snapshot in snapshots:
         for field in snapshot.schema:
+            mark = snapshot._options.marks.get(field.name)
+            if not pa.types.is_null(field.type) and marks.setdefault(field.name, mark) != mark:
+                raise BadDataError(
+                    f"column {field.name!r} has the mark {mark!r} in a snapshot of {snapshot.table!r}, and "
+                    f"{marks[field.name]!r} in an earlier one, so their stored values do not mean the same"
+                )
             earlier = fields.setdefault(field.name, field)
             if (wider := _wider(earlier, field)) is None:
                 raise BadDataError(

@@ -21,7 +21,7 @@ from test_ranges import Gateway, Store, sealed_file, serving
 
 import tamp
 from tamp import _opening, _relay, _seal
-from tamp._columns import columns_of
+from tamp._columns import columns_in
 from tamp._crc64 import Crc64
 from tamp._dataset import files_dataset
 from tamp._options import Options
@@ -246,7 +246,7 @@ def partly_overwritten(store: Store, other: float = 1) -> ds.Dataset:
     pq.write_table(rows, sink, row_group_size=10)
     old = store.objects["/b/old"] = sink.getvalue().to_pybytes()
     runs = [[tamp.File("b/old", len(old), 30, "", 0)], [store.add("new", rows[:1])]]
-    options = Options(sort_by=["a"], columns=columns_of(rows.schema), newest_wins=True)
+    options = Options(sort_by=["a"], columns=columns_in(pq.read_metadata(pa.BufferReader(old))), newest_wins=True)
     return files_dataset([runs], options, rows.schema, _opening.Opener(store.filesystem), None, for_view=False)
 
 

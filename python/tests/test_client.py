@@ -17,7 +17,7 @@ import pyarrow as pa
 import pytest
 
 import tamp
-from tamp import _nodes, _store
+from tamp import _nodes, _store, _writing
 
 ROWS = pa.table({"k": [2, 1], "v": ["b", "a"]})
 Command = Callable[..., str]
@@ -96,11 +96,11 @@ def test_a_snapshot_is_never_of_another_table_than_its_pin(
     ("rows", "cause"),
     [
         (ROWS.slice(0, 0), "no rows"),
-        (pa.table({"v": ["a"]}), "sort column 'k' is missing"),
-        (pa.table({"k": [1], "v": [1]}), "'v' is INT64, but the table's is BYTE_ARRAY/STRING; cast it to string"),
-        (ROWS.append_column(pa.field("n", pa.int8(), nullable=False), pa.array([1, 2], pa.int8())), "make it nullable"),
+        (pa.table({"v": ["a"]}), 'lacks sort column "k"'),
+        (pa.table({"k": [1], "v": [1]}), "is int64, but the table's is string; cast it to string"),
+        (ROWS.append_column("day", pa.array([0, 1], pa.date64())), "cannot hold exactly"),
         (ROWS.append_column("v", ROWS["v"]), "two columns"),
-        (ROWS.append_column("s", pa.array([{}, {}])), "cannot store"),
+        (ROWS.append_column("s", pa.array([{}, {}])), "has no fields"),
     ],
     ids=range(6),
 )
@@ -182,14 +182,14 @@ def test_a_slow_upload_keeps_its_lease(client: tamp.Client, events: str, monkeyp
 
 
 def test_a_late_append_takes_another_lease(client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    upload = tamp.Client._upload
+    upload = _writing.Writer._upload
 
-    def expire_once(self: tamp.Client, lease: Any, name: str, part: Any) -> _nodes.Message:
+    def expire_once(self: _writing.Writer, lease: Any, name: str, part: Any) -> _nodes.Message:
         monkeypatch.undo()
         self._nodes.call("POST", "/v1/release", {"token": lease.granted["token"]})
         return upload(self, lease, name, part)
 
-    monkeypatch.setattr(tamp.Client, "_upload", expire_once)
+    monkeypatch.setattr(_writing.Writer, "_upload", expire_once)
     assert client.append(events, ROWS) == tamp.Appended(1)
     assert count(client, events) == 2
 
@@ -422,7 +422,7 @@ def test_a_client_follows_a_restore_that_is_done_again(monkeypatch: pytest.Monke
 def test_an_append_whose_table_is_replaced_declares_only_under_its_new_lease(
     client: tamp.Client, events: str, command: Command, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    upload = client._upload
+    upload = client._writer._upload
 
     def replace_table(*args: Any) -> Any:
         monkeypatch.undo()
@@ -430,7 +430,7 @@ def test_an_append_whose_table_is_replaced_declares_only_under_its_new_lease(
         client.create_table(events, ROWS.schema, sort_by=["v"])
         return upload(*args)
 
-    monkeypatch.setattr(client, "_upload", replace_table)
+    monkeypatch.setattr(client._writer, "_upload", replace_table)
     # Its first lease is late, and the second is of the new table.
     client.append(events, ROWS.append_column("extra", pa.array([1, 2])))
     assert count(client, events) == 2

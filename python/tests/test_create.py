@@ -16,7 +16,7 @@ def test_a_retried_create_undoes_no_drop(
 
     def lossy(nodes: _nodes.Nodes, address: str, method: str, path: str, *rest: Any) -> list[_nodes.Message]:
         answer = ask(nodes, address, method, path, *rest)
-        if method != "POST":
+        if not path.startswith(_nodes._CREATE):
             return answer
         monkeypatch.undo()
         assert "failed" not in command("table", "drop", table, "--yes")

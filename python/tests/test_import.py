@@ -151,3 +151,17 @@ def test_an_import_can_be_repeated_after_a_copy_with_another_kind_of_checksum(
     if not whole_at_first:
         upload_row(command, f"lake/{table}/0.parquet", 3, whole=True)
         assert "with other details" in command(*importing)
+
+
+def test_an_import_refuses_int96_times_that_cannot_be_merged(client: tamp.Client, command: Command, table: str) -> None:
+    create(command, table)
+    with client.snapshot(table) as snapshot:
+        for zone in None, "Japan":
+            rows, path = (
+                pa.table({"k": [1], "at": pa.array([0], pa.timestamp("us", zone))}),
+                f"tamp/int96/{zone}.parquet",
+            )
+            pq.write_table(rows, path, filesystem=snapshot.filesystem, use_deprecated_int96_timestamps=True)
+    assert 'cannot be merged with the other files: column "at"' in command(
+        "import", "--prefix", "int96", "--table", table
+    )

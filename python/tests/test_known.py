@@ -7,7 +7,6 @@ from collections.abc import Callable
 
 import pandas as pd
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from test_ranges import Gateway, run_apart, serving
 from test_readable import stored
@@ -28,22 +27,6 @@ def test_pandas_reads_the_same_nested_integers_after_a_merge(client: tamp.Client
     client.append(table, pa.table({"k": [2], "s": [{"other": "a"}]}))
     merged(client, table)
     assert int(pd.read_parquet(io.BytesIO(stored(client, table)[0]))["s"][0]["id"]) == 2**60 + 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not declare the zone of an INT96 column")
-def test_an_import_refuses_int96_times_that_cannot_be_merged(client: tamp.Client, command: Command, table: str) -> None:
-    client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
-    with client.snapshot(table) as snapshot:
-        for zone in None, "Japan":
-            rows, path = (
-                pa.table({"k": [1], "at": pa.array([0], pa.timestamp("us", zone))}),
-                f"tamp/int96/{zone}.parquet",
-            )
-            pq.write_table(rows, path, filesystem=snapshot.filesystem, use_deprecated_int96_timestamps=True)
-    outcome = command("import", "--prefix", "int96", "--table", table)
-    if "INT96" not in outcome and "Imported 2 files" not in outcome:
-        raise RuntimeError(outcome)
-    assert outcome.startswith("failed")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its relay is a thread, which needs the GIL")

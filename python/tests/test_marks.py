@@ -1,5 +1,4 @@
-"""Appends that could not be merged faithfully are refused, and the others merge. The worker computes marks apart
-from this package, and would refuse to merge if the two differed."""
+"""Appends that could not be merged faithfully are refused, and the others merge."""
 
 import datetime as dt
 import json
@@ -52,18 +51,17 @@ def nested(rows: pa.Table) -> pa.Table:
 
 CONFLICTS = {
     "order": (levels("cba"), levels("abc"), "ordered 1;c1;b1;a"),
-    "nested_order": (nested(levels("cba")), nested(levels("abc")), "v.inner: ordered"),
+    "nested_order": (nested(levels("cba")), nested(levels("abc")), '"v.inner" has the mark "ordered'),
     "enum": (enum(["a"] + [f"é{i}" for i in range(99)]), enum(["a", "b"]), "enum 1;a1;b"),
     "period": (periods("D"), periods("M"), "pandas.period"),
     "period_and_integer": (periods("D"), column([5]), "pandas.period"),
     "tensor": (tensors(2, 3), tensors(3, 2), "shape"),
     "no_tensor": (tensors(2, 3), pa.table({"k": [1]}), "cannot be null"),
     "system": (places(crs={"name": "b", "axes": [1.5]}), places(crs={"id": {"authority": "A", "code": 1}}), "A:1"),
-    "id": (column([1], metadata={"PARQUET:field_id": "2"}), column([1], metadata={"PARQUET:field_id": "3"}), "id 3"),
     "calendar": (
         column([dt.date.min]),
         column([dt.date.min]).replace_schema_metadata({"org.apache.spark.version": "2.4.8"}),
-        "older calendar",
+        "julian",
     ),
 }
 

@@ -1,4 +1,4 @@
-"""pandas reads a merge of files that were put as they were written."""
+"""pandas and polars read from a merge what they read from the files that were put."""
 
 import io
 import json
@@ -42,9 +42,16 @@ def put(command: Command, table: str, tmp_path: Path) -> Put:
 def merge(put: Put, command: Command, client: tamp.Client, table: str) -> Merge:
     def run(*writers: Writer, key: str = "k") -> io.BytesIO:
         put(*writers, key=key)
+        before = stored(client, table)
         command("table", "merge", table)
         merged(client, table)
-        return io.BytesIO(stored(client, table)[0])
+        [after] = stored(client, table)
+        for data in before:
+            frame, whole = pd.read_parquet(io.BytesIO(data)), pd.read_parquet(io.BytesIO(after))
+            assert frame.index.names == whole.index.names and set(frame.columns) <= set(whole.columns)
+            typed = {name: kind for name, kind in pl.read_parquet_schema(data).items() if kind != pl.Null}
+            assert typed.items() <= pl.read_parquet_schema(after).items()
+        return io.BytesIO(after)
 
     return run
 
@@ -62,9 +69,9 @@ PLAIN = pd.DataFrame({"k": [1, 2, 7], "v": [1, 2, 3]})
 NUMBERED = pd.DataFrame([[1, 5], [2, 6], [3, 7]]), pd.DataFrame([[6, 1], [4, 2], [5, 3]]).sort_values(0)
 
 
-def test_an_index_of_two_types_stays_the_index(merge: Merge) -> None:
+def test_an_index_is_stored_as_a_column_and_labels_as_text(merge: Merge) -> None:
     frame = pd.read_parquet(merge(pivot(["a", "b"]), pivot(pd.Categorical(["c", "d"]))))
-    assert (frame.index.name, list(frame.index), list(frame.columns)) == ("k", list("abcd"), [1, 2])
+    assert (list(frame["k"]), list(frame.columns)) == (list("abcd"), ["1", "2", "k"])
 
 
 @pytest.mark.parametrize("other", [PLAIN.set_axis([5, 0, 9]), PLAIN.set_index("k", drop=False)])
@@ -76,11 +83,6 @@ def test_an_index_that_is_not_shared_is_a_column_with_its_own_label(merge: Merge
 def test_integer_labels_beside_an_index_that_is_not_shared_can_be_read(merge: Merge) -> None:
     frame = pd.read_parquet(merge(*(rows.to_parquet for rows in NUMBERED), key="0"))
     assert frame.iloc[:, 1].tolist() == [5, 6, 7, 2, 3, 1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index becomes a column, whose label is text")
-def test_integer_labels_stay_integers_beside_an_index_that_is_not_shared(merge: Merge) -> None:
-    assert list(pd.read_parquet(merge(*(rows.to_parquet for rows in NUMBERED), key="0")).columns[:2]) == [0, 1]
 
 
 def test_an_index_of_large_integers_is_not_rounded_beside_a_null(merge: Merge) -> None:
@@ -101,14 +103,6 @@ def test_an_index_is_not_rounded_beside_a_null_in_a_file_of_the_same_schema(merg
     assert sorted(int(n) for n in frame.reset_index()["id"].dropna()) == [7, 2**60 + 1, 2**60 + 2]
 
 
-def test_an_index_with_no_null_and_no_statistics_stays_the_index(merge: Merge) -> None:
-    narrow = pd.DataFrame({10: [1, 2, 3]}, index=pd.Index([7, 1, 9], name="id"))
-    wide = pd.DataFrame({10: [4, 5, 6], 11: [0.1, 0.2, 0.3]}, index=pd.Index([20, 70, 30], name="id"))
-    output = merge(narrow.to_parquet, lambda path: wide.to_parquet(path, write_statistics=["10"]), key="10")
-    frame = pd.read_parquet(output)
-    assert (list(frame.index), list(frame.columns)) == ([7, 1, 9, 20, 70, 30], [10, 11])
-
-
 def test_integers_of_two_arrow_types_are_declared_as_they_are_stored(merge: Merge) -> None:
     signed = pd.DataFrame({"k": [1, 2], "n": pd.array([-5, None], "Int64")})
     unsigned = arrow({"k": [3], "n": pa.array([7], pa.uint32())}, version="1.0")
@@ -117,7 +111,7 @@ def test_integers_of_two_arrow_types_are_declared_as_they_are_stored(merge: Merg
 
 def test_int96_times_in_utc_are_not_put_beside_those_with_no_zone(put: Put) -> None:
     times = [datetime(2020, 1, 1, tzinfo=UTC), datetime.fromisoformat("2020-01-01")]
-    with pytest.raises(RuntimeError, match="no Arrow type holds both"):
+    with pytest.raises(RuntimeError, match="cast it to timestamp"):
         put(*(arrow({"k": [1], "at": [at]}, use_deprecated_int96_timestamps=True) for at in times))
 
 
@@ -137,38 +131,19 @@ def test_a_geometry_that_is_null_in_every_file_stays_described(merge: Merge) -> 
     assert json.loads(pq.read_metadata(output).metadata[b"geo"]) == geo
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only files that have values describe a column")
-def test_a_null_geometry_stays_described_beside_plain_bytes(merge: Merge) -> None:
+def test_plain_bytes_are_not_put_beside_a_geometry_that_is_null(put: Put) -> None:
     geo = {"version": "1.0.0", "primary_column": "c", "columns": {"c": {"encoding": "WKB", "geometry_types": []}}}
     rows = pa.table({"k": [1], "c": [None]}, metadata={"geo": json.dumps(geo)})
-    output = merge(lambda path: pq.write_table(rows, path), arrow({"k": [2], "c": [b"plain"]}))
-    merged = json.loads(pq.read_metadata(output).metadata[b"geo"])
-    assert merged["primary_column"] in merged["columns"]
+    with pytest.raises(RuntimeError, match="has no mark"):
+        put(lambda path: pq.write_table(rows, path), arrow({"k": [2], "c": [b"plain"]}))
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a stored mark has the whole text of an extension")
-def test_a_coordinate_system_is_accepted_in_other_words(put: Put) -> None:
-    def worded(name: str) -> Writer:
-        crs = {"crs": {"name": name, "id": {"authority": "EPSG", "code": 4326}}}
-        extension = {"ARROW:extension:name": "geoarrow.wkb", "ARROW:extension:metadata": json.dumps(crs)}
-        schema = pa.schema([pa.field("k", pa.int64()), pa.field("c", pa.binary(), metadata=extension)])
-        return lambda path: pq.write_table(pa.table({"k": [1], "c": [None]}, schema=schema), path)
-
-    try:
-        put(worded("WGS 84"), worded("WGS 84 (ensemble)"))
-    except RuntimeError as refusal:
-        assert "has the mark" in str(refusal)
-        raise
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column has one Arrow type")
-def test_polars_reads_the_same_type_after_a_merge_with_another_that_is_stored_alike(merge: Merge) -> None:
+def test_polars_reads_one_type_of_those_that_are_stored_alike(merge: Merge) -> None:
     day = date(2020, 1, 1)
     output = merge(arrow({"k": [1], "c": pa.array([day], pa.date64())}), arrow({"k": [2], "c": [day]}))
-    assert pl.read_parquet(output)["c"][0] == datetime.fromisoformat("2020-01-01")
+    assert pl.read_parquet(output)["c"].to_list() == 2 * [datetime.fromisoformat("2020-01-01")]
 
 
-@pytest.mark.xfail(strict=True, raises=pl.exceptions.ComputeError, reason="the merge keeps the width of the codes")
 def test_polars_reads_a_merge_with_more_categories_than_its_codes_hold(merge: Merge) -> None:
     def categories(first: int) -> Writer:
         narrow = pl.Series(["a"], dtype=pl.Categorical(pl.Categories("narrow", "", pl.UInt8)))

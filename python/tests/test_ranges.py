@@ -187,9 +187,9 @@ def test_a_cut_answer_changes_no_columns_that_are_taken_from_files() -> None:
         files = [store.add(name, pa.table({name: range(20_000)})) for name in "ab"]
         stored: Any = SimpleNamespace(filesystem=store.filesystem, opener=_opening.Opener(store.filesystem))
         for _ in range(10):
-            assert list(columns_of_files(files[:1], stored)) == ["a"]
+            assert list(columns_of_files(files[:1], stored)) == [{"a": "INT64"}]
             store.cuts = 1
-            assert list(columns_of_files(files[1:], stored)) == ["b"]
+            assert list(columns_of_files(files[1:], stored)) == [{"b": "INT64"}]
 
 
 def test_a_seal_of_the_first_layout_counts_as_none(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -18,7 +18,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from test_types import merged
-from test_values import create, read
+from test_values import adopt, create, read
 
 import tamp
 from tamp import _opening, _ranges, _run, _seal, _thrift
@@ -59,7 +59,7 @@ AWKWARD = {
 }
 
 
-@pytest.mark.parametrize("writer", ["append", "put"])
+@pytest.mark.parametrize("writer", ["append", "put", "import"])
 @pytest.mark.parametrize("name", AWKWARD)
 def test_an_awkward_column_is_read_and_merged(
     client: tamp.Client, command: Command, table: str, name: str, writer: str, tmp_path: Path
@@ -67,6 +67,8 @@ def test_an_awkward_column_is_read_and_merged(
     rows = pa.table({"k": [1, 2], "v": AWKWARD[name]})
     if writer == "put":
         put(command, table, tmp_path, rows)
+    elif writer == "import":
+        adopt(client, command, table, rows)
     else:
         client.append(table, rows)
         assert pq.read_table(pa.BufferReader(stored(client, table)[0])).to_pylist() == rows.to_pylist()
@@ -78,11 +80,9 @@ def test_an_awkward_column_is_read_and_merged(
     assert merged(client, table).to_pylist() == rows.to_pylist() + rows[1:].to_pylist()
 
 
-def test_categories_in_a_delta_encoding_are_read_and_named(
-    client: tamp.Client, command: Command, table: str, tmp_path: Path
-) -> None:
+def test_categories_in_a_delta_encoding_are_read_and_named(client: tamp.Client, command: Command, table: str) -> None:
     rows = pa.table({"k": [1, 2], "v": pa.array(["a", "b"]).dictionary_encode()})
-    put(command, table, tmp_path, rows, use_dictionary=False, column_encoding={"v": "DELTA_LENGTH_BYTE_ARRAY"})
+    adopt(client, command, table, rows, use_dictionary=False, column_encoding={"v": "DELTA_LENGTH_BYTE_ARRAY"})
     assert read(client, table) == rows.to_pylist()
     assert command("verify", "--contents", table).startswith("failed")
     client.append(table, rows)
@@ -136,12 +136,10 @@ def test_an_index_is_never_dropped(client: tamp.Client, table: str) -> None:
     assert "x" in read(client, table)[0].values()
 
 
-def test_a_newest_wins_table_may_have_views(client: tamp.Client, command: Command, tmp_path: Path) -> None:
+def test_a_newest_wins_table_may_have_views(client: tamp.Client, command: Command) -> None:
     client.create_table("views", pa.schema({"k": pa.int64()}), sort_by=["k"], newest_wins=True)
-    for n in range(2):
-        put(
-            command, "views", tmp_path, pa.table({"k": [n, n + 1], "s": pa.array([f"a{n}", f"b{n}"], pa.string_view())})
-        )
+    adopt(client, command, "views", pa.table({"k": [0, 1], "s": pa.array(["a0", "b0"], pa.string_view())}))
+    client.append("views", pa.table({"k": [1, 2], "s": ["a1", "b1"]}))
     assert sorted(row["s"] for row in read(client, "views")) == ["a0", "a1", "b1"]
 
 
@@ -172,7 +170,7 @@ def test_an_empty_cell_is_replaced_in_its_place(client: tamp.Client, table: str)
 
 
 @pytest.mark.parametrize("size", ["small", "large"])
-@pytest.mark.parametrize("writer", ["append", "merge", "put", "put-checksums"])
+@pytest.mark.parametrize("writer", ["append", "merge", "put", "import", "import-checksums"])
 def test_a_flipped_bit_is_an_error(
     client: tamp.Client,
     command: Command,
@@ -186,8 +184,10 @@ def test_a_flipped_bit_is_an_error(
         monkeypatch.setattr(_opening, "WHOLE_BYTES", 0)
         monkeypatch.setattr(_opening, "_END_BYTES", 100)
     rows = pa.table({"k": range(1000), "amount": pc.random(1000, initializer=1)})
-    if writer.startswith("put"):
-        put(command, table, tmp_path, rows, compression="none", write_page_checksum=writer != "put")
+    if writer.startswith("import"):
+        adopt(client, command, table, rows, compression="none", write_page_checksum=writer != "import")
+    elif writer == "put":
+        put(command, table, tmp_path, rows)
     else:
         client.append(table, rows)
     if writer == "merge":
@@ -239,10 +239,8 @@ def test_a_dataset_refuses_the_filters_that_duckdb_means_otherwise(client: tamp.
                 db.sql(f"SELECT count(*) FROM t WHERE {condition}").fetchall()
 
 
-def test_a_dataset_finds_nan_however_it_is_passed_on(
-    client: tamp.Client, command: Command, table: str, tmp_path: Path
-) -> None:
-    put(command, table, tmp_path, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
+def test_a_dataset_finds_nan_however_it_is_passed_on(client: tamp.Client, command: Command, table: str) -> None:
+    adopt(client, command, table, pa.table({"k": [1, 2], "f": [1.0, float("nan")]}))
     with client.snapshot(table) as snapshot:
         dataset, others = snapshot.dataset(), ds.field("f") != 1
         assert pickle.loads(pickle.dumps(dataset)).count_rows(filter=others) == 1
@@ -319,10 +317,8 @@ def test_a_read_that_fills_no_buffer_is_repeated() -> None:
     assert _ranges.read_range(Cut(bytes(range(100))), 10, 50) == bytes(range(10, 60))
 
 
-def test_a_mended_file_is_read_without_python(
-    client: tamp.Client, command: Command, table: str, tmp_path: Path
-) -> None:
-    put(command, table, tmp_path, pa.table({"k": [1], "v": pa.array(["a"], pa.string_view())}))
+def test_a_mended_file_is_read_without_python(client: tamp.Client, command: Command, table: str) -> None:
+    adopt(client, command, table, pa.table({"k": [1], "v": pa.array(["a"], pa.string_view())}))
     with client.snapshot(table) as snapshot:
         [fragment] = snapshot.dataset().get_fragments()
         # Threads that call into Python for a file's bytes can hang it.
@@ -346,7 +342,7 @@ def test_nested_categories_of_one_large_key_are_read_at_once(
     else:
         raise AssertionError("the table was not merged")
     outputs = pa.concat_tables(pq.ParquetFile(pa.BufferReader(data)).read() for data in stored(client, table))
-    assert len(outputs) == 2 * count and outputs.schema.types == rows.schema.types
+    assert len(outputs) == 2 * count and outputs["s"].type == pa.struct({"tag": pa.string()})
 
 
 def test_a_file_with_wide_deltas_is_read(client: tamp.Client, command: Command, table: str, tmp_path: Path) -> None:
@@ -358,7 +354,7 @@ def test_a_file_with_wide_deltas_is_read(client: tamp.Client, command: Command, 
         FROM range(5000) t(i)
     """
     duckdb.sql(f"COPY ({rows}) TO '{tmp_path}/a.parquet' (parquet_version v2, row_group_size 2048)")
-    assert command("put", table, f"{tmp_path}/a.parquet").startswith("Committed")
+    adopt(client, command, table, tmp_path / "a.parquet")
     with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
         assert repr(db.sql(f"SELECT v, w, l, s, m, h, d, price, f FROM {table} ORDER BY k").fetchall()) == repr(
             db.sql(f"SELECT * EXCLUDE k FROM ({rows}) ORDER BY k").fetchall()
@@ -375,7 +371,9 @@ def test_a_polars_frame_with_categories_is_stored(client: tamp.Client, kind: pl.
     for _ in range(2):
         client.append(name, frame)
     assert merged(client, name).to_pylist() == [{"x": x, "s": {"x": x}} for x in "aabb"]
-    assert pl.read_parquet(stored(client, name)[0]).schema == frame.schema
+    # A table keeps nested categories only if they have an order.
+    nested = pl.Struct({"x": kind if isinstance(kind, pl.Enum) else pl.String})
+    assert pl.read_parquet(stored(client, name)[0]).schema == {"x": kind, "s": nested}
 
 
 def test_a_part_that_fails_in_any_way_fails_alone(
@@ -430,7 +428,7 @@ def test_a_footer_whose_total_of_rows_is_wrong_is_read(
     pq.write_table(pa.table({"k": [1, 2]}), path)
     data, metadata = path.read_bytes(), _thrift.of_footer(pq.read_metadata(path))
     path.write_bytes(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(metadata | {3: (_thrift.I64, 0)}))
-    assert command("put", table, str(path)).startswith("Committed 2")
+    adopt(client, command, table, path)
     with client.snapshot(table) as snapshot:
         assert snapshot.dataset().count_rows() == len(snapshot.dataset().to_table()) == 2
 
@@ -499,7 +497,7 @@ def test_a_dataset_that_is_made_from_another_refuses_the_same_filters(client: ta
 
 def test_categories_that_parquet_cannot_store_are_refused_with_the_cause(client: tamp.Client, table: str) -> None:
     frame = pd.DataFrame({"k": [1, 2], "band": pd.cut([1, 7], [0, 5, 10])})
-    with pytest.raises(tamp.BadDataError, match=r"'band' has categories.*labels"):
+    with pytest.raises(tamp.BadDataError, match='"band" has categories.*labels'):
         client.append(table, frame)
     client.append(table, frame.assign(band=pd.cut([1, 7], [0, 5, 10], labels=["low", "high"])))
     assert [row["band"] for row in read(client, table)] == ["low", "high"]
@@ -519,7 +517,7 @@ def test_false_bounds_hide_no_rows(
     bounds[6], footer[6] = bounds[5], (_thrift.BINARY, b"Polars")
     path.write_bytes(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(footer))
     client.create_table(table := table + "-sorted", pa.schema({"k": values.type}), sort_by=["k"])
-    assert command("put", table, str(path)).startswith("Committed")
+    adopt(client, command, table, path)
     with client.snapshot(table) as whole, client.snapshot(table, key=values[0]) as first:
         assert first.dataset().to_table()["v"].to_pylist() == ["a"]
         for dataset in whole.dataset(), pickle.loads(pickle.dumps(whole.dataset())):
@@ -529,14 +527,6 @@ def test_false_bounds_hide_no_rows(
     assert not command("table", "merge", table).startswith("failed")
     merged(client, table)
     assert not command("verify", "--contents", table).startswith("failed")
-
-
-def test_a_null_array_of_duckdbs_is_refused(command: Command, table: str, tmp_path: Path) -> None:
-    for array, is_taken in ("INT[2]", False), ("INT[]", True):
-        query = f"SELECT k::BIGINT AS k, v FROM (VALUES (1, [1, 2]::{array}), (2, NULL)) t(k, v)"
-        duckdb.sql(f"COPY ({query}) TO '{tmp_path}/a.parquet'")
-        outcome = command("put", table, f"{tmp_path}/a.parquet")
-        assert outcome.startswith("Committed") if is_taken else "cast it to a list" in outcome
 
 
 @pytest.mark.parametrize("at_once", [False, True])
@@ -551,8 +541,18 @@ def test_int96_times_that_cannot_be_merged_are_refused(
 
     first = file("first", 1, "ns")
     odd = file("odd", 0, "us", "Asia/Tokyo") if fault == "zone" else file("odd", 200_000 * 86400 * 10**6, "us")
-    assert command("put", table, first, file("near", 0, "us"), "--window=1").startswith("Committed")
+    if not at_once:
+        assert command("put", table, first, file("near", 0, "us")).startswith("Committed")
     outcome = command("put", table, first, odd) if at_once else command("put", table, odd, "--window=1")
-    assert outcome.startswith("failed") and "INT96" in outcome
-    # Files of other cells never meet.
-    assert command("put", table, odd, "--window=2").startswith("Committed")
+    assert outcome.startswith("failed") and 'column "at"' in outcome
+
+
+def test_a_null_array_of_duckdbs_is_rewritten_and_never_imported(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    query = "SELECT k::BIGINT AS k, v FROM (VALUES (1, [1, 2]::INT[2]), (2, NULL)) t(k, v)"
+    duckdb.sql(f"COPY ({query}) TO '{tmp_path}/a.parquet'")
+    with pytest.raises(AssertionError, match="cast it to a list"):
+        adopt(client, command, table, tmp_path / "a.parquet")
+    assert command("put", table, f"{tmp_path}/a.parquet").startswith("Committed")
+    assert read(client, table) == [{"k": 1, "v": [1, 2]}, {"k": 2, "v": None}]

@@ -3,6 +3,7 @@
 import contextlib
 import datetime as dt
 import json
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,18 @@ def read(client: tamp.Client, table: str) -> list[dict[str, Any]]:
         return list(snapshot.dataset().to_table().to_pylist())
 
 
+def adopt(client: tamp.Client, command: Command, table: str, file: pa.Table | Path, **options: Any) -> None:
+    """Adds a file as it was written. A put would rewrite it."""
+    folder = f"lake/{uuid.uuid4()}"
+    with client.snapshot(table) as snapshot, snapshot.filesystem.open_output_stream(f"tamp/{folder}/0.parquet") as sink:
+        if isinstance(file, Path):
+            sink.write(file.read_bytes())
+        else:
+            pq.write_table(file, sink, **options)
+    assert "Imported 1 file" in (outcome := command("import", "--prefix", folder, "--table", table)), outcome
+    assert not command("resume", table).startswith("failed")
+
+
 def test_a_filter_on_the_view_finds_what_it_finds_in_a_copy(client: tamp.Client, table: str) -> None:
     rows = SAMPLES["table"](60, TYPED)
     ticks = [1_700_000_000_000 + i * 1_000_000_007 for i in range(60)]
@@ -61,15 +74,14 @@ def test_a_filter_on_the_view_finds_what_it_finds_in_a_copy(client: tamp.Client,
             assert "Filters" in plan, f"a range of {name} skips no row groups"
 
 
-@pytest.mark.parametrize("writer", ["python", "put"])
-def test_filters_find_nan(client: tamp.Client, command: Command, table: str, writer: str, tmp_path: Path) -> None:
+@pytest.mark.parametrize("writer", ["python", "import"])
+def test_filters_find_nan(client: tamp.Client, command: Command, table: str, writer: str) -> None:
     create(client, table)
     rows = pa.table({"k": [1, 2], "v": [3.0, NAN], "s": [{"f": 3.0}, {"f": NAN}]})
     if writer == "python":
         client.append(table, rows)
     else:
-        pq.write_table(rows, tmp_path / "rows.parquet")
-        assert "Committed" in command("put", table, str(tmp_path / "rows.parquet"))
+        adopt(client, command, table, rows)
     v = pc.field("v")
     with client.snapshot(table) as snapshot:
         dataset = snapshot.dataset()
@@ -88,16 +100,19 @@ def test_a_far_int96_date_does_not_wrap(client: tamp.Client, command: Command, t
     create(client, table)
     rows = pa.table({"k": [1, 2], "until": pa.array(["9999-12-31", "1600-01-02"]).cast(pa.timestamp("us"))})
     pq.write_table(rows, tmp_path / "spark.parquet", use_deprecated_int96_timestamps=True, store_schema=False)
-    assert "Committed" in command("put", table, str(tmp_path / "spark.parquet"))
+    adopt(client, command, table, tmp_path / "spark.parquet")
     assert read(client, table) == rows.to_pylist()
+    assert "Committed" in command("put", table, str(tmp_path / "spark.parquet"))
+    client.append(table, rows)
+    assert sorted(read(client, table), key=repr) == sorted(3 * rows.to_pylist(), key=repr)
     with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
-        assert db.sql(f"SELECT k FROM {table} WHERE until = '9999-12-31'").fetchall() == [(1,)]
+        assert db.sql(f"SELECT k FROM {table} WHERE until = '9999-12-31'").fetchall() == 3 * [(1,)]
 
 
 def test_a_name_that_differs_only_in_case_is_refused(client: tamp.Client, table: str) -> None:
     create(client, table)
     client.append(table, pa.table({"k": [1], "host": ["a"]}))
-    with pytest.raises(tamp.BadDataError, match="'Host' differs only in case from 'host'"):
+    with pytest.raises(tamp.BadDataError, match='"Host" differs only in case from "host"'):
         client.append(table, pa.table({"k": [2], "Host": ["b"]}))
 
 
@@ -118,12 +133,12 @@ def test_nulls_do_not_fix_a_columns_type(client: tamp.Client, command: Command, 
     with tamp.Client(credential=tmp_path / "key") as writer:
         writer.append(table, pa.table({"k": [1], "error": [None]}))
         assert read(client, table) == [{"k": 1, "error": None}]
-        with pytest.raises(tamp.BadDataError, match="give it its type"):
-            writer.append(table, pa.table({"k": [2], "tags": [[]]}))
+        writer.append(table, pa.table({"k": [1], "tags": [[]]}))
         writer.append(table, pa.table({"k": [2], "error": ["timeout"], "tags": [["a"]]}))
         writer.append(table, pa.table({"k": [None], "error": [None], "tags": [[]]}))
     assert [tuple(row.values()) for row in read(client, table)] == [
         (1, None, None),
+        (1, None, []),
         (2, "timeout", ["a"]),
         (None, None, []),
     ]
@@ -140,13 +155,17 @@ def test_a_named_index_is_stored(client: tamp.Client, table: str, ids: Any) -> N
             client.append(table, pa.Table.from_pandas(frame))
 
 
-def test_an_append_hides_no_column_of_undeclared_files(client: tamp.Client, command: Command, table: str) -> None:
+def test_an_append_hides_no_column_of_undeclared_files(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
     command("table", "create", table, "--format=parquet", '--format-options={"sort_by":["k"]}', "--fan-in=2")
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(tamp.Client, "_declare", lambda *_: None)
+        patch.setattr(client._schemas, "declare", lambda spec, _, rows: client._schemas.judge(spec, rows))
         client.append(table, pa.table({"k": [1], "old": ["x"]}))
-    assert read(client, table) == [{"k": 1, "old": "x"}]
-    with pytest.raises(tamp.BadDataError, match="'old' is INT64"):
+    assert "failed" not in command("credential", "create", "old", "--role", "reader", "--out", str(tmp_path / "key"))
+    with tamp.Client(credential=tmp_path / "key") as reader:
+        assert read(reader, table) == [{"k": 1, "old": "x"}]
+    with pytest.raises(tamp.BadDataError, match='"old" is int64'):
         client.append(table, pa.table({"k": [2], "old": [1]}))
     client.append(table, pa.table({"k": [2]}))
     assert merged(client, table).to_pylist() == [{"k": 1, "old": "x"}, {"k": 2, "old": None}]

@@ -1,0 +1,117 @@
+"""Gives values a table's types, or refuses them if that would change one."""
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._columns import holds, items_of, plain
+from ._describing import categories_of
+from ._errors import BadDataError
+
+
+def converted(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """The cluster has said that the rows' types fit. A column that they lack is null."""
+    present = set(rows.column_names)
+    columns = [
+        column_as(rows[f.name] if f.name in present else pa.chunked_array([pa.nulls(len(rows))]), f) for f in schema
+    ]
+    return pa.Table.from_arrays(columns, schema=schema)
+
+
+def column_as(column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
+    chunks = [_as(chunk, field, field.name) for chunk in column.chunks]
+    for chunk in chunks:
+        _check_required(field.name, field, chunk)
+    return pa.chunked_array(chunks, field.type)
+
+
+def _as(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
+    """Arrow's own cast lacks many pairs of nested types."""
+    kind = field.type
+    if kind == pa.date64() and values.type == kind:
+        values = _as(values, field.with_type(pa.date32()), path)  # Parquet has only its days.
+    if values.type == kind and not holds(kind, pa.types.is_date64):
+        return values
+    if isinstance(values.type, pa.BaseExtensionType):
+        values = values.storage
+    if isinstance(kind, pa.BaseExtensionType):
+        return pa.ExtensionArray.from_storage(kind, _as(values, field.with_type(kind.storage_type), path))
+    if pa.types.is_dictionary(kind):
+        return _coded(values, field, path)
+    if pa.types.is_dictionary(values.type):
+        return _as(values.dictionary_decode(), field, path)
+    if pa.types.is_struct(kind):
+        return _struct(values, kind, path)
+    if kind.num_fields:
+        return _lists(values, kind, path)
+    try:
+        return values.cast(kind)
+    except pa.ArrowInvalid as error:
+        what = "time" if pa.types.is_temporal(kind) else "value"
+        raise BadDataError(f'column "{path}" has a {what} that {kind} cannot hold exactly: {error}') from error
+
+
+def _coded(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
+    kind = field.type
+    value_field = pa.field("", kind.value_type)
+    if not pa.types.is_dictionary(values.type):
+        values = _as(values, value_field, path).dictionary_encode()
+    codes, dictionary = values.indices, _as(values.dictionary, value_field, path)
+    if (categories := categories_of(field)) is not None:
+        codes, dictionary = pc.index_in(dictionary, categories).take(codes), categories
+        if codes.null_count != values.null_count:
+            raise BadDataError(f'column "{path}" has a value that is not among its categories')
+    return pa.DictionaryArray.from_arrays(codes.cast(kind.index_type), dictionary, ordered=kind.ordered)
+
+
+def _struct(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
+    own = {member.name: values.field(i) for i, member in enumerate(values.type if values.type.num_fields else ())}
+    members = [_as(own.get(f.name, pa.nulls(len(values))), f, f"{path}.{f.name}") for f in kind]
+    return pa.StructArray.from_arrays(members, fields=list(kind), mask=values.is_null() if values.null_count else None)
+
+
+def _lists(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
+    if pa.types.is_null(values.type):
+        values = pa.nulls(len(values), kind if pa.types.is_map(kind) else pa.list_(pa.null()))
+    values = _flattenable(values)
+    items = items_of(values)
+    if pa.types.is_fixed_size_list(kind):
+        return pa.FixedSizeListArray.from_arrays(_as(items, kind.value_field, path), type=kind)
+    lengths = pa.concat_arrays([pa.array([0]), values.value_lengths().fill_null(0).cast(pa.int64())])
+    offsets = pc.cumulative_sum(lengths).cast(pa.int64() if pa.types.is_large_list(kind) else pa.int32())
+    if pa.types.is_map(kind):
+        parts = [_as(items.field(0), kind.key_field, path), _as(items.field(1), kind.item_field, path)]
+    else:
+        parts = [_as(items, kind.value_field, path)]
+    made = {pa.MapType: pa.MapArray, pa.LargeListType: pa.LargeListArray}.get(type(kind), pa.ListArray)
+    return made.from_arrays(offsets, *parts, type=kind, mask=values.is_null() if values.null_count else None)
+
+
+def _flattenable(values: pa.Array) -> pa.Array:
+    """Shows a map as a list of its entries."""
+    if not pa.types.is_map(values.type):
+        return values
+    kind = pa.list_(values.type.field(0))
+    return pa.Array.from_buffers(
+        kind, len(values), values.buffers()[:2], offset=values.offset, children=[values.values]
+    )
+
+
+def _check_required(column: str, field: pa.Field, values: pa.Array) -> None:
+    """pyarrow's writer checks only leaves, and makes up values for a required struct or list that is null."""
+    if isinstance(values.type, pa.BaseExtensionType):
+        values = values.storage
+    kind = values.type
+    if not kind.num_fields:
+        return
+    if values.null_count and not field.nullable:
+        raise BadDataError(f"column {column!r} has a null in a {kind} that is not nullable")
+    if not holds(kind, _has_required_group):
+        return
+    parts = values.filter(values.is_valid()).flatten() if pa.types.is_struct(kind) else [items_of(_flattenable(values))]
+    for i, part in enumerate(parts):
+        _check_required(column, kind.field(i), part)
+
+
+def _has_required_group(kind: pa.DataType) -> bool:
+    kind = plain(kind)
+    return any(not kind.field(i).nullable and plain(kind.field(i).type).num_fields for i in range(kind.num_fields))
