@@ -39,7 +39,7 @@ type Config struct {
 	Settings *tampv1.Settings
 	// Restore is as in client.InitOptions.
 	Restore string
-	// MetadataOnly leaves out the store.
+	// MetadataOnly starts no store. The cluster then has none, unless Settings name one.
 	MetadataOnly bool
 	// TLS secures the coordinators. The store stays plain.
 	TLS bool

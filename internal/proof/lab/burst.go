@@ -149,6 +149,7 @@ func runBurst(ctx context.Context, b *bench) error {
 		if err := f.awaitCollector(ctx); err != nil {
 			return err
 		}
+		b.reportStore()
 		r.CollectS = round(b.tally.quietFor().Seconds())
 		if !b.uploadFirst {
 			life := time.Since(time.Unix(0, b.tally.began.Load())).Seconds()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/lab/distant"
 	"github.com/quarrystone/tamp/internal/proof/lab/links"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -28,9 +29,11 @@ type cluster struct {
 	settings           *tampv1.Settings
 
 	// The rest is set only if the lab started the cluster.
-	local       *local.Cluster
-	credentials local.Credentials
-	network     *links.Network
+	local   *local.Cluster
+	distant *distant.Store
+	// These open the store, for the lab itself and for its workers.
+	credentials, workerCredentials local.Credentials
+	network                        *links.Network
 	// faulting is true while the lab itself has a node down.
 	faulting atomic.Bool
 }
@@ -52,7 +55,7 @@ func openCluster(ctx context.Context, cfg *config) (*cluster, error) {
 
 func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 	var prepareErr error
-	c.local, err = local.Start(ctx, local.Config{
+	config := local.Config{
 		Dir: cfg.dir, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas),
 		MetadataOnly: !cfg.scenario.realFiles, TLS: cfg.tls,
 		Settings: &tampv1.Settings{DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), LeaseMs: uint64(cfg.lease.Milliseconds())},
@@ -61,12 +64,23 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 			prepareErr = errors.Join(prepareErr, err)
 			return args
 		},
-	})
-	if err = errors.Join(prepareErr, err); err == nil {
-		c.addresses, c.credentials = c.local.Addresses(), c.local.Credentials
-		c.login, c.workerLogin = c.local.Admin, c.local.Worker
 	}
-	return err
+	if cfg.store.kind == distantStore {
+		if c.distant, err = distant.Start(cfg.store.model); err != nil {
+			return err
+		}
+		config.MetadataOnly, config.Settings.Store, config.Credentials = true, c.distant.Config(), billedTo("coordinators")
+	}
+	c.local, err = local.Start(ctx, config)
+	if err = errors.Join(prepareErr, err); err != nil {
+		return err
+	}
+	c.addresses, c.credentials, c.workerCredentials = c.local.Addresses(), c.local.Credentials, c.local.Credentials
+	if c.distant != nil {
+		c.credentials, c.workerCredentials = billedTo("writers"), billedTo("workers")
+	}
+	c.login, c.workerLogin = c.local.Admin, c.local.Worker
+	return nil
 }
 
 func (c *cluster) nodeArgs(cfg *config, started *local.Cluster, node int) (args []string, err error) {
@@ -184,6 +198,9 @@ func (c *cluster) close() (err error) {
 	}
 	if c.local != nil {
 		err = errors.Join(err, c.local.Close())
+	}
+	if c.distant != nil {
+		err = errors.Join(err, c.distant.Close())
 	}
 	if c.network != nil {
 		c.network.Close()

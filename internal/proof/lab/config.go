@@ -64,6 +64,7 @@ type config struct {
 	scale           float64
 	merge           mergeFlags
 	policy          policyFlags
+	store           storeFlags
 }
 
 func defaults(s scenario) config {
@@ -76,7 +77,7 @@ func defaults(s scenario) config {
 }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes"}
+var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes", "store"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload (default: a fresh one)")
@@ -116,6 +117,9 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.workerProcesses, "worker-processes", c.workerProcesses, "run this many workers as processes instead")
 	f.DurationVar(&c.jobDuration, "job-duration", c.jobDuration, "time added to each job, give or take a half")
 	f.Float64Var(&c.longJobs, "long-jobs", c.longJobs, "share of jobs that outlast two leases")
+	if c.scenario.realFiles {
+		c.store.bind(f)
+	}
 	if c.scenario.flags != nil {
 		c.scenario.flags(c, f)
 	}
@@ -133,6 +137,11 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 	given, err := labflag.Parse(f, args[1:], s.about, ownClusterFlags, out)
 	if err != nil {
 		return c, err
+	}
+	if s.realFiles {
+		if err := c.store.check(given); err != nil {
+			return c, err
+		}
 	}
 	if !given["seed"] {
 		c.seed = uint64(mathrand.Uint32())

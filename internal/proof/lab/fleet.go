@@ -41,7 +41,7 @@ func (b *bench) connectFleet(ctx context.Context, resultRate float64, fail func(
 		JobDuration: b.jobDuration, LongJobs: b.longJobs, LongJobDuration: b.longJobDuration(), ResultRate: resultRate,
 	}
 	if b.scenario.realFiles {
-		spec.Store, spec.Credentials = b.cluster.settings.GetStore(), b.cluster.credentials
+		spec.Store, spec.Credentials = b.cluster.settings.GetStore(), b.cluster.workerCredentials
 	}
 	launch := f.launchHere
 	if b.workerProcesses > 0 {

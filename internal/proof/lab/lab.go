@@ -67,6 +67,7 @@ func Bench(ctx context.Context, args []string, stdout, stderr io.Writer) error {
 		b.sayf("cleaning up after a failure: %v", err)
 	}
 	if b.report.Jobs > 0 {
+		b.reportStore()
 		b.report.Verified = err == nil
 		err = errors.Join(err, b.report.print(stdout, c.json))
 	}

@@ -84,7 +84,7 @@ func startLoneWorker(ctx context.Context, c *cluster) (*loneWorker, error) {
 		return nil, err
 	}
 	cmd := exec.Command(executable, append([]string{"worker", "--slots", "1", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args()...)...)
-	cmd.Env = append(c.credentials.Env(), local.ChildVariable+"=1", "GOMAXPROCS=1", "TMPDIR="+os.TempDir())
+	cmd.Env = append(c.workerCredentials.Env(), local.ChildVariable+"=1", "GOMAXPROCS=1", "TMPDIR="+os.TempDir())
 	var log bytes.Buffer
 	cmd.Stderr = &log
 	stdin, err := cmd.StdinPipe()

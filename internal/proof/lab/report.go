@@ -61,6 +61,7 @@ type report struct {
 	WorkerCPUCores      float64   `json:"worker_cpu_cores,omitempty"`
 	LabCores            int       `json:"lab_cores"`
 
+	*storeReport
 	*burstReport
 	*mergeReport
 	*policyReport

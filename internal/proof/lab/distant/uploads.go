@@ -1,0 +1,114 @@
+package distant
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// An upload is in parts, by number.
+type upload struct {
+	key   string
+	parts map[string]*object
+}
+
+type namedUpload struct {
+	Key string
+	ID  string `xml:"UploadId"`
+}
+
+func (s *Store) begin(c *call) error {
+	id := rand.Text()
+	s.mu.Lock()
+	s.uploads[id] = &upload{c.key, map[string]*object{}}
+	s.mu.Unlock()
+	c.set(typeHeader, fullObject)
+	return c.reply("InitiateMultipartUploadResult", namedUpload{c.key, id})
+}
+
+// withUpload runs f with the store locked.
+func (s *Store) withUpload(c *call, f func(id string, u *upload) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := c.query.Get("uploadId")
+	if u := s.uploads[id]; u != nil && u.key == c.key {
+		return f(id, u)
+	}
+	return errNoSuchUpload
+}
+
+func (s *Store) putPart(c *call) error {
+	part, err := c.checked(c.body)
+	if err != nil {
+		return err
+	}
+	return s.withUpload(c, func(_ string, u *upload) error {
+		u.parts[c.query.Get("partNumber")] = part
+		return nil
+	})
+}
+
+func (s *Store) complete(c *call) error {
+	var wanted struct {
+		Part []struct{ PartNumber, ETag string }
+	}
+	if xml.Unmarshal(c.body, &wanted) != nil {
+		return errMalformed
+	}
+	var parts [][]byte
+	err := s.withUpload(c, func(_ string, u *upload) error {
+		for _, w := range wanted.Part {
+			part := u.parts[w.PartNumber]
+			if part == nil || part.etag() != w.ETag {
+				return errInvalidPart
+			}
+			parts = append(parts, part.data)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	whole, err := c.checked(bytes.Join(parts, nil))
+	if err != nil {
+		return err
+	}
+	err = s.withUpload(c, func(id string, u *upload) error {
+		delete(s.uploads, id)
+		s.objects.Set(u.key, whole)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply("CompleteMultipartUploadResult", named{c.key})
+}
+
+func (s *Store) abort(c *call) error {
+	return s.withUpload(c, func(id string, _ *upload) error {
+		delete(s.uploads, id)
+		c.WriteHeader(http.StatusNoContent)
+		return nil
+	})
+}
+
+// listUploads gives them all in one page.
+func (s *Store) listUploads(c *call) error {
+	var page struct {
+		IsTruncated bool
+		Upload      []namedUpload
+	}
+	s.mu.RLock()
+	for id, u := range s.uploads {
+		if strings.HasPrefix(u.key, c.query.Get("prefix")) {
+			page.Upload = append(page.Upload, namedUpload{u.key, id})
+		}
+	}
+	s.mu.RUnlock()
+	slices.SortFunc(page.Upload, func(a, b namedUpload) int { return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.ID, b.ID)) })
+	return c.reply("ListMultipartUploadsResult", page)
+}
