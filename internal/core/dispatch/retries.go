@@ -21,6 +21,7 @@ const (
 	maxStrikes         = 5
 	maxNarrowedStrikes = 2
 	quarantineRetry    = 10 * time.Minute
+	never              = 100 * 365 * 24 * time.Hour
 )
 
 // retries holds the leader's plans for the jobs that wait.
@@ -85,11 +86,22 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	if d.doubts(j.Worker(), j) || (j.Indivisible() && d.awaitsSoundWorker(j)) {
 		return nil
 	}
+	// Halving would not find a file that is sound by itself.
+	if trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT && len(blames) > 0 {
+		last := blames[len(blames)-1]
+		return &wire.Narrow{Job: uint64(j.ID), Quarantine: last.GetPosition(), Path: last.GetPath()}
+	}
 	// Where no two workers name a file, halving finds the run, while the sound halves merge.
 	if j.Indivisible() {
 		return &wire.Narrow{Job: uint64(j.ID), Quarantine: uint64(j.Positions()[0])}
 	}
 	return &wire.Narrow{Job: uint64(j.ID)}
+}
+
+// staysUnmerged reports whether a job holds a file that does not fit its neighbours. Tried alone it could pass, and would
+// then fail beside them again.
+func staysUnmerged(j *catalog.Job) bool {
+	return j.Trouble.GetQuarantined() && j.Trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
 }
 
 func backoff(j *catalog.Job) time.Duration {
@@ -101,6 +113,8 @@ func backoff(j *catalog.Job) time.Duration {
 		return firstBackoff << min(n-freeRetries-1, 16)
 	}
 	switch {
+	case staysUnmerged(j):
+		return never
 	case trouble.GetQuarantined():
 		return quarantineRetry
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:

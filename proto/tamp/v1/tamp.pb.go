@@ -1106,6 +1106,8 @@ type AlterTableRequest struct {
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
 	// A Parquet table that has files keeps its sort_by.
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
+	// Set by Tamp, with the format_options of a Parquet table.
+	Schema string `protobuf:"bytes,260,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
@@ -1196,6 +1198,13 @@ func (x *AlterTableRequest) GetRevision() uint64 {
 func (x *AlterTableRequest) GetFormatOptions() string {
 	if x != nil {
 		return x.FormatOptions
+	}
+	return ""
+}
+
+func (x *AlterTableRequest) GetSchema() string {
+	if x != nil {
+		return x.Schema
 	}
 	return ""
 }
@@ -2353,7 +2362,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2443,7 +2452,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xa0\x04\n" +
+	"\v_dropped_id\"\xb9\x04\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2451,7 +2460,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fdeleting_paused\x18\x04 \x01(\bH\x01R\x0edeletingPaused\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
-	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x120\n" +
+	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x12\x17\n" +
+	"\x06schema\x18\x84\x02 \x01(\tR\x06schema\x120\n" +
 	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
 	"\x06remove\x18\n" +
@@ -2535,7 +2545,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\x8c\x14\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\x90\x15\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2549,7 +2559,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
 	"\n" +
-	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x126\n" +
+	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x12<\n" +
+	"\tGetSchema\x12\x19.tamp.v1.GetSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12D\n" +
+	"\rDeclareSchema\x12\x1d.tamp.v1.DeclareSchemaRequest\x1a\x14.tamp.v1.TableSchema\x126\n" +
 	"\tDropTable\x12\x19.tamp.v1.DropTableRequest\x1a\x0e.tamp.v1.Table\x12G\n" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
@@ -2655,37 +2667,40 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Job)(nil),                     // 53: tamp.v1.Job
 	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
 	(*Settings)(nil),                // 55: tamp.v1.Settings
-	(*ImportRequest)(nil),           // 56: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 57: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 58: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 59: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 60: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 61: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 62: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 63: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 64: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 65: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 66: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 67: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 68: tamp.v1.CheckRestoreRequest
-	(*CheckStoreRequest)(nil),       // 69: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 70: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 71: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 72: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 73: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 74: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 75: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 76: tamp.v1.Credential
-	(*CredentialList)(nil),          // 77: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 78: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 79: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 80: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 81: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 82: tamp.v1.RestorePlan
-	(*StoreCheck)(nil),              // 83: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 84: tamp.v1.Placement
-	(*AddressList)(nil),             // 85: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 86: tamp.v1.ClusterStatus
+	(*GetSchemaRequest)(nil),        // 56: tamp.v1.GetSchemaRequest
+	(*DeclareSchemaRequest)(nil),    // 57: tamp.v1.DeclareSchemaRequest
+	(*ImportRequest)(nil),           // 58: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 59: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 60: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 61: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 62: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 63: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 64: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 65: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 66: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 67: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 68: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 69: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 70: tamp.v1.CheckRestoreRequest
+	(*CheckStoreRequest)(nil),       // 71: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 72: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 73: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 74: tamp.v1.ListAddressesRequest
+	(*TableSchema)(nil),             // 75: tamp.v1.TableSchema
+	(*ImportResponse)(nil),          // 76: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 77: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 78: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 79: tamp.v1.Credential
+	(*CredentialList)(nil),          // 80: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 81: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 82: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 83: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 84: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 85: tamp.v1.RestorePlan
+	(*StoreCheck)(nil),              // 86: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 87: tamp.v1.Placement
+	(*AddressList)(nil),             // 88: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 89: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2735,78 +2750,82 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
 	12, // 45: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
 	13, // 46: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	15, // 47: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 48: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 49: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 50: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 51: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22, // 52: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	56, // 53: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	57, // 54: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	58, // 55: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	59, // 56: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	60, // 57: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	61, // 58: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	62, // 59: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	63, // 60: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	64, // 61: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	65, // 62: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	66, // 63: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26, // 64: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29, // 65: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27, // 66: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30, // 67: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	67, // 68: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	68, // 69: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	69, // 70: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	70, // 71: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	71, // 72: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	72, // 73: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 74: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 75: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 76: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 77: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 78: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 79: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 80: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 81: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 82: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 83: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 84: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 85: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 86: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 87: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	44, // 88: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 89: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 90: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 91: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 92: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 93: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	73, // 94: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	74, // 95: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 96: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	75, // 97: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	76, // 98: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	76, // 99: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	77, // 100: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	78, // 101: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	79, // 102: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	78, // 103: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	78, // 104: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	80, // 105: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 106: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 107: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	80, // 108: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	81, // 109: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	82, // 110: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	83, // 111: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	84, // 112: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	84, // 113: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	85, // 114: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	80, // 115: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	86, // 116: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	76, // [76:117] is the sub-list for method output_type
-	35, // [35:76] is the sub-list for method input_type
+	56, // 47: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	57, // 48: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	15, // 49: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 50: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 51: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 52: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24, // 53: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22, // 54: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	58, // 55: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	59, // 56: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	60, // 57: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	61, // 58: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	62, // 59: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	63, // 60: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	64, // 61: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	65, // 62: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	66, // 63: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	67, // 64: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	68, // 65: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26, // 66: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29, // 67: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27, // 68: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30, // 69: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	69, // 70: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	70, // 71: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	71, // 72: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	72, // 73: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	73, // 74: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	74, // 75: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 76: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 77: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 78: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 79: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 80: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 81: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 82: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 83: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 84: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 85: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 86: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 87: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 88: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 89: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	75, // 90: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	75, // 91: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	44, // 92: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 93: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 94: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 95: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 96: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 97: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	76, // 98: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	77, // 99: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 100: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	78, // 101: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	79, // 102: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	79, // 103: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	80, // 104: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	81, // 105: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	82, // 106: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	81, // 107: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	81, // 108: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	83, // 109: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 110: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 111: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	83, // 112: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	84, // 113: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	85, // 114: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	86, // 115: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	87, // 116: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	87, // 117: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	88, // 118: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	83, // 119: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	89, // 120: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	78, // [78:121] is the sub-list for method output_type
+	35, // [35:78] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2824,6 +2843,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_recovery_proto_init()
+	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_BeginIngest)(nil),
