@@ -34,6 +34,8 @@ type InitOptions struct {
 	Takeover *tampv1.TakeoverRequest
 	// Confirm, if it is set, is shown what a restore would start from, before anything is changed. Its error ends the init.
 	Confirm func(*tampv1.RestorePlan) error
+	// Clone, if it is set, makes the cluster a clone. Shards, and settings that are zero, come from its backup.
+	Clone *CloneOptions
 	// Waiting is as for [Client.Takeover].
 	Waiting func(reason string)
 }
@@ -94,6 +96,11 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 			return nil, fmt.Errorf("nothing was changed: %w", err)
 		}
 	}
+	if options.Clone != nil && founded == "" {
+		if err := c.planClone(ctx, options.Clone, genesis); err != nil {
+			return nil, fmt.Errorf("no clone was made: %w", err)
+		}
+	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
 		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1)}); err != nil {
@@ -101,7 +108,10 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 		}
 	}
 	if options.Restore != "" {
-		return genesis, c.finishRestore(ctx, options)
+		return genesis, c.finishStart(ctx, options, "restore")
+	}
+	if options.Clone != nil {
+		return genesis, c.finishClone(ctx, options, genesis)
 	}
 	return genesis, nil
 }
@@ -126,12 +136,12 @@ func (c *Client) planRestore(ctx context.Context, options InitOptions, genesis *
 	return nil
 }
 
-// finishRestore repeats the takeover until every shard has had a leader for it.
-func (c *Client) finishRestore(ctx context.Context, options InitOptions) error {
+// finishStart repeats the takeover until every shard has had a leader for it.
+func (c *Client) finishStart(ctx context.Context, options InitOptions, what string) error {
 	for {
 		report, err := c.Takeover(ctx, options.Takeover, options.Waiting)
 		if err != nil {
-			return fmt.Errorf("the restore is not finished; repeat it once this is put right: %w", err)
+			return fmt.Errorf("the %s is not finished; repeat it once this is put right: %w", what, err)
 		}
 		if len(report.GetUnreached()) == 0 {
 			return nil
@@ -170,6 +180,9 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 		Shards: cmp.Or(o.Shards, defaultShards(uint32(n))), Replicas: cmp.Or(o.Replicas, replicas), Settings: o.Settings,
 		RestoredFrom: o.Restore, KeepCredentials: o.KeepCredentials, AcceptDataLoss: o.Takeover.GetAcceptDataLoss(),
 	}
+	if o.Clone != nil {
+		genesis.ClonedFrom = &tampv1.Parent{Root: o.Clone.ParentRoot, Backup: o.Clone.Backup}
+	}
 	if !o.RestoreAt.IsZero() {
 		genesis.RestoredFrom = strings.TrimSuffix(o.Restore, "latest") + fmt.Sprint("at-", o.RestoreAt.UnixMilli())
 	}
@@ -193,6 +206,8 @@ func differs(wanted, has *tampv1.Genesis) string {
 	// "latest" leaves out the cluster's id.
 	case wanted.GetRestoredFrom() != has.GetRestoredFrom() && tampv1.FormatClusterID(has.Source())+"-"+wanted.GetRestoredFrom() != has.GetRestoredFrom():
 		return "its start from " + cmp.Or(has.GetRestoredFrom(), "no backup")
+	case cloneDiffers(wanted.GetClonedFrom(), has.GetClonedFrom()):
+		return "its start from " + cmp.Or(has.GetClonedFrom().GetBackup(), "no backup")
 	case wanted.GetKeepCredentials() != has.GetKeepCredentials():
 		return "the other choice about its backup's credentials"
 	case !proto.Equal(settings, before):

@@ -78,11 +78,11 @@ func (s *scheduler) expire(ctx context.Context, v view) error {
 	return err
 }
 
-// heedOldMarks finds the exports that were made with no cluster, after the upgrade had read the old layout and before
-// the chain began. Such an export marks the backup and then looks for the chain, and this does the reverse.
+// heedOldMarks finds the exports and clones that were made with no cluster, after the upgrade had read the old layout and before
+// the chain began. Each marks the backup and then looks for the chain, and this does the reverse.
 func (s *scheduler) heedOldMarks(ctx context.Context, v view) error {
 	unmarked := slices.DeleteFunc(catalog.BackupsIn(v.Backups, wire.BackupState_BACKUP_STATE_COMPLETE), func(h *wire.BackupHold) bool {
-		return !h.OldLayout || h.Uses.GetExported()
+		return !h.OldLayout || h.Uses.SizeVT() > 0
 	})
 	if len(unmarked) == 0 {
 		return nil
@@ -96,8 +96,8 @@ func (s *scheduler) heedOldMarks(ctx context.Context, v view) error {
 	}
 	stored, err := vault.ListOld(ctx)
 	for _, b := range stored {
-		if err == nil && b.Exported && slices.ContainsFunc(unmarked, func(h *wire.BackupHold) bool { return IDOf(h) == b.ID }) {
-			_, err = Log(ctx, s, Keep(b.ID, &tampv1.BackupUses{Exported: true}))
+		if err == nil && b.uses().SizeVT() > 0 && slices.ContainsFunc(unmarked, func(h *wire.BackupHold) bool { return IDOf(h) == b.ID }) {
+			_, err = Log(ctx, s, Keep(b.ID, b.uses()))
 		}
 	}
 	return err

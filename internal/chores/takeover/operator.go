@@ -126,7 +126,7 @@ func (o Operator) chainID(v *view) uint64 {
 	switch {
 	case v.chain.GetId() != 0:
 		return v.chain.GetId()
-	case v.recovery.GetRestoring():
+	case v.recovery.GetRestoring() && o.Genesis.GetClonedFrom() == nil:
 		return o.Genesis.Source()
 	}
 	return o.Genesis.GetClusterId()

@@ -95,6 +95,9 @@ func (s *shardPlan) isInTrouble() bool { return s.chain.Phase() != chainstate.Op
 
 // planShard returns nil if the shard needs no takeover.
 func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
+	if p.req.GetOnlyUnborn() && !v.recovery.GetRestoring() {
+		return nil, nil
+	}
 	// A shard that is migrating has yet to begin its chain, and one that is moving must first seal its store.
 	if phase := v.chain.Phase(); phase == chainstate.Migrating && v.chain.GetHeldUp() == "" || phase == chainstate.Sealed && p.req.GetMovedTo() == "" {
 		return nil, nil

@@ -61,6 +61,8 @@ func parsePoint(text string) (p point, err error) {
 func CheckGenesis(genesis *tampv1.Genesis) error {
 	p, err := parsePoint(genesis.GetRestoredFrom())
 	switch {
+	case genesis.GetClonedFrom() != nil:
+		return checkClonesGenesis(genesis)
 	case err != nil || genesis.GetRestoredFrom() == "":
 		return err
 	case genesis.GetSettings().GetStore().GetEndpoint() == "":
@@ -188,6 +190,9 @@ func (p place) noHistory(shard uint32) error {
 
 // findBackup reads the point of a restore that is under way.
 func (p *plan) findBackup(ctx context.Context) (err error) {
+	if p.Genesis.GetClonedFrom() != nil {
+		return p.findClonesBackup(ctx)
+	}
 	if p.point, err = parsePoint(p.Genesis.GetRestoredFrom()); err != nil || p.point.backup == nil {
 		return err
 	}
@@ -206,6 +211,8 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 	var past *catalog.Catalog
 	var err error
 	switch {
+	case p.Genesis.GetClonedFrom() != nil:
+		return p.clone(ctx, s, head)
 	case head == nil && !p.backup.OldLayout:
 		return nil, p.target.noHistory(s.shard)
 	case p.point.backup != nil:

@@ -43,7 +43,8 @@ func WhyKept(uses *tampv1.BackupUses, req *tampv1.DeleteBackupRequest) string {
 	case uses.GetExported() && !req.GetExported():
 		return "was exported, and keeps the cluster from deleting the manifest's files; keep it until nothing reads them, and then add --exported"
 	case len(uses.GetClones()) > 0 && !req.GetCloned():
-		return fmt.Sprintf("was cloned, and keeps the files that cluster %016x shares with this one; once that is gone for good, add --cloned", uses.GetClones()[0])
+		return fmt.Sprintf("was cloned, and keeps the files that the clusters %016x share with this one. Without it they lose rows, and so does any cluster that was "+
+			"cloned or imported from them; once all are gone for good, add --cloned", uses.GetClones())
 	case len(uses.GetCopies()) > 0 && !req.GetCopying():
 		return fmt.Sprintf(`is being copied to table %q; finish that, end it with "tamp table restore --cancel", or add --copying`, uses.GetCopies()[0])
 	}

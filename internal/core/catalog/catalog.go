@@ -217,6 +217,9 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
+	if c.isClone() {
+		s.ClonedFrom = c.Parents()[0]
+	}
 	s.Chain = c.chainStatus()
 	s.Diverged = c.Diverged()
 	s.OpenLeases = uint64(c.OpenLeases())

@@ -22,7 +22,7 @@ func init() {
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
 func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
-	if t.importedRuns == 0 {
+	if t.importedRuns == 0 || c.isClone() {
 		return
 	}
 	var files uint64

@@ -77,6 +77,14 @@ func CheckOutsideRoot(root string, run *tampv1.Run) error {
 	return nil
 }
 
+// CheckRootsApart refuses a clone a root that is, contains or lies in that of a cluster whose files it has.
+func CheckRootsApart(own, parents string) error {
+	if strings.HasPrefix(own+"/", parents+"/") || strings.HasPrefix(parents+"/", own+"/") {
+		return fmt.Errorf("a clone needs a root of its own, and %q overlaps %q, which has the files that it shares", own, parents)
+	}
+	return nil
+}
+
 // CheckSequence reports why no table could import a sequence.
 func CheckSequence(s *tampv1.Sequence) error {
 	if s.GetProducer() == "" || s.GetLast() == 0 {

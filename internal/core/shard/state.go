@@ -31,7 +31,7 @@ func NewState(genesis *tampv1.Genesis, shard uint32) *State {
 	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()))
 	if genesis.GetLevel() < wire.BaseLevel {
 		s.old = legacy.New(genesis, shard)
-	} else if genesis.GetRestoredFrom() != "" {
+	} else if genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
 		s.catalog.AwaitRestore()
 	}
 	return s

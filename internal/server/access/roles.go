@@ -80,6 +80,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_ListAddresses_FullMethodName:    everyone | inOutage,
 	tampv1.Tamp_Override_FullMethodName:         admins,
 	tampv1.Tamp_Takeover_FullMethodName:         admins,
+	tampv1.Tamp_CheckClone_FullMethodName:       admins,
 	tampv1.Tamp_CheckRestore_FullMethodName:     admins,
 	tampv1.Tamp_CheckStore_FullMethodName:       admins,
 	tampv1.Tamp_CreateCredential_FullMethodName: admins,

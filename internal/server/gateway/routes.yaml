@@ -38,6 +38,7 @@ http:
     - {selector: tamp.v1.Tamp.Override, post: /v1/override}
     - {selector: tamp.v1.Tamp.Takeover, post: /v1/takeover, body: "*"}
     - {selector: tamp.v1.Tamp.CheckRestore, post: /v1/restore/check, body: "*"}
+    - {selector: tamp.v1.Tamp.CheckClone, post: /v1/clone/check, body: "*"}
     - {selector: tamp.v1.Tamp.CheckStore, post: /v1/store/check, body: "*"}
     - {selector: tamp.v1.Tamp.AddNodes, post: /v1/nodes/add, body: "*"}
     - {selector: tamp.v1.Tamp.RemoveNodes, post: /v1/nodes/remove, body: "*"}

@@ -550,6 +550,8 @@ type Genesis struct {
 	KeepCredentials bool `protobuf:"varint,51,opt,name=keep_credentials,json=keepCredentials,proto3" json:"keep_credentials,omitempty"`
 	// A restore needs this, since it takes the store from the cluster that has used it.
 	AcceptDataLoss bool `protobuf:"varint,240,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	// Set for a clone, as CheckClone gives it. The cluster serves once the parent keeps that backup for it, and Takeover has loaded it.
+	ClonedFrom *Parent `protobuf:"bytes,290,opt,name=cloned_from,json=clonedFrom,proto3" json:"cloned_from,omitempty"`
 	// Each shard adds its number to the first incarnation, and so has a folder of its own in the store. Without this,
 	// each shard's sweep for orphans must list the others' objects too.
 	IncarnationPerShard bool `protobuf:"varint,100,opt,name=incarnation_per_shard,json=incarnationPerShard,proto3" json:"incarnation_per_shard,omitempty"`
@@ -652,6 +654,13 @@ func (x *Genesis) GetAcceptDataLoss() bool {
 	return false
 }
 
+func (x *Genesis) GetClonedFrom() *Parent {
+	if x != nil {
+		return x.ClonedFrom
+	}
+	return nil
+}
+
 func (x *Genesis) GetIncarnationPerShard() bool {
 	if x != nil {
 		return x.IncarnationPerShard
@@ -664,6 +673,60 @@ func (x *Genesis) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+// What a clone was made from.
+type Parent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the clone's own bucket.
+	Root          string `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Backup        string `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parent) Reset() {
+	*x = Parent{}
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parent) ProtoMessage() {}
+
+func (x *Parent) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parent.ProtoReflect.Descriptor instead.
+func (*Parent) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Parent) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *Parent) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
 }
 
 // One shard, as one replica sees it. It may be behind.
@@ -713,6 +776,8 @@ type ShardStatus struct {
 	BackupDueUnixMs uint64 `protobuf:"varint,53,opt,name=backup_due_unix_ms,json=backupDueUnixMs,proto3" json:"backup_due_unix_ms,omitempty"`
 	// Unset without a store.
 	Chain *ChainStatus `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Set in a clone.
+	ClonedFrom *Parent `protobuf:"bytes,290,opt,name=cloned_from,json=clonedFrom,proto3" json:"cloned_from,omitempty"`
 	// True from a restart until this replica has applied the log that it had. Its totals are then below what they were.
 	Replaying bool `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// False unless this replica leads and has counted what only a leader knows. Those figures are then unknown, not 0.
@@ -764,7 +829,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +841,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +854,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1030,6 +1095,13 @@ func (x *ShardStatus) GetChain() *ChainStatus {
 	return nil
 }
 
+func (x *ShardStatus) GetClonedFrom() *Parent {
+	if x != nil {
+		return x.ClonedFrom
+	}
+	return nil
+}
+
 func (x *ShardStatus) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
@@ -1216,7 +1288,7 @@ type ReadyWork struct {
 
 func (x *ReadyWork) Reset() {
 	*x = ReadyWork{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1300,7 @@ func (x *ReadyWork) String() string {
 func (*ReadyWork) ProtoMessage() {}
 
 func (x *ReadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1313,7 @@ func (x *ReadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyWork.ProtoReflect.Descriptor instead.
 func (*ReadyWork) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadyWork) GetFormat() string {
@@ -1337,7 +1409,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1421,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1434,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetGenesis() *Genesis {
@@ -1631,7 +1703,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1715,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1728,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resource) GetName() string {
@@ -1704,7 +1776,7 @@ type NodeDetail struct {
 
 func (x *NodeDetail) Reset() {
 	*x = NodeDetail{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1788,7 @@ func (x *NodeDetail) String() string {
 func (*NodeDetail) ProtoMessage() {}
 
 func (x *NodeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1801,7 @@ func (x *NodeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDetail.ProtoReflect.Descriptor instead.
 func (*NodeDetail) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeDetail) GetWorkers() []*Worker {
@@ -1797,7 +1869,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1881,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1894,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -1873,7 +1945,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1957,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[11]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1970,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Histogram) GetBounds() []float64 {
@@ -1946,7 +2018,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2030,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[12]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2043,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Worker) GetName() string {
@@ -2057,7 +2129,7 @@ type Diagnosis struct {
 
 func (x *Diagnosis) Reset() {
 	*x = Diagnosis{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2141,7 @@ func (x *Diagnosis) String() string {
 func (*Diagnosis) ProtoMessage() {}
 
 func (x *Diagnosis) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[13]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2154,7 @@ func (x *Diagnosis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diagnosis.ProtoReflect.Descriptor instead.
 func (*Diagnosis) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Diagnosis) GetTable() *Table {
@@ -2110,7 +2182,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2194,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[14]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2207,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finding) GetKind() FindingKind {
@@ -2199,7 +2271,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2283,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[15]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2296,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetGenesis() *Genesis {
@@ -2392,7 +2464,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2476,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[16]
+	mi := &file_proto_tamp_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2489,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_proto_tamp_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberStatus) GetId() uint64 {
@@ -2500,7 +2572,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0eold_store_gone\x18\x02 \x01(\bR\foldStoreGone\x12#\n" +
 	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\"#\n" +
 	"\tBuildList\x12\x16\n" +
-	"\x06builds\x18\x01 \x03(\tR\x06builds\"\x9d\x03\n" +
+	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xd0\x03\n" +
 	"\aGenesis\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12 \n" +
@@ -2511,9 +2583,14 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12#\n" +
 	"\rrestored_from\x182 \x01(\tR\frestoredFrom\x12)\n" +
 	"\x10keep_credentials\x183 \x01(\bR\x0fkeepCredentials\x12)\n" +
-	"\x10accept_data_loss\x18\xf0\x01 \x01(\bR\x0eacceptDataLoss\x122\n" +
+	"\x10accept_data_loss\x18\xf0\x01 \x01(\bR\x0eacceptDataLoss\x121\n" +
+	"\vcloned_from\x18\xa2\x02 \x01(\v2\x0f.tamp.v1.ParentR\n" +
+	"clonedFrom\x122\n" +
 	"\x15incarnation_per_shard\x18d \x01(\bR\x13incarnationPerShard\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"\x9b\x10\n" +
+	"\x05level\x18e \x01(\rR\x05level\"4\n" +
+	"\x06Parent\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xce\x10\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2552,7 +2629,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x183 \x01(\x04R\fbackupUnixMs\x12%\n" +
 	"\x0ebackup_failure\x184 \x01(\tR\rbackupFailure\x12+\n" +
 	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12+\n" +
-	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.v1.ChainStatusR\x05chain\x12\x1c\n" +
+	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.v1.ChainStatusR\x05chain\x121\n" +
+	"\vcloned_from\x18\xa2\x02 \x01(\v2\x0f.tamp.v1.ParentR\n" +
+	"clonedFrom\x12\x1c\n" +
 	"\treplaying\x18x \x01(\bR\treplaying\x12\x19\n" +
 	"\acounted\x18\x98\x02 \x01(\bR\acounted\x122\n" +
 	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +
@@ -2742,7 +2821,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),       // 1: tamp.v1.FindingKind
@@ -2751,71 +2830,74 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*StoreMove)(nil),      // 4: tamp.v1.StoreMove
 	(*BuildList)(nil),      // 5: tamp.v1.BuildList
 	(*Genesis)(nil),        // 6: tamp.v1.Genesis
-	(*ShardStatus)(nil),    // 7: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),      // 8: tamp.v1.ReadyWork
-	(*NodeStatus)(nil),     // 9: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 10: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 11: tamp.v1.NodeDetail
-	(*Backlog)(nil),        // 12: tamp.v1.Backlog
-	(*Histogram)(nil),      // 13: tamp.v1.Histogram
-	(*Worker)(nil),         // 14: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 15: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 16: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 17: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 18: tamp.v1.MemberStatus
-	(*Member)(nil),         // 19: tamp.v1.Member
-	(*ChainStatus)(nil),    // 20: tamp.v1.ChainStatus
-	(*Credential)(nil),     // 21: tamp.v1.Credential
-	(*History)(nil),        // 22: tamp.v1.History
-	(*BalancerStatus)(nil), // 23: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 24: tamp.v1.Placement
-	(*Table)(nil),          // 25: tamp.v1.Table
+	(*Parent)(nil),         // 7: tamp.v1.Parent
+	(*ShardStatus)(nil),    // 8: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),      // 9: tamp.v1.ReadyWork
+	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
+	(*Resource)(nil),       // 11: tamp.v1.Resource
+	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
+	(*Backlog)(nil),        // 13: tamp.v1.Backlog
+	(*Histogram)(nil),      // 14: tamp.v1.Histogram
+	(*Worker)(nil),         // 15: tamp.v1.Worker
+	(*Diagnosis)(nil),      // 16: tamp.v1.Diagnosis
+	(*Finding)(nil),        // 17: tamp.v1.Finding
+	(*ClusterStatus)(nil),  // 18: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
+	(*Member)(nil),         // 20: tamp.v1.Member
+	(*ChainStatus)(nil),    // 21: tamp.v1.ChainStatus
+	(*Credential)(nil),     // 22: tamp.v1.Credential
+	(*History)(nil),        // 23: tamp.v1.History
+	(*BalancerStatus)(nil), // 24: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 25: tamp.v1.Placement
+	(*Table)(nil),          // 26: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
 	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
-	19, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	20, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	0,  // 5: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	20, // 6: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
-	8,  // 7: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	6,  // 8: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	21, // 9: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 10: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	7,  // 11: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	22, // 12: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	11, // 13: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	10, // 14: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	23, // 15: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	24, // 16: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 17: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	14, // 18: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	25, // 19: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	13, // 20: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	13, // 21: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	13, // 22: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	15, // 23: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	12, // 24: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	25, // 25: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	16, // 26: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 27: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 28: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	18, // 29: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	24, // 30: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	7,  // 31: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	7,  // 32: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	14, // 33: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	25, // 34: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	22, // 35: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	15, // 36: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	23, // 37: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	9,  // 38: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 5: tamp.v1.Genesis.cloned_from:type_name -> tamp.v1.Parent
+	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	21, // 7: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	7,  // 8: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
+	9,  // 9: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	6,  // 10: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	22, // 11: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 12: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	8,  // 13: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	23, // 14: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 15: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 16: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	24, // 17: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	25, // 18: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 19: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	15, // 20: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	26, // 21: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 22: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 23: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 24: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 25: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 26: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	26, // 27: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 28: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 29: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 30: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 31: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	25, // 32: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 33: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 34: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 35: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	26, // 36: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	23, // 37: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 38: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	24, // 39: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 40: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -2836,7 +2918,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,9 @@ type TakeoverRequest struct {
 	// Go on in a store that the cluster has left, since the one that it went to is gone. What was done there is lost.
 	OldStoreGone bool `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
 	// Go on though the store lacks files that the tables or the backups need.
-	AllowMissing  bool `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	AllowMissing bool `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// Take only the shards of a clone or a restore that have yet to get their first state.
+	OnlyUnborn    bool `protobuf:"varint,290,opt,name=only_unborn,json=onlyUnborn,proto3" json:"only_unborn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *TakeoverRequest) GetOldStoreGone() bool {
 func (x *TakeoverRequest) GetAllowMissing() bool {
 	if x != nil {
 		return x.AllowMissing
+	}
+	return false
+}
+
+func (x *TakeoverRequest) GetOnlyUnborn() bool {
+	if x != nil {
+		return x.OnlyUnborn
 	}
 	return false
 }
@@ -548,12 +557,14 @@ var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\xa1\x01\n" +
+	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\xc3\x01\n" +
 	"\x0fTakeoverRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
 	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +
-	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\"x\n" +
+	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12 \n" +
+	"\vonly_unborn\x18\xa2\x02 \x01(\bR\n" +
+	"onlyUnborn\"x\n" +
 	"\x0eTakeoverReport\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x1c\n" +
 	"\tunreached\x18\x02 \x03(\rR\tunreached\x12\x18\n" +

@@ -48,6 +48,18 @@ func (m *TakeoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyUnborn {
+		i--
+		if m.OnlyUnborn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AllowMissing {
 		i--
 		if m.AllowMissing {
@@ -545,6 +557,9 @@ func (m *TakeoverRequest) SizeVT() (n int) {
 	if m.AllowMissing {
 		n += 2
 	}
+	if m.OnlyUnborn {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -852,6 +867,26 @@ func (m *TakeoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowMissing = bool(v != 0)
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyUnborn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyUnborn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

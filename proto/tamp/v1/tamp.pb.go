@@ -2353,7 +2353,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2535,7 +2535,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\x8c\x14\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xca\x14\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2575,7 +2575,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\rFinishUpgrade\x12\x1d.tamp.v1.FinishUpgradeRequest\x1a\x1e.tamp.v1.FinishUpgradeResponse\x129\n" +
 	"\bOverride\x12\x18.tamp.v1.OverrideRequest\x1a\x13.tamp.v1.NodeStatus\x12=\n" +
 	"\bTakeover\x12\x18.tamp.v1.TakeoverRequest\x1a\x17.tamp.v1.TakeoverReport\x12B\n" +
-	"\fCheckRestore\x12\x1c.tamp.v1.CheckRestoreRequest\x1a\x14.tamp.v1.RestorePlan\x12=\n" +
+	"\fCheckRestore\x12\x1c.tamp.v1.CheckRestoreRequest\x1a\x14.tamp.v1.RestorePlan\x12<\n" +
+	"\n" +
+	"CheckClone\x12\x1a.tamp.v1.CheckCloneRequest\x1a\x12.tamp.v1.ClonePlan\x12=\n" +
 	"\n" +
 	"CheckStore\x12\x1a.tamp.v1.CheckStoreRequest\x1a\x13.tamp.v1.StoreCheck\x128\n" +
 	"\bAddNodes\x12\x18.tamp.v1.AddNodesRequest\x1a\x12.tamp.v1.Placement\x12>\n" +
@@ -2668,24 +2670,26 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*DeleteBackupRequest)(nil),     // 66: tamp.v1.DeleteBackupRequest
 	(*TakeoverRequest)(nil),         // 67: tamp.v1.TakeoverRequest
 	(*CheckRestoreRequest)(nil),     // 68: tamp.v1.CheckRestoreRequest
-	(*CheckStoreRequest)(nil),       // 69: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 70: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 71: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 72: tamp.v1.ListAddressesRequest
-	(*ImportResponse)(nil),          // 73: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 74: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 75: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 76: tamp.v1.Credential
-	(*CredentialList)(nil),          // 77: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 78: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 79: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 80: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 81: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 82: tamp.v1.RestorePlan
-	(*StoreCheck)(nil),              // 83: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 84: tamp.v1.Placement
-	(*AddressList)(nil),             // 85: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 86: tamp.v1.ClusterStatus
+	(*CheckCloneRequest)(nil),       // 69: tamp.v1.CheckCloneRequest
+	(*CheckStoreRequest)(nil),       // 70: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 71: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 72: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 73: tamp.v1.ListAddressesRequest
+	(*ImportResponse)(nil),          // 74: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 75: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 76: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 77: tamp.v1.Credential
+	(*CredentialList)(nil),          // 78: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 79: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 80: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 81: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 82: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 83: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 84: tamp.v1.ClonePlan
+	(*StoreCheck)(nil),              // 85: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 86: tamp.v1.Placement
+	(*AddressList)(nil),             // 87: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 88: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2758,55 +2762,57 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	30, // 67: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
 	67, // 68: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
 	68, // 69: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	69, // 70: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	70, // 71: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	71, // 72: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	72, // 73: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 74: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 75: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 76: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 77: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 78: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 79: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 80: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 81: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 82: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 83: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 84: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 85: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 86: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 87: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	44, // 88: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 89: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 90: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 91: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 92: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 93: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	73, // 94: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	74, // 95: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 96: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	75, // 97: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	76, // 98: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	76, // 99: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	77, // 100: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	78, // 101: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	79, // 102: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	78, // 103: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	78, // 104: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	80, // 105: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 106: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 107: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	80, // 108: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	81, // 109: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	82, // 110: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	83, // 111: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	84, // 112: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	84, // 113: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	85, // 114: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	80, // 115: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	86, // 116: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	76, // [76:117] is the sub-list for method output_type
-	35, // [35:76] is the sub-list for method input_type
+	69, // 70: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	70, // 71: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	71, // 72: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	72, // 73: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	73, // 74: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 75: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 76: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 77: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 78: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 79: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 80: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 81: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 82: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 83: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 84: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 85: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 86: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 87: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 88: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	44, // 89: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 90: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 91: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 92: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 93: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 94: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	74, // 95: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	75, // 96: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 97: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	76, // 98: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	77, // 99: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	77, // 100: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	78, // 101: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	79, // 102: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	80, // 103: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	79, // 104: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	79, // 105: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	81, // 106: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 107: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 108: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	81, // 109: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	82, // 110: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	83, // 111: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	84, // 112: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	85, // 113: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	86, // 114: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	86, // 115: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	87, // 116: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	81, // 117: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	88, // 118: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	77, // [77:119] is the sub-list for method output_type
+	35, // [35:77] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2820,6 +2826,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_adopt_proto_init()
 	file_proto_tamp_v1_backup_proto_init()
+	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()

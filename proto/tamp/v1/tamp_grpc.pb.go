@@ -54,6 +54,7 @@ const (
 	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
 	Tamp_Takeover_FullMethodName         = "/tamp.v1.Tamp/Takeover"
 	Tamp_CheckRestore_FullMethodName     = "/tamp.v1.Tamp/CheckRestore"
+	Tamp_CheckClone_FullMethodName       = "/tamp.v1.Tamp/CheckClone"
 	Tamp_CheckStore_FullMethodName       = "/tamp.v1.Tamp/CheckStore"
 	Tamp_AddNodes_FullMethodName         = "/tamp.v1.Tamp/AddNodes"
 	Tamp_RemoveNodes_FullMethodName      = "/tamp.v1.Tamp/RemoveNodes"
@@ -125,6 +126,8 @@ type TampClient interface {
 	Takeover(ctx context.Context, in *TakeoverRequest, opts ...grpc.CallOption) (*TakeoverReport, error)
 	// Asked of an empty node, it says what a restore would start from, or why it would fail. It changes nothing.
 	CheckRestore(ctx context.Context, in *CheckRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
+	// The same for a clone. Init, the parent's KeepBackup and Takeover then make it.
+	CheckClone(ctx context.Context, in *CheckCloneRequest, opts ...grpc.CallOption) (*ClonePlan, error)
 	// Looks in a store for the files and backups of one shard, as a move there does.
 	CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
@@ -527,6 +530,16 @@ func (c *tampClient) CheckRestore(ctx context.Context, in *CheckRestoreRequest, 
 	return out, nil
 }
 
+func (c *tampClient) CheckClone(ctx context.Context, in *CheckCloneRequest, opts ...grpc.CallOption) (*ClonePlan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClonePlan)
+	err := c.cc.Invoke(ctx, Tamp_CheckClone_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StoreCheck)
@@ -650,6 +663,8 @@ type TampServer interface {
 	Takeover(context.Context, *TakeoverRequest) (*TakeoverReport, error)
 	// Asked of an empty node, it says what a restore would start from, or why it would fail. It changes nothing.
 	CheckRestore(context.Context, *CheckRestoreRequest) (*RestorePlan, error)
+	// The same for a clone. Init, the parent's KeepBackup and Takeover then make it.
+	CheckClone(context.Context, *CheckCloneRequest) (*ClonePlan, error)
 	// Looks in a store for the files and backups of one shard, as a move there does.
 	CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
@@ -776,6 +791,9 @@ func (UnimplementedTampServer) Takeover(context.Context, *TakeoverRequest) (*Tak
 }
 func (UnimplementedTampServer) CheckRestore(context.Context, *CheckRestoreRequest) (*RestorePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckRestore not implemented")
+}
+func (UnimplementedTampServer) CheckClone(context.Context, *CheckCloneRequest) (*ClonePlan, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckClone not implemented")
 }
 func (UnimplementedTampServer) CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStore not implemented")
@@ -1414,6 +1432,24 @@ func _Tamp_CheckRestore_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_CheckClone_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckCloneRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CheckClone(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CheckClone_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CheckClone(ctx, req.(*CheckCloneRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_CheckStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckStoreRequest)
 	if err := dec(in); err != nil {
@@ -1652,6 +1688,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckRestore",
 			Handler:    _Tamp_CheckRestore_Handler,
+		},
+		{
+			MethodName: "CheckClone",
+			Handler:    _Tamp_CheckClone_Handler,
 		},
 		{
 			MethodName: "CheckStore",

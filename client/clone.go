@@ -1,0 +1,73 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// CloneOptions make [Client.Init] start a clone: a cluster that has the tables of another's backup, shares their files,
+// and can delete none of them. The backup is then kept until an operator deletes it.
+type CloneOptions struct {
+	// Parent is a client of the running cluster, which gives the store and ParentRoot. It may be nil only for a backup of an
+	// earlier release, whose cluster has not been upgraded. The settings must then give the store.
+	Parent     *Client
+	ParentRoot string
+	// Backup is an id, or "latest". By default the parent makes a new one.
+	Backup string
+	// AllowMissing goes on though the store lacks files of the backup.
+	AllowMissing bool
+}
+
+var errNoParent = errors.New("a clone needs its parent running, since that must promise to keep their shared files. " +
+	"Start it, and name it in place of the store. If it is gone for good, restore it instead")
+
+// planClone completes a genesis with what the store has.
+func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1.Genesis) error {
+	req := &tampv1.CheckCloneRequest{Settings: &tampv1.Settings{}, Parent: &tampv1.Parent{Root: o.ParentRoot, Backup: o.Backup}, AllowMissing: o.AllowMissing}
+	if o.Parent != nil {
+		parent, err := o.Parent.Status(ctx)
+		if err == nil && o.Backup == "" {
+			req.Parent.Backup, err = o.Parent.CreateBackup(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("the parent: %w", err)
+		}
+		req.Parent.Root, req.Settings.Store = parent.GetSettings().GetRoot(), parent.GetSettings().GetStore()
+	} else if o.Backup == "" {
+		return errNoParent
+	}
+	proto.Merge(req.Settings, genesis.GetSettings())
+	req.Settings.Root = cmp.Or(req.Settings.Root, req.Parent.Root+"-clone-"+tampv1.FormatClusterID(genesis.GetClusterId()))
+	plan, err := direct(ctx, c, c.config.Addresses[0], tampv1.TampClient.CheckClone, req)
+	if err == nil && o.Parent == nil && !plan.GetMarks() {
+		return errNoParent
+	}
+	genesis.ClonedFrom, genesis.Shards, genesis.Settings = plan.GetParent(), plan.GetShards(), plan.GetSettings()
+	return err
+}
+
+// finishClone comes after the nodes have their genesis, so that no backup is kept for a clone that a repeat would not find.
+func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *tampv1.Genesis) error {
+	if parent := options.Clone.Parent; parent != nil {
+		keep := &tampv1.KeepBackupRequest{Id: genesis.GetClonedFrom().GetBackup(), Uses: &tampv1.BackupUses{Clones: []uint64{genesis.GetClusterId()}}}
+		if err := parent.KeepBackup(ctx, keep); IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+			return fmt.Errorf("the parent does not have the backup %s: name the right parent, or empty the clone's data folders and start again", keep.Id)
+		} else if err != nil {
+			return fmt.Errorf("the clone is not finished; repeat it once the parent can keep its backup: %w", err)
+		}
+	}
+	options.Takeover = &tampv1.TakeoverRequest{AcceptDataLoss: true, OnlyUnborn: true, AllowMissing: options.Clone.AllowMissing}
+	return c.finishStart(ctx, options, "clone")
+}
+
+// cloneDiffers is part of differs.
+func cloneDiffers(wanted, has *tampv1.Parent) bool {
+	anyBackup := wanted.GetBackup() == "" || wanted.GetBackup() == "latest"
+	return (wanted == nil) != (has == nil) || wanted.GetRoot() != "" && wanted.GetRoot() != has.GetRoot() || !anyBackup && wanted.GetBackup() != has.GetBackup()
+}
