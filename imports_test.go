@@ -120,6 +120,20 @@ func TestCoreIsPureAndImportsOnlyDownwards(t *testing.T) {
 	}
 }
 
+// A frozen catalog that used live code would change with it, and old logs would then replay otherwise.
+func TestFrozenCatalogsImportNoLiveRule(t *testing.T) {
+	out, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "./internal/legacy/level0/...", "./internal/legacy/level2/...").CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for dependency := range strings.FieldsSeq(string(out)) {
+		ours, ok := strings.CutPrefix(dependency, module)
+		if ok && !under(ours, "internal/legacy", "internal/core/flatmap", "internal/core/intact", "internal/core/prefetch") {
+			t.Errorf("they import %s", ours)
+		}
+	}
+}
+
 func TestPurityCheckNoticesEachKind(t *testing.T) {
 	for source, want := range map[string]int{
 		`import "sync/atomic"`:                                    1,

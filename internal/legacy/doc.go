@@ -4,6 +4,7 @@
 // replay only on frozen copies of those catalogs, which have their own messages and share no rule with the live one:
 //
 //   - level0 is the first release's, and level2 that of the second and the third, at levels 1 and 2.
+//   - pebblelog reads the first release's log files.
 //   - api has the public messages as those releases stored them.
 //
 // No cluster serves under these rules. A State replays a shard's old log, and is converted at the first entry of
