@@ -217,7 +217,13 @@ func TestCredentialsWorkAndCanBeRevokedWithoutShardZero(t *testing.T) {
 // A node that reaches only the lost shard would never hear of the revocation.
 func TestARevocationIsAcknowledgedOnlyOnceEveryShardHasIt(t *testing.T) {
 	t.Parallel()
-	s := startSpread(t, local.Config{Nodes: 6, MetadataOnly: true, TLS: true})
+	t.Run("with a store", func(t *testing.T) { revokeInEveryShard(t, true) })
+	t.Run("without", func(t *testing.T) { revokeInEveryShard(t, false) })
+}
+
+func revokeInEveryShard(t *testing.T, withStore bool) {
+	t.Parallel()
+	s := startSpread(t, local.Config{Nodes: 6, MetadataOnly: !withStore, TLS: true})
 	s.Nodes[3].Kill()
 	s.Nodes[4].Kill()
 	check(s.Client.CreateCredential(s.ctx, "new", tampv1.Role_ROLE_READER, client.NewSecret()))
@@ -238,7 +244,11 @@ func TestARevocationIsAcknowledgedOnlyOnceEveryShardHasIt(t *testing.T) {
 	for _, node := range s.Nodes[3:] {
 		check(node.Start(s.ctx))
 	}
-	check(s.addJobs(s.ctx, s.dial(s.Admin, client.Config{Addresses: s.Addresses()[3:]}), 1, 1))
+	writer := s.dial(s.Admin, client.Config{Addresses: s.Addresses()[3:]})
+	if !withStore {
+		writer = s.Client // Those nodes cannot know that no override has lost the admin's credential, so they take only the root one.
+	}
+	check(s.addJobs(s.ctx, writer, 1, 1))
 	if !s.refuses(s.Worker, s.Nodes[3:]) {
 		t.Error("the revoked credential works again")
 	}

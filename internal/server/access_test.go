@@ -40,7 +40,7 @@ var mayCall = map[string]string{
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",
-	"Init": "", "Configure": "", "FinishUpgrade": "", "Override": "",
+	"Init": "", "Configure": "", "FinishUpgrade": "", "Override": "", "Takeover": "", "CheckRestore": "", "CheckStore": "",
 }
 
 var mayBrowse = map[string]string{

@@ -373,8 +373,9 @@ def test_a_filesystem_that_leads_to_another_store_commits_nothing(
     tmp_path: Path, events: str, command: Command
 ) -> None:
     # From here on the cluster says that its store may have moved.
-    assert "failed" not in command("config", "set", "--accept-store")
     store = json.loads(command("config", "--json"))["store"]
+    for endpoint in (store["endpoint"].replace("127.0.0.1", "localhost"), store["endpoint"]):
+        assert "failed" not in command("config", "set", "--store-endpoint", endpoint, "--allow-missing")
 
     class Elsewhere(pa.fs.FSSpecHandler):  # type: ignore[misc]
         def open_output_stream(self, path: str, metadata: object) -> pa.NativeFile:

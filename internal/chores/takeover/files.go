@@ -166,7 +166,10 @@ func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
 		return err
 	}
 	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: h.store})
-	const advice = `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
+	advice := `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
+	if h.chain.GetStage() == chainstate.Sealed {
+		advice = `%s, so it cannot be sealed. Bring back what it lacks, or repeat the move with --old-store-gone`
+	}
 	switch {
 	case err != nil:
 		return err

@@ -146,11 +146,11 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 
 func (m *move) vetPhase(_ context.Context, v *view) error {
 	switch stage := v.chain.GetStage(); {
-	case stage == chainstate.Arriving: // It may go on, or back, from a store that will not do.
-		return nil
-	case stage == chainstate.Sealed && !m.req.GetOldStoreGone():
-		return refusef("shard %d has yet to seal the store that the last move left. If that is gone for good, add --old-store-gone", v.shard)
-	case v.chain.GetRival() == nil && (stage == chainstate.Open || stage == chainstate.Sealed):
+	case v.chain.GetRival() != nil:
+	case isMoving(v) && !m.req.GetOldStoreGone():
+		// The cluster may be an image from that moment, whose original has gone on.
+		return refusef("shard %d has yet to end the last move or takeover, and only then can it seal its store. To move without a seal, add --old-store-gone", v.shard)
+	case stage == chainstate.Open || isMoving(v):
 		return nil
 	}
 	status := &tampv1.ChainStatus{Phase: v.chain.Phase(), Rival: v.chain.GetRival(), LostShards: v.chain.GetLostShards()}
@@ -159,7 +159,7 @@ func (m *move) vetPhase(_ context.Context, v *view) error {
 
 // vetLeaving shows that the present store would take a seal.
 func (m *move) vetLeaving(ctx context.Context, v *view) error {
-	if m.req.GetOldStoreGone() || v.chain.GetStage() != chainstate.Open {
+	if m.req.GetOldStoreGone() {
 		return nil
 	}
 	brief, cancel := context.WithTimeout(ctx, oldStorePatience)

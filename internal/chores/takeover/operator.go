@@ -54,7 +54,7 @@ type Operator struct {
 }
 
 // A Refusal says why a procedure did not go on, and what the operator can do. A mere repeat would meet it again.
-type Refusal string
+type Refusal string //nolint:errname // It is the word that the API uses.
 
 func (r Refusal) Error() string { return string(r) }
 

@@ -122,7 +122,7 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 			}
 		}
 	}
-	return s, p.refuseLeftStore(ctx, s)
+	return s, p.refuseLeftStore(ctx, v.shard, head)
 }
 
 // wouldGiveUpFiles finds a shard whose leader may be waiting for files, if the operator allows them to be missing.
@@ -139,8 +139,8 @@ func (v *view) owns(head *chain.Head) bool {
 }
 
 // refuseLeftStore never follows a seal by itself: the keys at hand may not be meant for the store that it names.
-func (p *plan) refuseLeftStore(ctx context.Context, s *shardPlan) error {
-	to, err := p.target.OfShard(s.shard).LeftFor(ctx, s.head)
+func (p *plan) refuseLeftStore(ctx context.Context, shard uint32, head *chain.Head) error {
+	to, err := p.target.OfShard(shard).LeftFor(ctx, head)
 	switch {
 	case err != nil:
 		return p.target.cannotRead(err)
@@ -206,6 +206,10 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 	if !s.owns(head) {
 		if state, head, err = from.OfShard(s.shard).LoadHead(ctx, catalog.Load); err != nil {
 			return nil, from.cannotRead(err)
+		}
+		// The other cluster may have moved since the plan was made.
+		if err := p.refuseLeftStore(ctx, s.shard, head); err != nil {
+			return nil, err
 		}
 		if head.Link.Name < s.head.Link.Name {
 			s.passedOver = string(s.head.Link.Name)

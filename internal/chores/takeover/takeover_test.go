@@ -333,3 +333,57 @@ func TestAStoreThatLacksEveryFileIsFoundInAFewRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestATakeoverDoesNotGoOnFromASealThatComesAfterItsPlan(t *testing.T) {
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), "http://new.invalid": onebox.NewStore()}}, func(c onebox.Table) {
+		image := c.Image()
+		time.Sleep(aWhile)
+		twin := image.Start(c.T)
+		time.Sleep(aWhile)
+		o := operatorOf(twin)
+		o.Unwatched = true
+		o.Cluster = halting{twin, func() {
+			_, err := operatorOf(c.Cluster).Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://new.invalid"}}})
+			must(c.T, err)
+		}}
+		if _, err := o.Takeover(c.T.Context(), consent); !strings.Contains(fmt.Sprint(err), "has moved") {
+			t.Errorf("the takeover gave %v", err)
+		}
+	})
+}
+
+// halting calls before as a takeover stops a shard.
+type halting struct {
+	chores.Logger
+	before func()
+}
+
+func (h halting) Log(ctx context.Context, id uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	if commands[0].GetChain().GetEnter() == chainstate.AwaitingTakeover {
+		h.before()
+	}
+	return h.Logger.Log(ctx, id, commands...)
+}
+
+func TestAnImageFromTheMiddleOfAMoveDoesNotTakeItBack(t *testing.T) {
+	other := onebox.NewStore()
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), "http://new.invalid": other}}, func(c onebox.Table) {
+		move := func(c *onebox.Cluster, endpoint string) error {
+			_, err := operatorOf(c).Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: &tampv1.Store{Endpoint: endpoint}}})
+			return err
+		}
+		other.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && strings.Contains(r.Path, tampv1.FormatClusterID(c.Genesis.ClusterId)) {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+		if err := move(c.Cluster, "http://new.invalid"); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			t.Fatalf("the move gave %v", err)
+		}
+		twin := c.Image().Start(c.T)
+		if err := move(twin, onebox.Endpoint); !errors.As(err, new(takeover.Refusal)) {
+			t.Errorf("the move back gave %v", err)
+		}
+	})
+}

@@ -30,11 +30,9 @@ func (c *Catalog) leaveStore(old *tampv1.Store) {
 func (c *Catalog) followMove() {
 	stage, old := c.chain.GetStage(), c.chain.GetStore()
 	switch gone := c.Settings().GetStoreMove().GetOldStoreGone(); {
-	case old == nil:
-	case stage == chainstate.Arriving: // It has promised nothing there.
-		c.arrive()
-	case c.chain.GetRival() != nil:
-	case gone && (stage == chainstate.Open || stage == chainstate.Sealed):
+	case old == nil || c.chain.GetRival() != nil:
+	// A shard that has yet to arrive in a store seals that once it has, unless it is gone.
+	case gone && (stage == chainstate.Open || stage == chainstate.Sealed || stage == chainstate.Arriving):
 		if last := c.chain.LastNamed(); last != "" {
 			c.changeRecovery(func(r *wire.Recovery) { r.Left = &wire.LeftStore{Store: old, Link: last} })
 		}

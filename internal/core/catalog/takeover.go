@@ -88,12 +88,13 @@ func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outc
 	case int(piece.GetIndex()) > len(had):
 		return c.disturbed()
 	case int(piece.GetIndex()) == len(had):
-		c.pieces = append(had, string(piece.GetData())) // A snapshot shares only those before it.
+		had = append(had, string(piece.GetData())) // A snapshot shares only those before it.
+		c.pieces = had
 		c.changeRecovery(func(r *wire.Recovery) {
-			if len(had) == 0 {
+			if len(had) == 1 {
 				r.PiecesSum = 0
 			}
-			r.Takeover, r.Pieces, r.PiecesSum = takeover, uint32(len(c.pieces)), addToSum(r.PiecesSum, c.pieces[len(had)])
+			r.Takeover, r.Pieces, r.PiecesSum = takeover, uint32(len(had)), addToSum(r.PiecesSum, had[len(had)-1])
 		})
 	}
 	return nil

@@ -186,7 +186,7 @@ func TestAnExportIsAcknowledgedOnlyOnceTheStoreHasIt(t *testing.T) {
 
 func TestAnExportThatListsALaterVersionThanItMarkedSettlesThatToo(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}})
-	table := r.createTable(tableIn(1, 2))
+	table := r.createTable(tableIn(1))
 	r.write(table, 1, 2)
 	folder := "/chain/" + r.tamp("backup", "create")[:16] + "/1/"
 	r.tamp("pause", table, "--deleting")

@@ -167,7 +167,7 @@ func TestACopyIsNotReleasedByAMove(t *testing.T) {
 // Shard 1's folder is copied before a takeover, and shard 0's after.
 func TestACopyInheritsNoTakeover(t *testing.T) {
 	r := start(t, local.Config{Nodes: 2, Replicas: 1, Shards: 2})
-	r.write(r.createTable(tableIn(1, 2)), 1, 1)
+	r.write(r.createTable(tableIn(1)), 1, 1)
 	r.rehearse()
 	first := r.takeDisks()
 	early := r.copyOf(first)

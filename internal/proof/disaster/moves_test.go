@@ -241,7 +241,7 @@ func TestAMoveGoesOnWithoutAnOldStoreThatFailsBeforeItsSeal(t *testing.T) {
 	r.holdSeal(other)
 	moved := r.inBackground(other.move()...)
 	r.awaitPhase(chainstate.Sealed)
-	r.wantFailure("has yet to seal", r.store.alias().move()...)
+	r.wantFailure("has yet to end the last move", r.store.alias().move()...)
 	r.tamp(other.move("--old-store-gone")...)
 	_ = moved() // It may be refused as out of date.
 	r.write("t", 2, 2)

@@ -14,7 +14,7 @@ import (
 
 func TestWhileTheStoreTakesNoLinkCommitsGoOnAndStatusAndMetricsSaySo(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 5000}})
-	table := r.createTable(tableIn(1, 2))
+	table := r.createTable(tableIn(1))
 	r.awaitShipped()
 	r.store.blockChain()
 	r.write(table, 1, 3)

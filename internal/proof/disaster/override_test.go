@@ -3,6 +3,7 @@ package disaster
 import (
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,7 @@ func (r *rig) leaveBehind(member int) {
 	must(r.t, err)
 	r.tamp("node", "ok-to-stop", r.Nodes[member].Name, "--wait", "1m")
 	must(r.t, r.Nodes[member].Stop())
-	r.addresses = append(r.Addresses()[member+1:], r.Addresses()[:member+1]...)
+	r.addresses = slices.Concat(r.Addresses()[member+1:], r.Addresses()[:member+1])
 }
 
 // loseMembers empties the disks of two of a shard's three members, and starts all three.
@@ -99,7 +100,7 @@ var sixNodes = local.Config{Nodes: 6, Shards: 2}
 
 func TestAnOverrideOfAnotherShardThanTheFirstIsCheckedAlike(t *testing.T) {
 	r := start(t, sixNodes)
-	first, second := r.createTable(tableIn(0, 2)), r.createTable(tableIn(1, 2))
+	first, second := r.createTable(tableIn(0)), r.createTable(tableIn(1))
 	r.write(second, 1, 1)
 	r.leaveBehind(3)
 	r.write(second, 2, 2)
@@ -134,7 +135,7 @@ func TestAnOverrideOfAnotherShardThanTheFirstIsCheckedAlike(t *testing.T) {
 
 func TestAnOverriddenShardLearnsOfAMoveThatLeftNoSealFromAnother(t *testing.T) {
 	r := start(t, sixNodes)
-	table := r.createTable(tableIn(0, 2))
+	table := r.createTable(tableIn(0))
 	r.leaveBehind(0)
 	other := r.store.copy()
 	r.store.down.Store(true)

@@ -375,7 +375,7 @@ func TestRestoringAnEarlierBackupLeavesTheLaterOnesWhole(t *testing.T) {
 
 func TestAClusterThatReturnsAfterItsRestoreHasLostAndDeletesNothing(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 2})
-	table := r.createTable(tableIn(1, 2))
+	table := r.createTable(tableIn(1))
 	r.write(table, 1, 2)
 	r.awaitShipped()
 	old, restored := r.takeDisks(), r.spare()

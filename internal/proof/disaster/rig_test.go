@@ -197,10 +197,10 @@ func (o operator) createTable(name string) string {
 	return name
 }
 
-// tableIn returns the name of a table that would be in one of so many shards.
-func tableIn(shard, shards uint32) string {
+// tableIn returns the name of a table that would be in one of two shards.
+func tableIn(shard uint32) string {
 	name := "t"
-	for rules.ShardOf(name, shards) != shard {
+	for rules.ShardOf(name, 2) != shard {
 		name += "t"
 	}
 	return name
@@ -385,9 +385,9 @@ func (r *rig) override(flags ...string) (err error) {
 	return err
 }
 
-func (r *rig) wantRefusedOverride(text string, flags ...string) {
+func (r *rig) wantRefusedOverride(text string) {
 	r.t.Helper()
-	if err := r.override(flags...); err == nil || !strings.Contains(err.Error(), text) {
+	if err := r.override(); err == nil || !strings.Contains(err.Error(), text) {
 		r.t.Fatalf("the override gave %v; want a failure with %q", err, text)
 	}
 }

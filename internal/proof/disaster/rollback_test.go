@@ -13,7 +13,7 @@ import (
 
 func TestNoMemberAcknowledgesARevocationInAnEmptyStore(t *testing.T) {
 	r := start(t, local.Config{Nodes: 4, Shards: 2})
-	r.write(r.createTable(tableIn(1, 2)), 1, 1)
+	r.write(r.createTable(tableIn(1)), 1, 1)
 	r.createCredential("leaked")
 	r.tamp("backup", "create")
 	r.store.down.Store(true)
