@@ -42,6 +42,7 @@ var burst = scenario{
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file")
 		f.BoolVar(&c.uploadFirst, "upload-first", false, "upload before the clock starts, with one ingest for each job, and time the store alone too")
+		f.BoolVar(&c.restore, "lose-disks", false, "at the end, destroy every coordinator's disk, restore from the store, and check every row again")
 		f.DurationVar(&c.killLeaderAfter, "kill-leader-after", 0, "kill the first shard's leader this long after the clock starts, for as long again")
 	},
 	check: func(c *config) error {
@@ -51,6 +52,9 @@ var burst = scenario{
 		if c.killLeaderAfter > 0 && (c.cluster != "" || c.nodes < 3 || c.replicas == 1) {
 			return errors.New("--kill-leader-after needs a cluster of the lab's own, with 3 replicas or more")
 		}
+		if c.restore && c.cluster != "" {
+			return errors.New("--lose-disks needs a cluster of the lab's own")
+		}
 		return needsJobs(c)
 	},
 	run: runBurst,
@@ -59,6 +63,9 @@ var burst = scenario{
 type burstReport struct {
 	StoreJobsPerS float64 `json:"store_jobs_per_s,omitempty"`
 	RowsChecked   uint64  `json:"rows_checked"`
+	// These are set by --lose-disks.
+	RestoreS     float64 `json:"restore_s,omitempty"`
+	RowsRestored uint64  `json:"rows_restored,omitempty"`
 	// These are set if the delete delay is short.
 	StoreExact bool    `json:"store_exact,omitempty"`
 	CollectS   float64 `json:"collect_s,omitempty"`
@@ -167,7 +174,16 @@ func runBurst(ctx context.Context, b *bench) error {
 		r.StoreExact = true
 	}
 	b.sayf("checking every row")
-	r.RowsChecked, err = f.checkRows(ctx)
+	if r.RowsChecked, err = f.checkRows(ctx); err != nil || !b.restore {
+		return err
+	}
+	took, err := b.loseDisks(ctx)
+	if err != nil {
+		return err
+	}
+	r.RestoreS = round(took.Seconds())
+	b.sayf("checking every row again")
+	r.RowsRestored, err = f.checkRows(ctx)
 	return err
 }
 

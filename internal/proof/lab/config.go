@@ -55,6 +55,7 @@ type config struct {
 
 	rows            int
 	uploadFirst     bool
+	restore         bool
 	killLeaderAfter time.Duration
 	gap             time.Duration
 	hotResults      int

@@ -55,6 +55,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 			map[string]any{"jobs": 30.0, "runs_per_ingest": 1.0, "store_exact": true}, "life_jobs_per_s rows_checked"},
 		{"burst", "--jobs 30 --worker-processes 2 --listings 50 --store distant --store-limits ranges",
 			map[string]any{"jobs": 30.0, "store_exact": true, "store_partitions": 1.0}, "life_jobs_per_s rows_checked"},
+		{"burst", "--jobs 30 --worker-processes 2 --listings 0 --shards 3 --lose-disks", map[string]any{"jobs": 30.0}, "restore_s rows_restored"},
 		{"merge", "--tables 1 --file-mb 1.5", map[string]any{"inputs_per_job": 10.0, "format": "sstable"}, "rows requests fetched_per_input_byte worker_peak_mib"},
 		{"idle", "--jobs 2 --gap 100ms", map[string]any{"jobs": 2.0}, "threads"},
 		{"hot-table", "--hot-results 200 --rate 100 --duration 900ms --job-duration 2ms --listings 0", nil, "hot_ms hot_backlog_ms"},
