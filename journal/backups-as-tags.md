@@ -32,7 +32,11 @@ Epochs' backups do not count towards those that are kept. If they did, a day of 
 
 - A shard took no backup whose id was at or below the last that it had heard of, against late messages. After a rollback the register went back and the shard did not, so an epoch's backup ran for ever. The simulator found it.
   The registrar now asks again, and a tag is matched by its request too, since an id can recur.
-- Mending that made shard 0 take its own unregistered tag for a running backup. Every scenario passed, because their table was in another shard. A test of the catalog alone caught it.
+- The registrar skipped a register that it had seen with no backup running, but a later read had replaced what it had seen. A backup that began in between was never finished. The simulator found that too.
+- A command with no cluster refused a sealed store, and not one with only the note of a move. Its link would have hidden the note.
+- Mending the first made shard 0 take its own unregistered tag for a running backup. Every scenario passed, because their table was in another shard. A test of the catalog alone caught it.
+
+Fifteen bugs were then planted, one for each wait, look and exception in tags, trimming and exports. A test failed for each.
 
 ## A past time
 

@@ -17,9 +17,9 @@ import (
 // link, and look. A cluster that was only stopped has then lost its store, and must take it over in turn.
 
 const (
-	// Silence is how long shard 0 must have written nothing. It is over twice the time between its links.
-	Silence = 12 * time.Second
-	writer  = "a tamp command, with no cluster"
+	// A cluster counts as stopped once shard 0 has missed two links, and this much more.
+	silenceSlack = 2 * time.Second
+	writer       = "a tamp command, with no cluster"
 )
 
 // ErrRunning means that a cluster is writing the chain.
@@ -154,7 +154,8 @@ func (v *Vault) awaitSilence(ctx context.Context, f chain.Folder, head *chain.He
 	if err != nil {
 		return err
 	}
-	left := min(Silence, Silence-now.Sub(time.UnixMilli(head.Link.Header.GetTimeMs())))
+	silence := 2*time.Duration(head.Link.Header.GetBeatMs())*time.Millisecond + silenceSlack
+	left := min(silence, silence-now.Sub(time.UnixMilli(head.Link.Header.GetTimeMs())))
 	if head.Link.Header.GetWriter() == writer {
 		left = 0
 	}

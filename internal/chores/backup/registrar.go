@@ -33,6 +33,7 @@ type registrar struct {
 	told    []told
 	// When this replica first saw each running backup. No other machine's clock decides that one is late.
 	running map[uint64]*progress
+	tracked *wire.Backups
 }
 
 type told struct {
@@ -77,9 +78,10 @@ func (r *registrar) step(ctx context.Context, v view) error {
 
 // track returns the running backups, and keeps a progress for just those.
 func (r *registrar) track(v view) []*wire.BackupHold {
-	if v.Backups == r.seen && len(r.running) == 0 {
+	if v.Backups == r.tracked && len(r.running) == 0 {
 		return nil
 	}
+	r.tracked = v.Backups
 	running, before := catalog.BackupsIn(v.Backups, wire.BackupState_BACKUP_STATE_RUNNING), r.running
 	r.running = map[uint64]*progress{}
 	for _, h := range running {
