@@ -37,3 +37,20 @@ A backup that the shard finds in the store gets a hold with no counters, numbere
 - A restore that kept its backup's credentials vouched for one that had been revoked since, until the migration had read the store. It now vouches for none until then.
 - Copied folders migrated, and so left the stamp that stops their original, because the check for copies covered only phases that claim.
 - A backup that was asked for while the shard waited for an operator was retried for ever. It is now refused with the reason.
+
+One more hole came from reading. A related cluster that is already upgraded makes no more backups of the old layout, so it is invisible to a later migration, unless its restore's mark is still there.
+Restoring its parent's old backup would then have merged away and deleted its live files. A relative with a last stamp and no mark now counts as a clone of the newest backup.
+
+## The pause
+
+Three nodes and 24 shards held a million imported files in 4,000 tables, on four cores of a machine with a load of 50 to 70. All were killed, and started with the new program.
+The third release's workers, Go client, Python package and `tamp put` ran throughout, and every row was there afterwards. Each row is one run, in seconds from the start.
+
+| From | Sync markers | Ready | Python's longest wait | Go's longest wait | Every chain had begun |
+| --- | --- | --- | --- | --- | --- |
+| The third release | Kept | 5.7 | 5.6 | 4.4 | 7.2 |
+| The third release | Lost | 5.6 | 6.5 | 11.9 | 11.3 |
+| The second release | Lost | 7.0 | 7.5 | 43.9 | 43.2 |
+
+Without markers the start is cold, so the Go client's block of tokens is of an earlier epoch, and its commit waits for a link.
+The watch for an original first began after the conversion, and that wait was 21 s. It now runs from the start of the process.

@@ -14,6 +14,7 @@ package migration
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"time"
@@ -169,10 +170,11 @@ func (m *migrator) migrate(ctx context.Context, v view) error {
 	if err != nil {
 		return err
 	}
-	if why := m.doubt(v, r); why != "" {
+	if why := m.doubt(v, r, relatives); why != "" {
 		return m.logStep(ctx, v, &wire.MigrationStep{HeldUp: why})
 	}
-	why, ready := "", false
+	var why string
+	var ready bool
 	if m.id == catalog.ClusterShard {
 		why, ready = m.isAlone(v, r, relatives)
 	} else {
@@ -195,7 +197,7 @@ func (m *migrator) migrate(ctx context.Context, v view) error {
 	if r, relatives, err = m.read(ctx, v); err != nil {
 		return err
 	}
-	if why := m.doubt(v, r); why != "" {
+	if why := m.doubt(v, r, relatives); why != "" {
 		return m.logStep(ctx, v, &wire.MigrationStep{HeldUp: why})
 	}
 	return m.logStep(ctx, v, &wire.MigrationStep{Records: m.translate(v, r, relatives), Last: true})
@@ -219,12 +221,15 @@ func (m *migrator) read(ctx context.Context, v view) (r *records, relatives map[
 	return r, relatives, err
 }
 
-func (m *migrator) doubt(v view, r *records) string {
+func (m *migrator) doubt(v view, r *records, relatives map[uint64]uint64) string {
 	switch {
 	case v.accepted:
 		return ""
 	case v.GetId() != 0:
 		return "every member has restarted since a restore or a takeover, so this may be a copy" + ifTheOnlyOne
+	}
+	if ids := estranged(v, r, relatives); len(ids) > 0 && newestComplete(m.translate(v, r, relatives)) == nil {
+		return fmt.Sprintf("cluster %016x shares this one's files, and takes this one for gone", ids[0]) + ifTheOnlyOne
 	}
 	return doubt(m.genesis, m.id, v.had, r.of(v.chainID))
 }

@@ -55,7 +55,9 @@ type records struct {
 type traces struct {
 	stamps []stamp
 	// The counter of its shard 0's latest stamp, which rises while it runs an earlier release.
-	pulse     uint64
+	pulse uint64
+	// It has left its last stamp, so what it needs is now said only in its own chain.
+	upgraded  bool
 	hasOrigin bool
 	lineage   uint32
 	inherited uint64
@@ -119,7 +121,9 @@ func (t *traces) addNote(name string) {
 	switch id, err := backup.ParseID(text); {
 	case watched && err == nil:
 		t.watched = append(t.watched, id)
-	case parse(name, "0/"+stampFormat, &s.counter, &s.random) && s != lastStamp:
+	case name == "0/"+lastStamp.String():
+		t.upgraded = true
+	case parse(name, "0/"+stampFormat, &s.counter, &s.random):
 		t.pulse = max(t.pulse, s.counter)
 	case parse(name, "left-%d", &revision):
 		t.leftAt = max(t.leftAt, revision)

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -98,7 +99,36 @@ func (m *migrator) translate(v view, r *records, relatives map[uint64]uint64) *w
 	for _, b := range m.withWatched(v, r) {
 		m.addBackup(out, v, b, relatives)
 	}
+	if newest := newestComplete(out); newest != nil {
+		for _, id := range estranged(v, r, relatives) {
+			newest.Uses = cmp.Or(newest.Uses, &tampv1.BackupUses{})
+			newest.Uses.Clones = append(newest.Uses.Clones, id)
+			out.Claims = append(out.Claims, &wire.OldClaim{Cluster: newest.Cluster, Backup: newest.Id, Through: relatives[id]})
+		}
+	}
 	return out
+}
+
+// estranged returns the relatives that have a chain, and whose files no backup keeps here. An operator has told such a one
+// that this cluster is gone, by deleting the backup between them. It is then taken for a clone of the newest.
+func estranged(v view, r *records, relatives map[uint64]uint64) []uint64 {
+	return slices.DeleteFunc(r.ids(), func(id uint64) bool {
+		_, related := relatives[id]
+		ancestor := slices.ContainsFunc(v.holds, func(h *wire.BackupHold) bool { return h.GetCluster() == id })
+		marked := slices.ContainsFunc(r.backups, func(b backup.Old) bool {
+			return !b.Deleted && slices.Contains(b.RestoredAs, tampv1.FormatClusterID(id))
+		})
+		return id == v.chainID || !related || !r.of(id).upgraded || ancestor || marked
+	})
+}
+
+func newestComplete(found *wire.OldRecords) (newest *wire.BackupHold) {
+	for _, h := range found.GetBackups() {
+		if h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE && h.GetId() > newest.GetId() {
+			newest = h
+		}
+	}
+	return newest
 }
 
 // withWatched returns the backups in the store, the exported ones that it has lost, and those that the shard holds.

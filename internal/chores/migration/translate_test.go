@@ -22,11 +22,12 @@ import (
 
 // The shard is the only one of cluster a, with the first incarnation 7 and 100 tokens. Its table "t" has the id 64.
 const (
-	a, b  = "000000000000000a", "000000000000000b"
-	noon  = "-20270101T120000.000Z"
-	ofA   = "backups/" + a + noon + "/"
-	ofB   = "backups/" + b + noon + "/"
-	whole = "shard-0-of-1"
+	a, b     = "000000000000000a", "000000000000000b"
+	noon     = "-20270101T120000.000Z"
+	ofA      = "backups/" + a + noon + "/"
+	ofB      = "backups/" + b + noon + "/"
+	whole    = "shard-0-of-1"
+	upgraded = "stamps/" + b + "/0/18446744073709551615-0000000000000000"
 	// The origins of a cluster that was restored from this one after 40 tokens, of its parent, and of a stranger.
 	drill, parent, stranger = "stamps/" + b + "/0/origin-00000007-40-1", "stamps/" + b + "/0/origin-00000007-0-0", "stamps/" + b + "/0/origin-00000008-0-0"
 )
@@ -115,11 +116,18 @@ func TestWhatOldRecordsBecome(t *testing.T) {
 			store: []string{parent, "stamps/" + a + "/0/origin-00000007-30-1", ofB + whole, ofB + "complete", ofB + "restored-" + a, exportBy(b, "t")},
 			holds: held(0xb, complete), restored: true, want: "b's COMPLETE false []; claim of table 64 or 0's through 30; claim of table 0 or b's through 30",
 		},
-		"an export that was ended":         {store: []string{exportBy(a, "t")}},
-		"an export that was forgotten":     {store: []string{exportBy(a, "t")}, forgetful: true, want: "table 64 exported"},
-		"the parent's, just after restore": {store: []string{parent, exportBy(b, "t")}, restored: true, forgetful: true, want: "table 64 exported"},
-		"any cluster's revocation":         {store: []string{stranger, "revocations/" + b + "/" + revocationName([]byte("leaked"))}, want: "leaked revoked"},
-		"stray objects":                    {store: []string{"stamps/x", "stamps/" + a + "/0/origin-7", "exports/" + a, "revocations/nobody/" + revocationName([]byte("leaked"))}},
+		"a relative that has its own chain, and a mark": {
+			store: []string{drill, upgraded, ofA + whole, ofA + "complete", ofA + "restored-" + b}, holds: held(0xa, complete), want: "a's COMPLETE false [b]",
+		},
+		"one that took this cluster for gone": {
+			store: []string{drill, upgraded, ofA + whole, ofA + "complete"}, holds: held(0xa, complete), want: "a's COMPLETE false [b]; claim of table 0 or a's through 40",
+		},
+		"a stranger that has its own chain": {store: []string{stranger, upgraded, ofA + whole, ofA + "complete"}, holds: held(0xa, complete), want: "a's COMPLETE false []"},
+		"an export that was ended":          {store: []string{exportBy(a, "t")}},
+		"an export that was forgotten":      {store: []string{exportBy(a, "t")}, forgetful: true, want: "table 64 exported"},
+		"the parent's, just after restore":  {store: []string{parent, exportBy(b, "t")}, restored: true, forgetful: true, want: "table 64 exported"},
+		"any cluster's revocation":          {store: []string{stranger, "revocations/" + b + "/" + revocationName([]byte("leaked"))}, want: "leaked revoked"},
+		"stray objects":                     {store: []string{"stamps/x", "stamps/" + a + "/0/origin-7", "exports/" + a, "revocations/nobody/" + revocationName([]byte("leaked"))}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -173,7 +181,7 @@ func TestWhichStampsPutTheStoreInDoubt(t *testing.T) {
 		r, _ := readFrom(t, paths...)
 		m := &migrator{genesis: &tampv1.Genesis{ClusterId: 0xa, Incarnation: 7}}
 		had := &old.CatalogHeader{Incarnations: []uint32{cmp.Or(test.incarnation, 7)}, Stamps: test.logged, Settings: &api.Settings{StoreAccepted: 3}}
-		if got := m.doubt(view{State: chainstate.State{}, chainID: 0xa, had: had}, r); !strings.Contains(got, test.want) || (got == "") != (test.want == "") {
+		if got := m.doubt(view{State: chainstate.State{}, chainID: 0xa, had: had}, r, nil); !strings.Contains(got, test.want) || (got == "") != (test.want == "") {
 			t.Errorf("%s: got %q", name, got)
 		}
 	}

@@ -120,7 +120,7 @@ func TestTroubleHoldsAMigrationUpUntilATakeover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := open(t, trouble.cluster)
 			if trouble.cause != nil {
-				trouble.cause(r, "tamp/stamps/"+r.cluster("plain")+"/")
+				trouble.cause(r, "tamp/stamps/"+r.cluster()+"/")
 			}
 			stamps := r.paths("tamp/stamps/")
 			if trouble.cause != nil {
@@ -132,7 +132,7 @@ func TestTroubleHoldsAMigrationUpUntilATakeover(t *testing.T) {
 			r.wantNothingSaved(stamps)
 			r.await("the takeover", func() bool { // Not every shard need have said yet that it waits.
 				r.tamp("takeover", "--accept-data-loss")
-				return len(r.paths("tamp/chain/"+r.cluster("plain")+"/")) > 0 && !strings.Contains(r.tamp("status"), "takeover")
+				return len(r.paths("tamp/chain/"+r.cluster()+"/")) > 0 && !strings.Contains(r.tamp("status"), "takeover")
 			})
 			r.awaitChain()
 			r.wantTables(r.Tables)
@@ -165,9 +165,9 @@ func (r *rig) pulse(cluster string) (stop func()) {
 
 func TestAMigrationWaitsWhileARelatedClusterRuns(t *testing.T) {
 	r := open(t, "third-restored")
-	stop := r.pulse(r.cluster("plain"))
+	stop := r.pulse(r.cluster())
 	r.startOriginals()
-	r.awaitWarning("cluster " + r.cluster("plain") + ", which shares this one's files, still runs")
+	r.awaitWarning("cluster " + r.cluster() + ", which shares this one's files, still runs")
 	stop()
 	if links := r.paths("tamp/chain/"); len(links) > 0 {
 		t.Errorf("the store has the links %v", links)
@@ -209,7 +209,7 @@ func TestWhatOnlyTheStoreKnewOfKeepsItsFiles(t *testing.T) {
 		},
 		"a relative's exported backup that is missing": {
 			func(r *rig) {
-				r.touch("tamp/stamps/" + r.cluster("plain") + "/0/watched-" + relative + "-20270101T000000.000Z")
+				r.touch("tamp/stamps/" + r.cluster() + "/0/watched-" + relative + "-20270101T000000.000Z")
 			},
 			[]string{"backup", "delete", relative + "-20270101T000000.000Z", "--exported", "--yes"},
 		},

@@ -293,5 +293,5 @@ func (c contents) paths() (paths []string) {
 	return paths
 }
 
-// cluster returns the id of the cluster that made a backup.
-func (r *rig) cluster(backup string) string { return r.Backups[backup].ID[:16] }
+// cluster returns the id of the first cluster that used the store.
+func (r *rig) cluster() string { return r.Backups["plain"].ID[:16] }
