@@ -1,14 +1,17 @@
 package backup_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -221,4 +224,26 @@ func TestARollbackThatTakesABackupOrItsExportFreesNoFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMoveBringsBackNoExportThatHasEnded(t *testing.T) {
+	const next = "http://next.invalid"
+	stores := map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), next: onebox.NewStore()}
+	inWorldOf(t, onebox.Options{Stores: stores}, func(t *testing.T, w world) {
+		setExported := func(exported bool) {
+			w.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: w.Name, DeletingPaused: &exported, Exported: &exported}}})
+			w.must(chores.Settle(t.Context(), w, w.Shard))
+		}
+		setExported(true)
+		stores[next].Mount(w.Store.Copy())
+		setExported(false)
+		_, err := w.Operator().Move(t.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: &tampv1.Store{Endpoint: next}}})
+		w.must(err)
+		time.Sleep(time.Minute)
+		w.Stop()
+		restored := w.in(w.Restore(fmt.Sprintf("%016x-latest", w.chain), &tampv1.TakeoverRequest{MovedTo: next}))
+		if restored.Info().GetExported() {
+			t.Error("the restored cluster has the table as exported")
+		}
+	})
 }
