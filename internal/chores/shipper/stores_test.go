@@ -11,6 +11,9 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 )
@@ -139,5 +142,38 @@ func TestInputsStayWhileOnlyABackupNeedsTheirRowsAndItsFileIsMissing(t *testing.
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, inputs...)
 		c.WantFiles(kept, output)
+	})
+}
+
+func TestABackupsLinksStayUntilItsDeletionIsSettled(t *testing.T) {
+	o := onebox.Options{Settings: &tampv1.Settings{DeleteDelayMs: 1000}, Shipper: func(cfg *shipper.Config) { cfg.CheckpointLinks = 5 }}
+	inCluster(t, o, func(c onebox.Table) {
+		ctx := c.T.Context()
+		c.Ingest(2)
+		hold, err := backup.Create(ctx, chores.Machine{}, c, backup.Begin(c.Genesis.ClusterId, 1, time.Now()))
+		if err != nil {
+			c.T.Fatal(err)
+		}
+		var link string
+		c.Look(c.Shard, func(state *catalog.Catalog) { link = folderOf(c).Prefix() + chain.TagsOf(state)[0].Link })
+		time.Sleep(aWhile)
+		// Just after a link, so that the trimmer has its turn before the next one.
+		for last := chainOf(c).SettledLink; chainOf(c).SettledLink == last; {
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+		if _, err := backup.Log(ctx, c, backup.Delete(backup.IDOf(hold), &tampv1.DeleteBackupRequest{})); err != nil {
+			c.T.Fatal(err)
+		}
+		time.Sleep(aWhile)
+		c.WantFiles(kept, link)
+		c.Store.Before(nil)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, link)
 	})
 }
