@@ -52,6 +52,8 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 | A test of a full store | The clock's empty entries of one delete delay made a link of 24 KB. The ballast then grew to fit it, past the room that deleting had made, so leases never resumed. | The ballast is sized by the delay, and does not grow while the store is full |
 | A test of two damaged replicas | A leader that found itself wrong handed over at once, which kept it from logging who was wrong, so two passed the lead back and forth | It logs first |
 | A test of a copied replica | The wrong leader then handed over to its own copy, which nobody had named yet | It hands over only to a member that had the right digest |
+| A review of the collector | Inputs of a missing output went once their table was dropped, though the drop was not yet in the store | A round that rests on what became of its outputs settles a link first |
+| A review of ingests | A writer could read its sequence, and so resume, while the ingest's own answer was still withheld | The reading waits too |
 
 ## What it costs
 
@@ -61,8 +63,6 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 
 ## What is open
 
-- Heirs are checked as the catalog has them now, which may be later than the settled link. If a rollback takes an output but leaves every link, and the table is dropped in an entry that is never settled, the inputs go although the head needs their rows.
-- A producer's sequence can be read before an ingest under an old token is settled. A writer that resumes from that reading, and not from an acknowledgement, could skip rows that a twin then sweeps.
 - A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
 - If replicas differ, one is a copy, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
 - A worker of an earlier release repeats no hash of its inputs. For it, a bit that flips in the grant's message is caught only by the files' digests and checksums.

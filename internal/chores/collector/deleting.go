@@ -38,7 +38,7 @@ func (c *collector) checkSite(ctx context.Context, store *site) error {
 	return err
 }
 
-// confirm settles a judgment that no entry records. It returns the site with the link that a look must find.
+// confirm settles the state on which a judgment rests. It returns the site with the link that a look must find.
 func (c *collector) confirm(ctx context.Context, store *site) (*site, error) {
 	decided, err := c.guard.Confirm(ctx)
 	if err == nil && decided.GetTenure() != store.chain.GetTenure() {

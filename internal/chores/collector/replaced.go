@@ -125,6 +125,11 @@ func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round
 	if err != nil {
 		return nil, err
 	}
+	if round.restsOnLaterEntries(unsound) {
+		if store, err = r.confirm(ctx, store); err != nil {
+			return nil, err
+		}
+	}
 	// Reading the outputs may have taken minutes, so the catalog is asked again.
 	paused, err := r.pausedOf(ctx, round.tables())
 	if err != nil {

@@ -145,7 +145,17 @@ func (r *Round) overwriting() map[*tampv1.File]bool {
 
 // Deletable returns the paths to delete, given the outputs that were not found sound, by path.
 func (r *Round) Deletable(unsound map[string]error) []string {
+	r.keepInputsOf(unsound)
 	paths := make([]string, 0, min(r.files, roundFiles))
+	for i := range r.removals {
+		if rm := &r.removals[i]; rm.kept == nil && !rm.paused {
+			paths = append(paths, rm.Paths...)
+		}
+	}
+	return paths
+}
+
+func (r *Round) keepInputsOf(unsound map[string]error) {
 	for i := range r.removals {
 		rm := &r.removals[i]
 		for _, files := range [][]*tampv1.File{rm.Heirs(), rm.Outputs} {
@@ -155,11 +165,13 @@ func (r *Round) Deletable(unsound map[string]error) []string {
 				}
 			}
 		}
-		if rm.kept == nil && !rm.paused {
-			paths = append(paths, rm.Paths...)
-		}
 	}
-	return paths
+}
+
+// restsOnLaterEntries reports whether files would go because of what became of their outputs.
+func (r *Round) restsOnLaterEntries(unsound map[string]error) bool {
+	r.keepInputsOf(unsound)
+	return slices.ContainsFunc(r.removals, func(rm removal) bool { return rm.OutputsLeft && rm.kept == nil && len(rm.Paths) > 0 })
 }
 
 // Reports returns what to log, given the paths that could not be deleted. A removal that is not wholly

@@ -161,12 +161,7 @@ func TestABackupsLinksStayUntilItsDeletionIsSettled(t *testing.T) {
 		for last := chainOf(c).SettledLink; chainOf(c).SettledLink == last; {
 			time.Sleep(100 * time.Millisecond)
 		}
-		c.Store.Before(func(r onebox.Request) error {
-			if r.Verb == "PUT" {
-				return onebox.ErrDown
-			}
-			return nil
-		})
+		c.Store.Before(noWrites)
 		if _, err := backup.Log(ctx, c, backup.Delete(backup.IDOf(hold), &tampv1.DeleteBackupRequest{})); err != nil {
 			c.T.Fatal(err)
 		}
@@ -175,5 +170,22 @@ func TestABackupsLinksStayUntilItsDeletionIsSettled(t *testing.T) {
 		c.Store.Before(nil)
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, link)
+	})
+}
+
+func TestInputsOfAMissingOutputStayUntilTheDropOfTheirRowsIsSettled(t *testing.T) {
+	inCluster(t, onebox.Options{Settings: &tampv1.Settings{DeleteDelayMs: 10_000}}, func(c onebox.Table) {
+		time.Sleep(10 * time.Second) // The first backup has none of these files.
+		inputs, output := c.Ingest(2), c.Merge()
+		c.Store.Edit(func(d onebox.Disk) { delete(d, output) })
+		time.Sleep(aWhile)
+		c.Store.Before(noWrites)
+		c.Drop()
+		time.Sleep(aWhile)
+		wantRestorable(c, output)
+		c.WantFiles(kept, inputs...)
+		c.Store.Before(nil)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
 	})
 }

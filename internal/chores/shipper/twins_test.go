@@ -242,12 +242,7 @@ func TestEveryRoundOfDeletingLooksAtTheChainFirst(t *testing.T) {
 		c.Store.After(func(r onebox.Request) error {
 			if r.Path == output {
 				c.Store.Edit(func(d onebox.Disk) { d[folderOf(c).Prefix()+string(chain.Claim(9000, 1))] = nil })
-				c.Store.Before(func(r onebox.Request) error {
-					if r.Verb == "PUT" {
-						return onebox.ErrDown
-					}
-					return nil
-				})
+				c.Store.Before(noWrites)
 			}
 			return nil
 		})

@@ -166,14 +166,14 @@ func (c *Catalog) chainStatus() *tampv1.ChainStatus {
 
 // AwaitedLink returns the count of a link that must be settled before anyone hears an outcome, or 0.
 func (c *Catalog) AwaitedLink(cmd *wire.Command, outcome *wire.Outcome) uint64 {
-	if inherited := c.chain.GetInherited(); !c.chain.IsSettled(inherited) {
+	if c.SequencesInDoubt() {
 		token, _ := cmd.Token()
 		kind := outcome.GetVerdict().GetKind()
 		committed := kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
 		duplicate := kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
 		if duplicate || committed && !c.issuedTokens().has(token.Counter) {
-			return inherited
+			return c.chain.GetInherited()
 		}
 	}
 	if outcome.GetChain() != nil && cmd.GetChain().GetWant() {

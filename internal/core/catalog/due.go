@@ -38,6 +38,8 @@ type Removal struct {
 	Claimed error
 	// It was held, and its outputs have since been found sound while deleting was paused.
 	Mended bool
+	// Some outputs may have left the table, by an entry that may not be settled. A history that lacks it still needs those.
+	OutputsLeft bool
 
 	imported    []string
 	heirs       []*tampv1.File
@@ -207,7 +209,11 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 		g.outputs, g.outputsFrom = nil, r.By.From
 		g.image.runs.LiveFiles(r.By, func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
 	}
-	removal.Outputs, removal.heirs, removal.overwritten = g.outputs, g.heirsOf(r.By), r.By.In != nil
+	removal.Outputs, removal.overwritten = g.outputs, r.By.In != nil
+	if removal.OutputsLeft = r.By.At.Position != 0 && !g.image.runs.Untouched(r.By); removal.OutputsLeft {
+		removal.heirs = g.heirsOf(r.By)
+	}
+	removal.OutputsLeft = removal.OutputsLeft || removal.overwritten
 	if len(removal.Outputs)+len(removal.heirs) == 0 {
 		removal.heirs = g.taggedHeirsOf(r.By)
 	}

@@ -79,6 +79,9 @@ func (c *Catalog) noteIngest(counter uint64) {
 	}
 }
 
+// SequencesInDoubt reports whether such an ingest is unsettled. A producer that is told its sequence takes that for an acknowledgement.
+func (c *Catalog) SequencesInDoubt() bool { return !c.chain.IsSettled(c.chain.GetInherited()) }
+
 // issuedTokens says which counters the shard has given out in this epoch.
 type issuedTokens struct{ first, last uint64 }
 

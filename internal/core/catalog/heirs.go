@@ -28,11 +28,8 @@ type descent struct {
 // A lineage is the runs of a cell by position, and again those of them that were made in parts.
 type lineage struct{ runs, inParts []*descent }
 
-// heirsOf returns the live files that may have the rows of a job's outputs, if any of those may have left the table.
+// heirsOf returns the live files that may have the rows of a job's outputs, some of which may have left the table.
 func (g *Garbage) heirsOf(by Successor) (heirs []*tampv1.File) {
-	if by.At.Position == 0 || g.image.runs.Untouched(by) {
-		return nil
-	}
 	add := func(run *descent) {
 		if run.latest > by.From.Counter {
 			g.unpack(run)

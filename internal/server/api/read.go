@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -34,7 +37,9 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 		local: func(shard uint32) error {
 			var image *catalog.JobImage
 			var described catalog.Descriptions
-			err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) {
+			var inDoubt bool
+			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+				inDoubt = c.SequencesInDoubt()
 				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer)}
 				if req.Sketch {
 					image = t.JobImage()
@@ -42,6 +47,9 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			})
 			if err != nil {
 				return err
+			}
+			if inDoubt && resp.Sequence != 0 {
+				return status.Error(codes.Unavailable, "an ingest from before the cluster's restart is not yet saved to the store, so no sequence is given; ask again, or see tamp status")
 			}
 			described.Finish()
 			if req.Sketch {
