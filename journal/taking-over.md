@@ -44,3 +44,4 @@ It gets a note instead, which names the last link, and says nothing once the cha
 - After an override the next cold start does not count as one, since the override has already made every path new. A takeover had to record the members' lives again, or an image taken just after it would have shared its tokens.
 - The simulator found a takeover that waited for ever on a halted shard whose sibling had lost again, and a shard that lacked files for which `--allow-missing` did nothing.
 - A copy that had only just started could be moved before it had found itself out, because that was decided only once the store had answered. Each member on a copy now asks by itself.
+- A test passed by chance. If the real bucket was copied over a rehearsal's, the head there was the cluster's own whenever its turn sorted higher, and the move went ahead. It is now refused for any foreign link that the present store lacks.

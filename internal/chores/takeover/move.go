@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // A move is decided by one change of the settings, which each shard then acts on by itself. A shard that found files
@@ -177,17 +179,51 @@ func (m *move) vetLeaving(ctx context.Context, v *view) error {
 	return refusef("the present store must record the move, and does not take a link: %s. If it is gone for good, add --old-store-gone", reasonOf(err))
 }
 
-// vetArriving refuses a store in which the shard would lose.
+// vetArriving refuses a store that another copy of the cluster has used. One of the two would lose.
 func (m *move) vetArriving(ctx context.Context, v *view) error {
 	head, err := m.to.OfShard(v.shard).Head(ctx)
 	if err != nil {
 		return m.to.cannotRead(err)
 	}
+	links, err := m.to.links(ctx, v.shard)
+	if err != nil {
+		return m.to.cannotRead(err)
+	}
 	// The new address may lead to the same store.
-	if v, err = m.ask(ctx, v.shard); err != nil || v.owns(head) {
+	if v, err = m.ask(ctx, v.shard); err != nil {
 		return err
 	}
-	return refusef("a copy of this cluster (%s) has used %s, and would lose its history there: choose another store", head.Link.Header.GetWriter(), m.to.location.GetEndpoint())
+	if v.owns(head) && (head.Link.Seal() || !m.hasStrangers(ctx, v, links)) {
+		return nil
+	}
+	return refusef("a copy of this cluster has used %s. Choose another store, or stop that copy for good, empty %s there, and copy the bucket again",
+		m.to.location.GetEndpoint(), m.to.Root)
+}
+
+// hasStrangers finds a rehearsal's links under a bucket that was copied over them. Those that the present store has too
+// are of a history that this one has beaten.
+func (m *move) hasStrangers(ctx context.Context, v *view, links []chain.Name) bool {
+	if links = slices.DeleteFunc(links, func(link chain.Name) bool { return v.chain.Owns(string(link)) }); len(links) == 0 {
+		return false
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	known, err := m.from.links(brief, v.shard)
+	return err == nil && len(known) > 0 && slices.ContainsFunc(links, func(link chain.Name) bool {
+		_, found := slices.BinarySearch(known, link)
+		return !found
+	})
+}
+
+// links returns the names of a shard's links, whole or not, in order.
+func (p place) links(ctx context.Context, shard uint32) (links []chain.Name, err error) {
+	prefix := p.OfShard(shard).Prefix()
+	err = p.store.WalkAfter(ctx, prefix, "", func(object s3store.Entry) {
+		if name := chain.Name(strings.TrimPrefix(object.Path, prefix)); name.Valid() && name.Number() > 0 {
+			links = append(links, name)
+		}
+	})
+	return links, err
 }
 
 // vetFiles refuses a store that lacks a file or a backup. Behind the fence no backup begins, and it waits for those that have.

@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -51,8 +52,8 @@ func TestACopyOfTheDataFoldersLeavesTheStoreAloneUntilATakeover(t *testing.T) {
 	r.merge("t0")
 	r.wantFailure("the data folders are copies", "backup", "create")
 	r.tamp("pause", "t2", "--merging", "--deleting")
-	r.wantFailure("the data folders are copies", "export", "t2", "--timeout", "3s")
-	r.wantFailure("the data folders are copies", "resume", "t1", "--deleting", "--exported", "--timeout", "3s")
+	r.wantFailure("the data folders are copies", "export", "t2")
+	r.wantFailure("the data folders are copies", "resume", "t1", "--deleting", "--exported")
 	r.wantFailure("--accept-data-loss", "takeover")
 	r.boot(r.takeDisks()) // A reboot makes it no original.
 	time.Sleep(aWhile)
@@ -146,7 +147,7 @@ func TestACopyIsNotReleasedByAMove(t *testing.T) {
 	r.awaitShipped()
 	originals, alias, other := r.takeDisks(), r.store.alias(), r.store.copy()
 	unchanged, otherUnchanged := r.store.unchanged(), other.unchanged()
-	for _, first := range [][]string{alias.move(), alias.move("--allow-missing", "--old-store-gone"), {"export", "t", "--timeout", "5s"}} {
+	for _, first := range [][]string{alias.move(), alias.move("--allow-missing", "--old-store-gone"), {"export", "t"}} {
 		// It has only just started, and may have yet to find itself out.
 		r.boot(r.copyOf(originals))
 		r.wantFailure("the data folders are copies", first...)
@@ -164,6 +165,22 @@ func TestACopyIsNotReleasedByAMove(t *testing.T) {
 	otherUnchanged()
 }
 
+// beginTakeover logs one that cannot end until the store is unblocked.
+func (r *rig) beginTakeover() {
+	r.store.blockChain()
+	impatient := r.operator
+	var giveUp context.CancelFunc
+	impatient.ctx, giveUp = context.WithCancel(r.ctx)
+	ended := impatient.inBackground(takeover()...)
+	for _, address := range r.addresses {
+		operator{r.t, r.ctx, []string{address}, nil}.awaitPhase(chainstate.Arriving)
+	}
+	giveUp()
+	if ended() == nil {
+		r.t.Fatal("the takeover ended")
+	}
+}
+
 // Shard 1's folder is copied before a takeover, and shard 0's after.
 func TestACopyInheritsNoTakeover(t *testing.T) {
 	r := start(t, local.Config{Nodes: 2, Replicas: 1, Shards: 2})
@@ -173,9 +190,7 @@ func TestACopyInheritsNoTakeover(t *testing.T) {
 	early := r.copyOf(first)
 	r.boot(first)
 	must(t, r.WaitReady(r.ctx))
-	r.store.blockChain()
-	_, _ = r.run("", takeover("--timeout", "8s")...) // It is logged, and cannot end.
-	r.awaitPhase(chainstate.Arriving)
+	r.beginTakeover()
 	late := r.copyOf(r.takeDisks())
 	r.store.unblock()
 	unchanged := r.store.unchanged()
@@ -192,9 +207,7 @@ func TestATakeoverEndsByItselfAfterAReboot(t *testing.T) {
 	r.write(r.createTable("t"), 1, 1)
 	r.rehearse()
 	r.awaitMarked()
-	r.store.blockChain()
-	_, _ = r.run("", takeover("--timeout", "8s")...) // It is logged, and cannot end.
-	r.awaitPhase(chainstate.Arriving)
+	r.beginTakeover()
 	own := r.takeDisks()
 	r.store.unblock()
 	r.boot(own)
@@ -230,7 +243,7 @@ func (r *rig) beside(folder string) tampv1.TampClient {
 }
 
 func TestNeitherACopyNorAnImageTakesARunningOriginalsStore(t *testing.T) {
-	r := start(t, oneNode)
+	r := start(t, atEase(oneNode))
 	r.write(r.createTable("t"), 1, 2)
 	files := r.store.files()
 	earlier := r.restart()
@@ -309,6 +322,7 @@ func TestARehearsalInItsOwnBucketNeverGetsBackToItsOriginals(t *testing.T) {
 
 	// The original goes on, and is not let into the rehearsal's bucket.
 	r.tamp("backup", "create")
+	r.restart() // Its turn is now the higher one.
 	own.put(r.store.contents("tamp/"))
 	for _, flags := range [][]string{nil, {"--allow-missing", "--old-store-gone"}} {
 		r.wantFailure("a copy of this cluster", own.move(flags...)...)

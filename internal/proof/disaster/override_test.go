@@ -84,7 +84,7 @@ func TestAnOverrideKeepsCommitsThatOnlyItsDiskHas(t *testing.T) {
 }
 
 func TestAnOverrideIsRefusedWhileTheClusterRunsElsewhere(t *testing.T) {
-	r := start(t, threeNodes)
+	r := start(t, atEase(threeNodes))
 	r.write(r.createTable("t"), 1, 1)
 	r.awaitShipped()
 	survivor, elsewhere := r.takeDisks()[:1], r.spare()

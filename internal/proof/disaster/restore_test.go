@@ -226,7 +226,7 @@ func TestARestoreLosesOnlyWhatNeverReachedTheStoreAndKeepsItsUploads(t *testing.
 }
 
 func TestARestoreNeedsConsentAndAClusterThatHasStopped(t *testing.T) {
-	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	r := start(t, atEase(local.Config{Nodes: 1, Shards: 2}))
 	table := r.createTable("t")
 	r.write(table, 1, 1)
 	id, drill := r.tamp("backup", "create"), r.spare()
@@ -374,7 +374,7 @@ func TestRestoringAnEarlierBackupLeavesTheLaterOnesWhole(t *testing.T) {
 }
 
 func TestAClusterThatReturnsAfterItsRestoreHasLostAndDeletesNothing(t *testing.T) {
-	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	r := start(t, atEase(local.Config{Nodes: 1, Shards: 2}))
 	table := r.createTable(tableIn(1))
 	r.write(table, 1, 2)
 	r.awaitShipped()

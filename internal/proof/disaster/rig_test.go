@@ -73,6 +73,12 @@ var (
 	threeNodes = local.Config{Nodes: 3, Shards: 1}
 )
 
+// atEase is for a test in which a cluster must be seen to run. On a busy machine, links that are due more often could all be late.
+func atEase(config local.Config) local.Config {
+	config.Settings = &tampv1.Settings{ShipEveryMs: 2500}
+	return config
+}
+
 // start makes the test parallel. Its cluster ships and deletes as soon as it may.
 func start(t *testing.T, config local.Config) *rig {
 	t.Parallel()

@@ -153,14 +153,10 @@ func (s *Service) takeOverAfterOverride(ctx context.Context, req *tampv1.Takeove
 			}
 		}
 	}
+	// One that is still waiting for the store is logged, and ends by itself.
 	report, err := s.Takeover(ctx, req)
-	switch {
-	case err != nil:
-		return err
-	case slices.ContainsFunc(shards, func(shard uint32) bool { return slices.Contains(report.Unreached, shard) }):
+	if slices.ContainsFunc(shards, func(shard uint32) bool { return slices.Contains(report.GetUnreached(), shard) }) {
 		return errNoLeader
-	case report.Waiting != "":
-		return errors.New(report.Waiting)
 	}
-	return nil
+	return err
 }
