@@ -230,7 +230,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	migrated := &wire.MigrationStep{Tenure: c.Chain().GetTenure(), Last: true}
 	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Migration{Migration: migrated}}}})
 	for _, garbage := range c.HeldGarbage() {
-		out += line("held", garbage.Table(), slices.Collect(garbage.Held))
+		out += line("held", garbage.Table(), removals(garbage.Held))
 	}
 	return out + probe(t, c)
 }
@@ -298,7 +298,7 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	}
 	(&script{Catalog: c, t: t}).settle()
 	for _, garbage := range c.DueGarbage(100) {
-		out += line("garbage", garbage.Table(), slices.Collect(garbage.Due))
+		out += line("garbage", garbage.Table(), removals(garbage.Due))
 	}
 	return out
 }

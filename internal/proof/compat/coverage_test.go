@@ -34,6 +34,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.DiskState.tenure", "tamp.wire.DiskState.handover",
 	// Only a table that has lived through an upgrade has this. records_test.go freezes it.
 	"tamp.legacy.level2.TableHeader.level1_version",
+	// Level 3 added this, and has no fixture until it is released.
+	"tamp.wire.Snapshot.copied",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

@@ -85,7 +85,7 @@ func (s *script) cluster(round string) {
 		s.do(`place {%v}`, movedAndBack())
 	}
 	if s.Shard() == 1 {
-		s.do(`divergence {members: 3 checkpoint: 1}`)
+		s.do(`divergence {members: 3}`)
 		s.do(`record_lives {lives: 1}`)
 		s.do(`record_lives {lives: 2}`)
 		s.do(`release {token {%v}}`, s.do(`take_block {shard: 1 count: 1}`).GetLease().GetToken())

@@ -1,10 +1,14 @@
 package compat
 
 import (
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // These describe a table in ways that the release which wrote the fixtures did not.
@@ -23,4 +27,18 @@ func released[M proto.Message](m M) M {
 		return true
 	})
 	return m
+}
+
+// A removal is what the releases said of one.
+type removal struct {
+	Number  uint64
+	Paths   []string
+	Outputs []*tampv1.File
+}
+
+func removals(all iter.Seq[catalog.Removal]) (list []removal) {
+	for r := range all {
+		list = append(list, removal{r.Number, r.Paths, r.Outputs})
+	}
+	return list
 }
