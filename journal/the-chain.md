@@ -64,5 +64,5 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 ## What is open
 
 - A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
-- If replicas differ, one is a copy, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
+- If replicas differ with no majority, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
 - A worker of an earlier release repeats no hash of its inputs. For it, a bit that flips in the grant's message is caught only by the files' digests and checksums.
