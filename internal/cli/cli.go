@@ -44,6 +44,7 @@ type commands struct {
 	Config     configCmd     `cmd:"" group:"Operate" help:"Show or change the cluster's settings."`
 	Backup     backupCmd     `cmd:"" group:"Operate" help:"Make, list, check and delete backups of the catalog."`
 	Takeover   takeoverCmd   `cmd:"" group:"Operate" help:"Make this cluster the one that goes on with its store, after a copy or a loss."`
+	Salvage    salvageCmd    `cmd:"" group:"Operate" help:"Commit the rows that a takeover left out, or remove the uploads of earlier epochs."`
 	Clone      cloneCmd      `cmd:"" group:"Operate" help:"Make a copy of the cluster for a rehearsal, which shares its files and cannot harm it."`
 	Balancer   balancerCmd   `cmd:"" group:"Operate" help:"Show what the balancer is doing, or pause it."`
 	Upgrade    upgradeCmd    `cmd:"" group:"Operate" help:"Show where a rolling upgrade stands, or finish it."`

@@ -141,6 +141,7 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
 	printBackupAge(g, s)
 	printParent(g, s)
+	printEarlierUploads(g, s.Totals)
 	if len(s.Members) > 1 {
 		g.row("Balancer", s.Balancer.GetSummary())
 	}

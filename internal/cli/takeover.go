@@ -23,7 +23,7 @@ func (f takeoverFlags) request() *tampv1.TakeoverRequest {
 	return &tampv1.TakeoverRequest{AcceptDataLoss: f.AcceptDataLoss, MovedTo: f.MovedTo, OldStoreGone: f.OldStoreGone, AllowMissing: f.AllowMissing}
 }
 
-const afterTakeover = `Deleting and retention are paused. Have writers replay from their sequences, and run "tamp verify". Then: tamp resume --all --deleting; tamp resume --all --retention`
+const afterTakeover = `Deleting and retention are paused. Run "tamp salvage", have writers replay from their sequences, and run "tamp verify". Then: tamp resume --all --deleting; tamp resume --all --retention`
 
 type takeoverCmd struct {
 	takeoverFlags

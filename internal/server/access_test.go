@@ -41,6 +41,7 @@ var mayCall = map[string]string{
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",
 	"Init": "", "Configure": "", "FinishUpgrade": "", "Override": "", "Takeover": "", "CheckRestore": "", "CheckStore": "",
+	"CheckClone": "", "Salvage": "", "CountEarlierUploads": "",
 }
 
 var mayBrowse = map[string]string{

@@ -113,6 +113,8 @@ type Command struct {
 	//	*Command_Collected
 	//	*Command_Reincarnate
 	//	*Command_Recovery
+	//	*Command_Salvage
+	//	*Command_Earlier
 	//	*Command_Backup
 	//	*Command_Divergence
 	//	*Command_Chain
@@ -344,6 +346,24 @@ func (x *Command) GetRecovery() *RecoveryStep {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Recovery); ok {
 			return x.Recovery
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSalvage() *SalvageStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEarlier() *EarlierStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Earlier); ok {
+			return x.Earlier
 		}
 	}
 	return nil
@@ -608,6 +628,15 @@ type Command_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,240,opt,name=recovery,proto3,oneof"`
 }
 
+type Command_Salvage struct {
+	// From a salvage, and the count or removal that follows it.
+	Salvage *SalvageStep `protobuf:"bytes,290,opt,name=salvage,proto3,oneof"`
+}
+
+type Command_Earlier struct {
+	Earlier *EarlierStep `protobuf:"bytes,291,opt,name=earlier,proto3,oneof"`
+}
+
 type Command_Backup struct {
 	// From the keeper of backups.
 	Backup *BackupStep `protobuf:"bytes,50,opt,name=backup,proto3,oneof"`
@@ -732,6 +761,10 @@ func (*Command_Collected) isCommand_Op() {}
 func (*Command_Reincarnate) isCommand_Op() {}
 
 func (*Command_Recovery) isCommand_Op() {}
+
+func (*Command_Salvage) isCommand_Op() {}
+
+func (*Command_Earlier) isCommand_Op() {}
 
 func (*Command_Backup) isCommand_Op() {}
 
@@ -1065,11 +1098,11 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"g\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x82\x11\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xec\x11\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1093,7 +1126,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
-	"\brecovery\x18\xf0\x01 \x01(\v2\x17.tamp.wire.RecoveryStepH\x00R\brecovery\x12/\n" +
+	"\brecovery\x18\xf0\x01 \x01(\v2\x17.tamp.wire.RecoveryStepH\x00R\brecovery\x123\n" +
+	"\asalvage\x18\xa2\x02 \x01(\v2\x16.tamp.wire.SalvageStepH\x00R\asalvage\x123\n" +
+	"\aearlier\x18\xa3\x02 \x01(\v2\x16.tamp.wire.EarlierStepH\x00R\aearlier\x12/\n" +
 	"\x06backup\x182 \x01(\v2\x15.tamp.wire.BackupStepH\x00R\x06backup\x127\n" +
 	"\n" +
 	"divergence\x18= \x01(\v2\x15.tamp.wire.DivergenceH\x00R\n" +
@@ -1174,24 +1209,26 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*MergeStep)(nil),                  // 17: tamp.wire.MergeStep
 	(*Condemn)(nil),                    // 18: tamp.wire.Condemn
 	(*RecoveryStep)(nil),               // 19: tamp.wire.RecoveryStep
-	(*BackupStep)(nil),                 // 20: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 21: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 22: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 23: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 24: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 25: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 26: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 27: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 28: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 29: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 30: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 31: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 32: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 33: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 34: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 35: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 36: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 37: tamp.v1.SubmitJobRequest
+	(*SalvageStep)(nil),                // 20: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 21: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 22: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 23: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 24: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 25: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 26: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 27: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 28: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 29: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 30: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 31: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 32: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 33: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 34: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 35: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 36: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 37: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 38: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 39: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1212,30 +1249,32 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	2,  // 15: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
 	3,  // 16: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
 	19, // 17: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	20, // 18: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 19: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	21, // 20: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	22, // 21: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	23, // 22: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	24, // 23: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	25, // 24: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	26, // 25: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	27, // 26: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	28, // 27: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	29, // 28: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	30, // 29: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	31, // 30: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	32, // 31: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	33, // 32: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	34, // 33: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	35, // 34: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	36, // 35: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	37, // 36: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	20, // 18: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	21, // 19: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	22, // 20: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 21: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	23, // 22: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	24, // 23: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	25, // 24: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	26, // 25: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	27, // 26: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	28, // 27: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	29, // 28: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	30, // 29: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	31, // 30: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	32, // 31: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	33, // 32: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	34, // 33: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	35, // 34: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	36, // 35: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	37, // 36: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	38, // 37: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	39, // 38: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1252,6 +1291,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_reprieve_proto_init()
+	file_internal_wire_salvage_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
 		(*Command_Renew)(nil),
@@ -1270,6 +1310,8 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Recovery)(nil),
+		(*Command_Salvage)(nil),
+		(*Command_Earlier)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Divergence)(nil),
 		(*Command_Chain)(nil),

@@ -523,9 +523,11 @@ type Outcome struct {
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
 	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// With a refusal's dropped_id: the shard still remembers a drop of this very name.
-	NameDropped   bool      `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
-	Chain         *Chain    `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
-	Recovery      *Recovery `protobuf:"bytes,240,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	NameDropped   bool           `protobuf:"varint,171,opt,name=name_dropped,json=nameDropped,proto3" json:"name_dropped,omitempty"`
+	Chain         *Chain         `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
+	Recovery      *Recovery      `protobuf:"bytes,240,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Salvage       *SalvageAnswer `protobuf:"bytes,290,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	Earlier       *Earlier       `protobuf:"bytes,291,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,11 +709,25 @@ func (x *Outcome) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *Outcome) GetSalvage() *SalvageAnswer {
+	if x != nil {
+		return x.Salvage
+	}
+	return nil
+}
+
+func (x *Outcome) GetEarlier() *Earlier {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -753,7 +769,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\x8f\x06\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xf3\x06\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -780,7 +796,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bdoubtful\x18Z \x01(\bR\bdoubtful\x12\"\n" +
 	"\fname_dropped\x18\xab\x01 \x01(\bR\vnameDropped\x12'\n" +
 	"\x05chain\x18\xc8\x01 \x01(\v2\x10.tamp.wire.ChainR\x05chain\x120\n" +
-	"\brecovery\x18\xf0\x01 \x01(\v2\x13.tamp.wire.RecoveryR\brecoveryB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\brecovery\x18\xf0\x01 \x01(\v2\x13.tamp.wire.RecoveryR\brecovery\x123\n" +
+	"\asalvage\x18\xa2\x02 \x01(\v2\x18.tamp.wire.SalvageAnswerR\asalvage\x12-\n" +
+	"\aearlier\x18\xa3\x02 \x01(\v2\x12.tamp.wire.EarlierR\aearlierB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_peer_proto_rawDescOnce sync.Once
@@ -813,6 +831,8 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*BackupHold)(nil),    // 14: tamp.wire.BackupHold
 	(*Chain)(nil),         // 15: tamp.wire.Chain
 	(*Recovery)(nil),      // 16: tamp.wire.Recovery
+	(*SalvageAnswer)(nil), // 17: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),       // 18: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -831,11 +851,13 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	14, // 13: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
 	15, // 14: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
 	16, // 15: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 16: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	18, // 17: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -848,6 +870,7 @@ func file_internal_wire_peer_proto_init() {
 	file_internal_wire_log_proto_init()
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()
+	file_internal_wire_salvage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -16,4 +16,4 @@ Telling it would gain little, since the sweep takes such uploads within about a 
 
 **Cost.** One more listing in 30 s, in a cluster that was ever overridden or restored.
 
-**Tests.** `TestABackupThatAnOverrideForgotExpires`. `TestAnUploadFromBeforeAnOverrideIsDeleted` shows what is left.
+**Tests.** `TestABackupThatAnOverrideForgotExpires`. The uploads that were left are now [counted, and removed when an operator asks](../clones-and-salvage.md#uploads-of-earlier-epochs).

@@ -52,6 +52,7 @@ func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
 		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[catalog.TableID]visit{}}).step, Idle: idleRest},
 		{Name: "sweeping the whole folder", Step: (&fullSweep{collector: c, ended: env.Now()}).step, Idle: idleRest},
+		{Name: "counting or removing the uploads of earlier epochs", Step: c.passOverEarlier, Idle: idleRest},
 	}
 }
 

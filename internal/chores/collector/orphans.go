@@ -36,11 +36,12 @@ type Seen struct {
 	paths  []string
 	sizes  map[string]int64
 	tables map[catalog.TableID]struct{}
+	sweep  func(*catalog.Catalog, []catalog.TableID) *catalog.Sweep
 }
 
 // NewSeen returns an empty set, for a cluster with this root.
 func NewSeen(root string) *Seen {
-	return &Seen{root: root, sizes: map[string]int64{}, tables: map[catalog.TableID]struct{}{}}
+	return &Seen{root: root, sizes: map[string]int64{}, tables: map[catalog.TableID]struct{}{}, sweep: (*catalog.Catalog).Sweep}
 }
 
 // Add takes any path, and ignores one that Tamp cannot have named.
@@ -58,7 +59,7 @@ func (s *Seen) add(path string, name rules.ObjectName) {
 // Sweep takes what is needed to judge the paths. The catalog must come from a linearizable read that
 // began after the last Add: an older one could miss a pause, or the end of a lease.
 func (s *Seen) Sweep(c *catalog.Catalog) *catalog.Sweep {
-	return c.Sweep(slices.Sorted(maps.Keys(s.tables)))
+	return s.sweep(c, slices.Sorted(maps.Keys(s.tables)))
 }
 
 // Paths returns the paths to judge.
@@ -164,12 +165,11 @@ func (c *collector) deleteOrphans(ctx context.Context, store *site, seen *Seen) 
 }
 
 // abortUploads ends the multipart uploads of closed tokens, whose parts no listing of objects shows.
-func (c *collector) abortUploads(ctx context.Context, store *site, root, folder string) error {
+func (c *collector) abortUploads(ctx context.Context, store *site, seen *Seen, folder string) error {
 	uploads, err := store.ListMultiparts(ctx, folder)
 	if err != nil || len(uploads) == 0 {
 		return err
 	}
-	seen := NewSeen(root)
 	for _, upload := range uploads {
 		seen.Add(upload.Path)
 	}
@@ -246,7 +246,7 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 			delete(s.visits, table)
 		}
 	}
-	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, root, folder))
+	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, NewSeen(root), folder))
 	return min(max(2*idleRest, s.since(start)), maxRevisitRest), err
 }
 
@@ -316,5 +316,5 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 		return s.workSince(start), nil
 	}
 	s.ended, s.quiet = s.env.Now(), min(s.quiet+1, maxQuietTwice)
-	return 2 * idleRest, s.abortUploads(ctx, store, root, folder)
+	return 2 * idleRest, s.abortUploads(ctx, store, NewSeen(root), folder)
 }

@@ -217,6 +217,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
+	c.describeSalvage(s)
 	if c.isClone() {
 		s.ClonedFrom = c.Parents()[0]
 	}

@@ -66,10 +66,13 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 // linkNamed ends the entry that names a link.
 func (c *Catalog) linkNamed(cut *wire.Cut) {
 	c.tagsAtCut(cut)
+	c.ingestsAtCut()
+	c.noteIncarnations(c.Incarnation())
 }
 
 func (c *Catalog) linkSettled(link *wire.Settled) {
 	c.tagsAtSettle(link.GetName())
+	c.ingestsAtSettle()
 	c.recovered()
 }
 

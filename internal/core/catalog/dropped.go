@@ -124,7 +124,11 @@ func (c *Catalog) imageOf(id TableID) *Image {
 		return t.Image()
 	}
 	if c.forgotten(id) {
-		return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
+		return c.emptyImage(id)
 	}
 	return nil
+}
+
+func (c *Catalog) emptyImage(id TableID) *Image {
+	return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
 }

@@ -23,8 +23,8 @@ func (c *Catalog) closeIngests(t *Table) {
 	}
 }
 
-// commitIngest returns nil if it added the result's runs, and otherwise the answer.
-func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+// commitIngest returns nil if it added the result's runs, and otherwise the answer. The id is that of wire.Ingest.
+func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, id uint64) *wire.Outcome {
 	t := l.table
 	replay := req.Producer != "" && req.Sequence <= t.Sequence(req.Producer)
 	for run := range runstore.Each(req.Runs) {
@@ -57,6 +57,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 		return c.endLate(l, reason)
 	}
 	c.noteIngest(l.counter)
+	c.rememberIngest(t, req, from, id)
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)

@@ -16,6 +16,8 @@ type Sweep struct {
 	open        openTokens
 	images      map[TableID]*Image
 	claims      map[TableID]*wire.OldClaim
+	// It judges only the paths that were not issued in this epoch. See SweepEarlier.
+	earlier bool
 }
 
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
@@ -51,8 +53,8 @@ func (s *Sweep) Closed(path string) bool {
 
 func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
 	n, ok := rules.ParsePath(s.root, path)
-	issued := ok && n.Incarnation == s.incarnation && s.issued.has(n.Counter)
-	return n, issued && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
+	issued := n.Incarnation == s.incarnation && s.issued.has(n.Counter)
+	return n, ok && issued != s.earlier && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
 }
 
 // Orphans returns the paths that nothing can ever need: their token was issued and is closed, and

@@ -179,6 +179,8 @@ func (c *Catalog) inherit(local *Catalog) {
 	c.timeMs, c.ageMs = max(c.timeMs, local.timeMs), max(c.ageMs, local.ageMs)
 	c.epoch = max(c.epoch, local.epoch) + 1
 	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1
+	c.inheritLost(local)
+	c.noteIncarnations(earlier.get(local).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.
 	for _, credential := range local.credentials.List.GetCredentials() {
 		if credential.Revoked {

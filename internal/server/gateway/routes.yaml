@@ -41,6 +41,8 @@ http:
     - {selector: tamp.v1.Tamp.Takeover, post: /v1/takeover, body: "*"}
     - {selector: tamp.v1.Tamp.CheckRestore, post: /v1/restore/check, body: "*"}
     - {selector: tamp.v1.Tamp.CheckClone, post: /v1/clone/check, body: "*"}
+    - {selector: tamp.v1.Tamp.Salvage, post: /v1/salvage, body: "*"}
+    - {selector: tamp.v1.Tamp.CountEarlierUploads, post: /v1/salvage/uploads, body: "*"}
     - {selector: tamp.v1.Tamp.CheckStore, post: /v1/store/check, body: "*"}
     - {selector: tamp.v1.Tamp.AddNodes, post: /v1/nodes/add, body: "*"}
     - {selector: tamp.v1.Tamp.RemoveNodes, post: /v1/nodes/remove, body: "*"}

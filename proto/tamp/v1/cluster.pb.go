@@ -778,6 +778,12 @@ type ShardStatus struct {
 	Chain *ChainStatus `protobuf:"bytes,200,opt,name=chain,proto3" json:"chain,omitempty"`
 	// Set in a clone.
 	ClonedFrom *Parent `protobuf:"bytes,290,opt,name=cloned_from,json=clonedFrom,proto3" json:"cloned_from,omitempty"`
+	// Ingests that a takeover has left out: those that wait for a salvage, and those that there was no room to remember.
+	UnsalvagedIngests uint64 `protobuf:"varint,291,opt,name=unsalvaged_ingests,json=unsalvagedIngests,proto3" json:"unsalvaged_ingests,omitempty"`
+	UnlistedIngests   uint64 `protobuf:"varint,292,opt,name=unlisted_ingests,json=unlistedIngests,proto3" json:"unlisted_ingests,omitempty"`
+	// Objects of earlier epochs that no table has. They are counted soon after each epoch begins, and by CountEarlierUploads.
+	EarlierUploads     uint64 `protobuf:"varint,293,opt,name=earlier_uploads,json=earlierUploads,proto3" json:"earlier_uploads,omitempty"`
+	EarlierUploadBytes uint64 `protobuf:"varint,294,opt,name=earlier_upload_bytes,json=earlierUploadBytes,proto3" json:"earlier_upload_bytes,omitempty"`
 	// True from a restart until this replica has applied the log that it had. Its totals are then below what they were.
 	Replaying bool `protobuf:"varint,120,opt,name=replaying,proto3" json:"replaying,omitempty"`
 	// False unless this replica leads and has counted what only a leader knows. Those figures are then unknown, not 0.
@@ -1100,6 +1106,34 @@ func (x *ShardStatus) GetClonedFrom() *Parent {
 		return x.ClonedFrom
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetUnsalvagedIngests() uint64 {
+	if x != nil {
+		return x.UnsalvagedIngests
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetUnlistedIngests() uint64 {
+	if x != nil {
+		return x.UnlistedIngests
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetEarlierUploads() uint64 {
+	if x != nil {
+		return x.EarlierUploads
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetEarlierUploadBytes() uint64 {
+	if x != nil {
+		return x.EarlierUploadBytes
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetReplaying() bool {
@@ -2590,7 +2624,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xce\x10\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x87\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2631,7 +2665,11 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x12backup_due_unix_ms\x185 \x01(\x04R\x0fbackupDueUnixMs\x12+\n" +
 	"\x05chain\x18\xc8\x01 \x01(\v2\x14.tamp.v1.ChainStatusR\x05chain\x121\n" +
 	"\vcloned_from\x18\xa2\x02 \x01(\v2\x0f.tamp.v1.ParentR\n" +
-	"clonedFrom\x12\x1c\n" +
+	"clonedFrom\x12.\n" +
+	"\x12unsalvaged_ingests\x18\xa3\x02 \x01(\x04R\x11unsalvagedIngests\x12*\n" +
+	"\x10unlisted_ingests\x18\xa4\x02 \x01(\x04R\x0funlistedIngests\x12(\n" +
+	"\x0fearlier_uploads\x18\xa5\x02 \x01(\x04R\x0eearlierUploads\x121\n" +
+	"\x14earlier_upload_bytes\x18\xa6\x02 \x01(\x04R\x12earlierUploadBytes\x12\x1c\n" +
 	"\treplaying\x18x \x01(\bR\treplaying\x12\x19\n" +
 	"\acounted\x18\x98\x02 \x01(\bR\acounted\x122\n" +
 	"\x15merging_paused_tables\x18y \x01(\x04R\x13mergingPausedTables\x124\n" +

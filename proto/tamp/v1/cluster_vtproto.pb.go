@@ -552,6 +552,34 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierUploadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierUploadBytes))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.EarlierUploads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierUploads))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.UnlistedIngests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedIngests))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.UnsalvagedIngests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsalvagedIngests))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.ClonedFrom != nil {
 		size, err := m.ClonedFrom.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2667,6 +2695,18 @@ func (m *ShardStatus) SizeVT() (n int) {
 	if m.ClonedFrom != nil {
 		l = m.ClonedFrom.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnsalvagedIngests != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsalvagedIngests))
+	}
+	if m.UnlistedIngests != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlistedIngests))
+	}
+	if m.EarlierUploads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierUploads))
+	}
+	if m.EarlierUploadBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierUploadBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5836,6 +5876,82 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsalvagedIngests", wireType)
+			}
+			m.UnsalvagedIngests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsalvagedIngests |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 292:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedIngests", wireType)
+			}
+			m.UnlistedIngests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedIngests |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 293:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierUploads", wireType)
+			}
+			m.EarlierUploads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierUploads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 294:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierUploadBytes", wireType)
+			}
+			m.EarlierUploadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierUploadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

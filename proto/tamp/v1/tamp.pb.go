@@ -2362,7 +2362,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2545,7 +2545,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xce\x15\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x032\xda\x16\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2589,7 +2589,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bTakeover\x12\x18.tamp.v1.TakeoverRequest\x1a\x17.tamp.v1.TakeoverReport\x12B\n" +
 	"\fCheckRestore\x12\x1c.tamp.v1.CheckRestoreRequest\x1a\x14.tamp.v1.RestorePlan\x12<\n" +
 	"\n" +
-	"CheckClone\x12\x1a.tamp.v1.CheckCloneRequest\x1a\x12.tamp.v1.ClonePlan\x12=\n" +
+	"CheckClone\x12\x1a.tamp.v1.CheckCloneRequest\x1a\x12.tamp.v1.ClonePlan\x12:\n" +
+	"\aSalvage\x12\x17.tamp.v1.SalvageRequest\x1a\x16.tamp.v1.SalvageReport\x12N\n" +
+	"\x13CountEarlierUploads\x12\x1e.tamp.v1.EarlierUploadsRequest\x1a\x17.tamp.v1.EarlierUploads\x12=\n" +
 	"\n" +
 	"CheckStore\x12\x1a.tamp.v1.CheckStoreRequest\x1a\x13.tamp.v1.StoreCheck\x128\n" +
 	"\bAddNodes\x12\x18.tamp.v1.AddNodesRequest\x1a\x12.tamp.v1.Placement\x12>\n" +
@@ -2685,26 +2687,30 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*TakeoverRequest)(nil),         // 69: tamp.v1.TakeoverRequest
 	(*CheckRestoreRequest)(nil),     // 70: tamp.v1.CheckRestoreRequest
 	(*CheckCloneRequest)(nil),       // 71: tamp.v1.CheckCloneRequest
-	(*CheckStoreRequest)(nil),       // 72: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 73: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 74: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 75: tamp.v1.ListAddressesRequest
-	(*TableSchema)(nil),             // 76: tamp.v1.TableSchema
-	(*ImportResponse)(nil),          // 77: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 78: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 79: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 80: tamp.v1.Credential
-	(*CredentialList)(nil),          // 81: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 82: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 83: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 84: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 85: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 86: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 87: tamp.v1.ClonePlan
-	(*StoreCheck)(nil),              // 88: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 89: tamp.v1.Placement
-	(*AddressList)(nil),             // 90: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 91: tamp.v1.ClusterStatus
+	(*SalvageRequest)(nil),          // 72: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 73: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 74: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 75: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 76: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 77: tamp.v1.ListAddressesRequest
+	(*TableSchema)(nil),             // 78: tamp.v1.TableSchema
+	(*ImportResponse)(nil),          // 79: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 80: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 81: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 82: tamp.v1.Credential
+	(*CredentialList)(nil),          // 83: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 84: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 85: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 86: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 87: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 88: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 89: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 90: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 91: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 92: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 93: tamp.v1.Placement
+	(*AddressList)(nil),             // 94: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 95: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2780,58 +2786,62 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	69, // 70: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
 	70, // 71: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
 	71, // 72: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	72, // 73: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	73, // 74: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	74, // 75: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	75, // 76: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 77: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 78: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 79: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 80: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 81: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 82: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 83: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 84: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 85: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 86: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 87: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 88: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 89: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 90: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	76, // 91: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	76, // 92: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	44, // 93: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 94: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 95: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 96: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 97: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 98: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	77, // 99: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	78, // 100: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 101: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	79, // 102: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	80, // 103: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	80, // 104: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	81, // 105: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	82, // 106: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	83, // 107: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	82, // 108: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	82, // 109: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	84, // 110: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 111: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 112: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	84, // 113: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	85, // 114: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	86, // 115: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	87, // 116: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	88, // 117: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	89, // 118: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	89, // 119: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	90, // 120: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	84, // 121: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	91, // 122: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	79, // [79:123] is the sub-list for method output_type
-	35, // [35:79] is the sub-list for method input_type
+	72, // 73: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	73, // 74: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	74, // 75: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	75, // 76: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	76, // 77: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	77, // 78: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 79: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 80: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 81: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 82: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 83: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 84: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 85: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 86: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 87: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 88: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	8,  // 89: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 90: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 91: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 92: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	78, // 93: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	78, // 94: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	44, // 95: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 96: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 97: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 98: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 99: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 100: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	79, // 101: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	80, // 102: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 103: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	81, // 104: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	82, // 105: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	82, // 106: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	83, // 107: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	84, // 108: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	85, // 109: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	84, // 110: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	84, // 111: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	86, // 112: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 113: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 114: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	86, // 115: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	87, // 116: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	88, // 117: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	89, // 118: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	90, // 119: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	91, // 120: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	92, // 121: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	93, // 122: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	93, // 123: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	94, // 124: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	86, // 125: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	95, // 126: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	81, // [81:127] is the sub-list for method output_type
+	35, // [35:81] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2850,6 +2860,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_recovery_proto_init()
+	file_proto_tamp_v1_salvage_proto_init()
 	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{

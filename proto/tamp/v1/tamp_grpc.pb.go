@@ -19,50 +19,52 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tamp_Session_FullMethodName          = "/tamp.v1.Tamp/Session"
-	Tamp_BeginIngest_FullMethodName      = "/tamp.v1.Tamp/BeginIngest"
-	Tamp_Pin_FullMethodName              = "/tamp.v1.Tamp/Pin"
-	Tamp_Poll_FullMethodName             = "/tamp.v1.Tamp/Poll"
-	Tamp_Renew_FullMethodName            = "/tamp.v1.Tamp/Renew"
-	Tamp_Commit_FullMethodName           = "/tamp.v1.Tamp/Commit"
-	Tamp_Release_FullMethodName          = "/tamp.v1.Tamp/Release"
-	Tamp_Batch_FullMethodName            = "/tamp.v1.Tamp/Batch"
-	Tamp_ListFiles_FullMethodName        = "/tamp.v1.Tamp/ListFiles"
-	Tamp_GetTable_FullMethodName         = "/tamp.v1.Tamp/GetTable"
-	Tamp_CreateTable_FullMethodName      = "/tamp.v1.Tamp/CreateTable"
-	Tamp_AlterTable_FullMethodName       = "/tamp.v1.Tamp/AlterTable"
-	Tamp_GetSchema_FullMethodName        = "/tamp.v1.Tamp/GetSchema"
-	Tamp_DeclareSchema_FullMethodName    = "/tamp.v1.Tamp/DeclareSchema"
-	Tamp_DropTable_FullMethodName        = "/tamp.v1.Tamp/DropTable"
-	Tamp_ListTables_FullMethodName       = "/tamp.v1.Tamp/ListTables"
-	Tamp_ListJobs_FullMethodName         = "/tamp.v1.Tamp/ListJobs"
-	Tamp_CancelJob_FullMethodName        = "/tamp.v1.Tamp/CancelJob"
-	Tamp_FindUnknown_FullMethodName      = "/tamp.v1.Tamp/FindUnknown"
-	Tamp_FindObject_FullMethodName       = "/tamp.v1.Tamp/FindObject"
-	Tamp_Import_FullMethodName           = "/tamp.v1.Tamp/Import"
-	Tamp_ListUnneeded_FullMethodName     = "/tamp.v1.Tamp/ListUnneeded"
-	Tamp_ReleaseUnneeded_FullMethodName  = "/tamp.v1.Tamp/ReleaseUnneeded"
-	Tamp_SubmitJob_FullMethodName        = "/tamp.v1.Tamp/SubmitJob"
-	Tamp_CreateCredential_FullMethodName = "/tamp.v1.Tamp/CreateCredential"
-	Tamp_RevokeCredential_FullMethodName = "/tamp.v1.Tamp/RevokeCredential"
-	Tamp_ListCredentials_FullMethodName  = "/tamp.v1.Tamp/ListCredentials"
-	Tamp_CreateBackup_FullMethodName     = "/tamp.v1.Tamp/CreateBackup"
-	Tamp_ListHeldBackups_FullMethodName  = "/tamp.v1.Tamp/ListHeldBackups"
-	Tamp_KeepBackup_FullMethodName       = "/tamp.v1.Tamp/KeepBackup"
-	Tamp_DeleteBackup_FullMethodName     = "/tamp.v1.Tamp/DeleteBackup"
-	Tamp_Init_FullMethodName             = "/tamp.v1.Tamp/Init"
-	Tamp_Configure_FullMethodName        = "/tamp.v1.Tamp/Configure"
-	Tamp_FinishUpgrade_FullMethodName    = "/tamp.v1.Tamp/FinishUpgrade"
-	Tamp_Override_FullMethodName         = "/tamp.v1.Tamp/Override"
-	Tamp_Takeover_FullMethodName         = "/tamp.v1.Tamp/Takeover"
-	Tamp_CheckRestore_FullMethodName     = "/tamp.v1.Tamp/CheckRestore"
-	Tamp_CheckClone_FullMethodName       = "/tamp.v1.Tamp/CheckClone"
-	Tamp_CheckStore_FullMethodName       = "/tamp.v1.Tamp/CheckStore"
-	Tamp_AddNodes_FullMethodName         = "/tamp.v1.Tamp/AddNodes"
-	Tamp_RemoveNodes_FullMethodName      = "/tamp.v1.Tamp/RemoveNodes"
-	Tamp_ListAddresses_FullMethodName    = "/tamp.v1.Tamp/ListAddresses"
-	Tamp_Status_FullMethodName           = "/tamp.v1.Tamp/Status"
-	Tamp_Overview_FullMethodName         = "/tamp.v1.Tamp/Overview"
+	Tamp_Session_FullMethodName             = "/tamp.v1.Tamp/Session"
+	Tamp_BeginIngest_FullMethodName         = "/tamp.v1.Tamp/BeginIngest"
+	Tamp_Pin_FullMethodName                 = "/tamp.v1.Tamp/Pin"
+	Tamp_Poll_FullMethodName                = "/tamp.v1.Tamp/Poll"
+	Tamp_Renew_FullMethodName               = "/tamp.v1.Tamp/Renew"
+	Tamp_Commit_FullMethodName              = "/tamp.v1.Tamp/Commit"
+	Tamp_Release_FullMethodName             = "/tamp.v1.Tamp/Release"
+	Tamp_Batch_FullMethodName               = "/tamp.v1.Tamp/Batch"
+	Tamp_ListFiles_FullMethodName           = "/tamp.v1.Tamp/ListFiles"
+	Tamp_GetTable_FullMethodName            = "/tamp.v1.Tamp/GetTable"
+	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
+	Tamp_AlterTable_FullMethodName          = "/tamp.v1.Tamp/AlterTable"
+	Tamp_GetSchema_FullMethodName           = "/tamp.v1.Tamp/GetSchema"
+	Tamp_DeclareSchema_FullMethodName       = "/tamp.v1.Tamp/DeclareSchema"
+	Tamp_DropTable_FullMethodName           = "/tamp.v1.Tamp/DropTable"
+	Tamp_ListTables_FullMethodName          = "/tamp.v1.Tamp/ListTables"
+	Tamp_ListJobs_FullMethodName            = "/tamp.v1.Tamp/ListJobs"
+	Tamp_CancelJob_FullMethodName           = "/tamp.v1.Tamp/CancelJob"
+	Tamp_FindUnknown_FullMethodName         = "/tamp.v1.Tamp/FindUnknown"
+	Tamp_FindObject_FullMethodName          = "/tamp.v1.Tamp/FindObject"
+	Tamp_Import_FullMethodName              = "/tamp.v1.Tamp/Import"
+	Tamp_ListUnneeded_FullMethodName        = "/tamp.v1.Tamp/ListUnneeded"
+	Tamp_ReleaseUnneeded_FullMethodName     = "/tamp.v1.Tamp/ReleaseUnneeded"
+	Tamp_SubmitJob_FullMethodName           = "/tamp.v1.Tamp/SubmitJob"
+	Tamp_CreateCredential_FullMethodName    = "/tamp.v1.Tamp/CreateCredential"
+	Tamp_RevokeCredential_FullMethodName    = "/tamp.v1.Tamp/RevokeCredential"
+	Tamp_ListCredentials_FullMethodName     = "/tamp.v1.Tamp/ListCredentials"
+	Tamp_CreateBackup_FullMethodName        = "/tamp.v1.Tamp/CreateBackup"
+	Tamp_ListHeldBackups_FullMethodName     = "/tamp.v1.Tamp/ListHeldBackups"
+	Tamp_KeepBackup_FullMethodName          = "/tamp.v1.Tamp/KeepBackup"
+	Tamp_DeleteBackup_FullMethodName        = "/tamp.v1.Tamp/DeleteBackup"
+	Tamp_Init_FullMethodName                = "/tamp.v1.Tamp/Init"
+	Tamp_Configure_FullMethodName           = "/tamp.v1.Tamp/Configure"
+	Tamp_FinishUpgrade_FullMethodName       = "/tamp.v1.Tamp/FinishUpgrade"
+	Tamp_Override_FullMethodName            = "/tamp.v1.Tamp/Override"
+	Tamp_Takeover_FullMethodName            = "/tamp.v1.Tamp/Takeover"
+	Tamp_CheckRestore_FullMethodName        = "/tamp.v1.Tamp/CheckRestore"
+	Tamp_CheckClone_FullMethodName          = "/tamp.v1.Tamp/CheckClone"
+	Tamp_Salvage_FullMethodName             = "/tamp.v1.Tamp/Salvage"
+	Tamp_CountEarlierUploads_FullMethodName = "/tamp.v1.Tamp/CountEarlierUploads"
+	Tamp_CheckStore_FullMethodName          = "/tamp.v1.Tamp/CheckStore"
+	Tamp_AddNodes_FullMethodName            = "/tamp.v1.Tamp/AddNodes"
+	Tamp_RemoveNodes_FullMethodName         = "/tamp.v1.Tamp/RemoveNodes"
+	Tamp_ListAddresses_FullMethodName       = "/tamp.v1.Tamp/ListAddresses"
+	Tamp_Status_FullMethodName              = "/tamp.v1.Tamp/Status"
+	Tamp_Overview_FullMethodName            = "/tamp.v1.Tamp/Overview"
 )
 
 // TampClient is the client API for Tamp service.
@@ -133,6 +135,10 @@ type TampClient interface {
 	CheckRestore(ctx context.Context, in *CheckRestoreRequest, opts ...grpc.CallOption) (*RestorePlan, error)
 	// The same for a clone. Init, the parent's KeepBackup and Takeover then make it.
 	CheckClone(ctx context.Context, in *CheckCloneRequest, opts ...grpc.CallOption) (*ClonePlan, error)
+	// Commits copies of the ingests that a takeover has left out. Repeating it is safe.
+	Salvage(ctx context.Context, in *SalvageRequest, opts ...grpc.CallOption) (*SalvageReport, error)
+	// Counts the uploads that no sweep takes, or removes them and counts those that are left.
+	CountEarlierUploads(ctx context.Context, in *EarlierUploadsRequest, opts ...grpc.CallOption) (*EarlierUploads, error)
 	// Looks in a store for the files and backups of one shard, as a move there does.
 	CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
@@ -565,6 +571,26 @@ func (c *tampClient) CheckClone(ctx context.Context, in *CheckCloneRequest, opts
 	return out, nil
 }
 
+func (c *tampClient) Salvage(ctx context.Context, in *SalvageRequest, opts ...grpc.CallOption) (*SalvageReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SalvageReport)
+	err := c.cc.Invoke(ctx, Tamp_Salvage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) CountEarlierUploads(ctx context.Context, in *EarlierUploadsRequest, opts ...grpc.CallOption) (*EarlierUploads, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EarlierUploads)
+	err := c.cc.Invoke(ctx, Tamp_CountEarlierUploads_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) CheckStore(ctx context.Context, in *CheckStoreRequest, opts ...grpc.CallOption) (*StoreCheck, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StoreCheck)
@@ -693,6 +719,10 @@ type TampServer interface {
 	CheckRestore(context.Context, *CheckRestoreRequest) (*RestorePlan, error)
 	// The same for a clone. Init, the parent's KeepBackup and Takeover then make it.
 	CheckClone(context.Context, *CheckCloneRequest) (*ClonePlan, error)
+	// Commits copies of the ingests that a takeover has left out. Repeating it is safe.
+	Salvage(context.Context, *SalvageRequest) (*SalvageReport, error)
+	// Counts the uploads that no sweep takes, or removes them and counts those that are left.
+	CountEarlierUploads(context.Context, *EarlierUploadsRequest) (*EarlierUploads, error)
 	// Looks in a store for the files and backups of one shard, as a move there does.
 	CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error)
 	// Makes empty nodes members, and plans to move seats to them. Repeating it is safe, and finishes one that was interrupted.
@@ -828,6 +858,12 @@ func (UnimplementedTampServer) CheckRestore(context.Context, *CheckRestoreReques
 }
 func (UnimplementedTampServer) CheckClone(context.Context, *CheckCloneRequest) (*ClonePlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckClone not implemented")
+}
+func (UnimplementedTampServer) Salvage(context.Context, *SalvageRequest) (*SalvageReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Salvage not implemented")
+}
+func (UnimplementedTampServer) CountEarlierUploads(context.Context, *EarlierUploadsRequest) (*EarlierUploads, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountEarlierUploads not implemented")
 }
 func (UnimplementedTampServer) CheckStore(context.Context, *CheckStoreRequest) (*StoreCheck, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStore not implemented")
@@ -1520,6 +1556,42 @@ func _Tamp_CheckClone_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tamp_Salvage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SalvageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).Salvage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_Salvage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).Salvage(ctx, req.(*SalvageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_CountEarlierUploads_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EarlierUploadsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CountEarlierUploads(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CountEarlierUploads_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CountEarlierUploads(ctx, req.(*EarlierUploadsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tamp_CheckStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckStoreRequest)
 	if err := dec(in); err != nil {
@@ -1770,6 +1842,14 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckClone",
 			Handler:    _Tamp_CheckClone_Handler,
+		},
+		{
+			MethodName: "Salvage",
+			Handler:    _Tamp_Salvage_Handler,
+		},
+		{
+			MethodName: "CountEarlierUploads",
+			Handler:    _Tamp_CountEarlierUploads_Handler,
 		},
 		{
 			MethodName: "CheckStore",

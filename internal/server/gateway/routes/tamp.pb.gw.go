@@ -1604,6 +1604,84 @@ func local_request_Tamp_CheckClone_0(ctx context.Context, marshaler runtime.Mars
 	return msg, metadata, err
 }
 
+func request_Tamp_Salvage_0(ctx context.Context, marshaler runtime.Marshaler, client extTampv1.TampClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq extTampv1.SalvageRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.Salvage(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Tamp_Salvage_0(ctx context.Context, marshaler runtime.Marshaler, server extTampv1.TampServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq extTampv1.SalvageRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	msg, err := server.Salvage(ctx, &protoReq)
+	return msg, metadata, err
+}
+
+func request_Tamp_CountEarlierUploads_0(ctx context.Context, marshaler runtime.Marshaler, client extTampv1.TampClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq extTampv1.EarlierUploadsRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.CountEarlierUploads(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Tamp_CountEarlierUploads_0(ctx context.Context, marshaler runtime.Marshaler, server extTampv1.TampServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq extTampv1.EarlierUploadsRequest
+		metadata runtime.ServerMetadata
+	)
+	dec := marshaler.NewDecoder(req.Body)
+	if err := dec.Decode(&protoReq); err != nil && !errors.Is(err, io.EOF) {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if td, ok := dec.(interface{ Token() (json.Token, error) }); ok {
+		if _, err := td.Token(); !errors.Is(err, io.EOF) {
+			return nil, metadata, status.Error(codes.InvalidArgument, "unexpected data after request body")
+		}
+	}
+	msg, err := server.CountEarlierUploads(ctx, &protoReq)
+	return msg, metadata, err
+}
+
 func request_Tamp_CheckStore_0(ctx context.Context, marshaler runtime.Marshaler, client extTampv1.TampClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq extTampv1.CheckStoreRequest
@@ -2533,6 +2611,46 @@ func RegisterTampHandlerServer(ctx context.Context, mux *runtime.ServeMux, serve
 		}
 		forward_Tamp_CheckClone_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Tamp_Salvage_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/tamp.v1.Tamp/Salvage", runtime.WithHTTPPathPattern("/v1/salvage"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Tamp_Salvage_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Tamp_Salvage_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodPost, pattern_Tamp_CountEarlierUploads_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/tamp.v1.Tamp/CountEarlierUploads", runtime.WithHTTPPathPattern("/v1/salvage/uploads"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Tamp_CountEarlierUploads_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Tamp_CountEarlierUploads_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Tamp_CheckStore_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -3322,6 +3440,40 @@ func RegisterTampHandlerClient(ctx context.Context, mux *runtime.ServeMux, clien
 		}
 		forward_Tamp_CheckClone_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodPost, pattern_Tamp_Salvage_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/tamp.v1.Tamp/Salvage", runtime.WithHTTPPathPattern("/v1/salvage"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Tamp_Salvage_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Tamp_Salvage_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
+	mux.Handle(http.MethodPost, pattern_Tamp_CountEarlierUploads_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/tamp.v1.Tamp/CountEarlierUploads", runtime.WithHTTPPathPattern("/v1/salvage/uploads"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Tamp_CountEarlierUploads_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Tamp_CountEarlierUploads_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Tamp_CheckStore_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -3428,93 +3580,97 @@ func RegisterTampHandlerClient(ctx context.Context, mux *runtime.ServeMux, clien
 }
 
 var (
-	pattern_Tamp_BeginIngest_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "ingests"}, ""))
-	pattern_Tamp_Pin_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "pins"}, ""))
-	pattern_Tamp_Poll_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "poll"}, ""))
-	pattern_Tamp_Renew_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "renew"}, ""))
-	pattern_Tamp_Commit_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "commit"}, ""))
-	pattern_Tamp_Release_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "release"}, ""))
-	pattern_Tamp_Batch_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "batch"}, ""))
-	pattern_Tamp_ListFiles_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "files"}, ""))
-	pattern_Tamp_GetTable_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
-	pattern_Tamp_CreateTable_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "tables"}, ""))
-	pattern_Tamp_AlterTable_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
-	pattern_Tamp_GetSchema_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "schema"}, ""))
-	pattern_Tamp_DeclareSchema_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "schema"}, ""))
-	pattern_Tamp_DropTable_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
-	pattern_Tamp_ListTables_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "tables"}, ""))
-	pattern_Tamp_ListJobs_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "jobs"}, ""))
-	pattern_Tamp_CancelJob_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "tables", "table", "jobs", "job"}, ""))
-	pattern_Tamp_FindUnknown_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "unknown"}, ""))
-	pattern_Tamp_FindObject_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "object"}, ""))
-	pattern_Tamp_Import_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "imports"}, ""))
-	pattern_Tamp_ListUnneeded_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "unneeded"}, ""))
-	pattern_Tamp_ReleaseUnneeded_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "unneeded", "release"}, ""))
-	pattern_Tamp_SubmitJob_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "jobs"}, ""))
-	pattern_Tamp_CreateCredential_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "credentials"}, ""))
-	pattern_Tamp_RevokeCredential_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "credentials", "name"}, ""))
-	pattern_Tamp_ListCredentials_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "credentials"}, ""))
-	pattern_Tamp_CreateBackup_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "backups"}, ""))
-	pattern_Tamp_ListHeldBackups_0  = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "backups", "held"}, ""))
-	pattern_Tamp_KeepBackup_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "backups", "uses"}, ""))
-	pattern_Tamp_DeleteBackup_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2, 1, 0, 4, 1, 5, 3}, []string{"v1", "backups", "held", "id"}, ""))
-	pattern_Tamp_Init_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "init"}, ""))
-	pattern_Tamp_Configure_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "settings"}, ""))
-	pattern_Tamp_FinishUpgrade_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "upgrade", "finish"}, ""))
-	pattern_Tamp_Override_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "override"}, ""))
-	pattern_Tamp_Takeover_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "takeover"}, ""))
-	pattern_Tamp_CheckRestore_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "restore", "check"}, ""))
-	pattern_Tamp_CheckClone_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "clone", "check"}, ""))
-	pattern_Tamp_CheckStore_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "store", "check"}, ""))
-	pattern_Tamp_AddNodes_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "nodes", "add"}, ""))
-	pattern_Tamp_RemoveNodes_0      = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "nodes", "remove"}, ""))
-	pattern_Tamp_ListAddresses_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "addresses"}, ""))
-	pattern_Tamp_Status_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
-	pattern_Tamp_Overview_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "overview"}, ""))
+	pattern_Tamp_BeginIngest_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "ingests"}, ""))
+	pattern_Tamp_Pin_0                 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "pins"}, ""))
+	pattern_Tamp_Poll_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "poll"}, ""))
+	pattern_Tamp_Renew_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "renew"}, ""))
+	pattern_Tamp_Commit_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "commit"}, ""))
+	pattern_Tamp_Release_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "release"}, ""))
+	pattern_Tamp_Batch_0               = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "batch"}, ""))
+	pattern_Tamp_ListFiles_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "files"}, ""))
+	pattern_Tamp_GetTable_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
+	pattern_Tamp_CreateTable_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "tables"}, ""))
+	pattern_Tamp_AlterTable_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
+	pattern_Tamp_GetSchema_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "schema"}, ""))
+	pattern_Tamp_DeclareSchema_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "schema"}, ""))
+	pattern_Tamp_DropTable_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "tables", "table"}, ""))
+	pattern_Tamp_ListTables_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "tables"}, ""))
+	pattern_Tamp_ListJobs_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "jobs"}, ""))
+	pattern_Tamp_CancelJob_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3, 1, 0, 4, 1, 5, 4}, []string{"v1", "tables", "table", "jobs", "job"}, ""))
+	pattern_Tamp_FindUnknown_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "unknown"}, ""))
+	pattern_Tamp_FindObject_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "object"}, ""))
+	pattern_Tamp_Import_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "imports"}, ""))
+	pattern_Tamp_ListUnneeded_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "unneeded"}, ""))
+	pattern_Tamp_ReleaseUnneeded_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "unneeded", "release"}, ""))
+	pattern_Tamp_SubmitJob_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2, 2, 3}, []string{"v1", "tables", "table", "jobs"}, ""))
+	pattern_Tamp_CreateCredential_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "credentials"}, ""))
+	pattern_Tamp_RevokeCredential_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 1, 0, 4, 1, 5, 2}, []string{"v1", "credentials", "name"}, ""))
+	pattern_Tamp_ListCredentials_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "credentials"}, ""))
+	pattern_Tamp_CreateBackup_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "backups"}, ""))
+	pattern_Tamp_ListHeldBackups_0     = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "backups", "held"}, ""))
+	pattern_Tamp_KeepBackup_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "backups", "uses"}, ""))
+	pattern_Tamp_DeleteBackup_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2, 1, 0, 4, 1, 5, 3}, []string{"v1", "backups", "held", "id"}, ""))
+	pattern_Tamp_Init_0                = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "init"}, ""))
+	pattern_Tamp_Configure_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "settings"}, ""))
+	pattern_Tamp_FinishUpgrade_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "upgrade", "finish"}, ""))
+	pattern_Tamp_Override_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "override"}, ""))
+	pattern_Tamp_Takeover_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "takeover"}, ""))
+	pattern_Tamp_CheckRestore_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "restore", "check"}, ""))
+	pattern_Tamp_CheckClone_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "clone", "check"}, ""))
+	pattern_Tamp_Salvage_0             = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "salvage"}, ""))
+	pattern_Tamp_CountEarlierUploads_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "salvage", "uploads"}, ""))
+	pattern_Tamp_CheckStore_0          = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "store", "check"}, ""))
+	pattern_Tamp_AddNodes_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "nodes", "add"}, ""))
+	pattern_Tamp_RemoveNodes_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "nodes", "remove"}, ""))
+	pattern_Tamp_ListAddresses_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "addresses"}, ""))
+	pattern_Tamp_Status_0              = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "status"}, ""))
+	pattern_Tamp_Overview_0            = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1}, []string{"v1", "overview"}, ""))
 )
 
 var (
-	forward_Tamp_BeginIngest_0      = runtime.ForwardResponseMessage
-	forward_Tamp_Pin_0              = runtime.ForwardResponseMessage
-	forward_Tamp_Poll_0             = runtime.ForwardResponseMessage
-	forward_Tamp_Renew_0            = runtime.ForwardResponseMessage
-	forward_Tamp_Commit_0           = runtime.ForwardResponseMessage
-	forward_Tamp_Release_0          = runtime.ForwardResponseMessage
-	forward_Tamp_Batch_0            = runtime.ForwardResponseMessage
-	forward_Tamp_ListFiles_0        = runtime.ForwardResponseStream
-	forward_Tamp_GetTable_0         = runtime.ForwardResponseMessage
-	forward_Tamp_CreateTable_0      = runtime.ForwardResponseMessage
-	forward_Tamp_AlterTable_0       = runtime.ForwardResponseMessage
-	forward_Tamp_GetSchema_0        = runtime.ForwardResponseMessage
-	forward_Tamp_DeclareSchema_0    = runtime.ForwardResponseMessage
-	forward_Tamp_DropTable_0        = runtime.ForwardResponseMessage
-	forward_Tamp_ListTables_0       = runtime.ForwardResponseStream
-	forward_Tamp_ListJobs_0         = runtime.ForwardResponseMessage
-	forward_Tamp_CancelJob_0        = runtime.ForwardResponseMessage
-	forward_Tamp_FindUnknown_0      = runtime.ForwardResponseMessage
-	forward_Tamp_FindObject_0       = runtime.ForwardResponseMessage
-	forward_Tamp_Import_0           = runtime.ForwardResponseMessage
-	forward_Tamp_ListUnneeded_0     = runtime.ForwardResponseStream
-	forward_Tamp_ReleaseUnneeded_0  = runtime.ForwardResponseMessage
-	forward_Tamp_SubmitJob_0        = runtime.ForwardResponseMessage
-	forward_Tamp_CreateCredential_0 = runtime.ForwardResponseMessage
-	forward_Tamp_RevokeCredential_0 = runtime.ForwardResponseMessage
-	forward_Tamp_ListCredentials_0  = runtime.ForwardResponseMessage
-	forward_Tamp_CreateBackup_0     = runtime.ForwardResponseMessage
-	forward_Tamp_ListHeldBackups_0  = runtime.ForwardResponseMessage
-	forward_Tamp_KeepBackup_0       = runtime.ForwardResponseMessage
-	forward_Tamp_DeleteBackup_0     = runtime.ForwardResponseMessage
-	forward_Tamp_Init_0             = runtime.ForwardResponseMessage
-	forward_Tamp_Configure_0        = runtime.ForwardResponseMessage
-	forward_Tamp_FinishUpgrade_0    = runtime.ForwardResponseMessage
-	forward_Tamp_Override_0         = runtime.ForwardResponseMessage
-	forward_Tamp_Takeover_0         = runtime.ForwardResponseMessage
-	forward_Tamp_CheckRestore_0     = runtime.ForwardResponseMessage
-	forward_Tamp_CheckClone_0       = runtime.ForwardResponseMessage
-	forward_Tamp_CheckStore_0       = runtime.ForwardResponseMessage
-	forward_Tamp_AddNodes_0         = runtime.ForwardResponseMessage
-	forward_Tamp_RemoveNodes_0      = runtime.ForwardResponseMessage
-	forward_Tamp_ListAddresses_0    = runtime.ForwardResponseMessage
-	forward_Tamp_Status_0           = runtime.ForwardResponseMessage
-	forward_Tamp_Overview_0         = runtime.ForwardResponseMessage
+	forward_Tamp_BeginIngest_0         = runtime.ForwardResponseMessage
+	forward_Tamp_Pin_0                 = runtime.ForwardResponseMessage
+	forward_Tamp_Poll_0                = runtime.ForwardResponseMessage
+	forward_Tamp_Renew_0               = runtime.ForwardResponseMessage
+	forward_Tamp_Commit_0              = runtime.ForwardResponseMessage
+	forward_Tamp_Release_0             = runtime.ForwardResponseMessage
+	forward_Tamp_Batch_0               = runtime.ForwardResponseMessage
+	forward_Tamp_ListFiles_0           = runtime.ForwardResponseStream
+	forward_Tamp_GetTable_0            = runtime.ForwardResponseMessage
+	forward_Tamp_CreateTable_0         = runtime.ForwardResponseMessage
+	forward_Tamp_AlterTable_0          = runtime.ForwardResponseMessage
+	forward_Tamp_GetSchema_0           = runtime.ForwardResponseMessage
+	forward_Tamp_DeclareSchema_0       = runtime.ForwardResponseMessage
+	forward_Tamp_DropTable_0           = runtime.ForwardResponseMessage
+	forward_Tamp_ListTables_0          = runtime.ForwardResponseStream
+	forward_Tamp_ListJobs_0            = runtime.ForwardResponseMessage
+	forward_Tamp_CancelJob_0           = runtime.ForwardResponseMessage
+	forward_Tamp_FindUnknown_0         = runtime.ForwardResponseMessage
+	forward_Tamp_FindObject_0          = runtime.ForwardResponseMessage
+	forward_Tamp_Import_0              = runtime.ForwardResponseMessage
+	forward_Tamp_ListUnneeded_0        = runtime.ForwardResponseStream
+	forward_Tamp_ReleaseUnneeded_0     = runtime.ForwardResponseMessage
+	forward_Tamp_SubmitJob_0           = runtime.ForwardResponseMessage
+	forward_Tamp_CreateCredential_0    = runtime.ForwardResponseMessage
+	forward_Tamp_RevokeCredential_0    = runtime.ForwardResponseMessage
+	forward_Tamp_ListCredentials_0     = runtime.ForwardResponseMessage
+	forward_Tamp_CreateBackup_0        = runtime.ForwardResponseMessage
+	forward_Tamp_ListHeldBackups_0     = runtime.ForwardResponseMessage
+	forward_Tamp_KeepBackup_0          = runtime.ForwardResponseMessage
+	forward_Tamp_DeleteBackup_0        = runtime.ForwardResponseMessage
+	forward_Tamp_Init_0                = runtime.ForwardResponseMessage
+	forward_Tamp_Configure_0           = runtime.ForwardResponseMessage
+	forward_Tamp_FinishUpgrade_0       = runtime.ForwardResponseMessage
+	forward_Tamp_Override_0            = runtime.ForwardResponseMessage
+	forward_Tamp_Takeover_0            = runtime.ForwardResponseMessage
+	forward_Tamp_CheckRestore_0        = runtime.ForwardResponseMessage
+	forward_Tamp_CheckClone_0          = runtime.ForwardResponseMessage
+	forward_Tamp_Salvage_0             = runtime.ForwardResponseMessage
+	forward_Tamp_CountEarlierUploads_0 = runtime.ForwardResponseMessage
+	forward_Tamp_CheckStore_0          = runtime.ForwardResponseMessage
+	forward_Tamp_AddNodes_0            = runtime.ForwardResponseMessage
+	forward_Tamp_RemoveNodes_0         = runtime.ForwardResponseMessage
+	forward_Tamp_ListAddresses_0       = runtime.ForwardResponseMessage
+	forward_Tamp_Status_0              = runtime.ForwardResponseMessage
+	forward_Tamp_Overview_0            = runtime.ForwardResponseMessage
 )

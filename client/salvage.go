@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report counts only what the last try did.
+func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
+	return unary(ctx, c, tampv1.TampClient.Salvage, req)
+}
+
+// CountEarlierUploads counts the objects of earlier epochs that no table or backup has. If the request says so, it first removes them.
+func (c *Client) CountEarlierUploads(ctx context.Context, req *tampv1.EarlierUploadsRequest) (*tampv1.EarlierUploads, error) {
+	return unary(ctx, c, tampv1.TampClient.CountEarlierUploads, req)
+}

@@ -1,0 +1,77 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// passOverEarlier is the chore that counts the uploads of earlier epochs, once in each epoch and when an operator asks.
+// It first deletes them if the operator has condemned them.
+func (c *collector) passOverEarlier(ctx context.Context) (time.Duration, error) {
+	var (
+		pass  *catalog.EarlierPass
+		root  string
+		shard uint32
+	)
+	store, err := c.view(ctx, c.shard.Inspect, func(cat *catalog.Catalog) {
+		if root, shard = cat.Settings().GetRoot(), cat.Shard(); c.mayDelete(cat) {
+			pass = cat.DueEarlierPass()
+		}
+	})
+	if store == nil || pass == nil {
+		return idleRest, err
+	}
+	left := &tampv1.EarlierUploads{}
+	for _, folder := range pass.Folders {
+		if pass.Removes {
+			removing := func() *Seen { return seenOfEarlier(root, true) }
+			err = eachBatch(ctx, store, shard, folder, removing, func(seen *Seen) error { return c.deleteOrphans(ctx, store, seen) })
+			if err == nil {
+				err = c.abortUploads(ctx, store, removing(), folder)
+			}
+		}
+		if err == nil {
+			counting := func() *Seen { return seenOfEarlier(root, false) }
+			err = eachBatch(ctx, store, shard, folder, counting, func(seen *Seen) error { return c.countOrphans(ctx, seen, left) })
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	pass.Counted.Uploads = left
+	_, err = c.shard.Log(ctx, shard, &wire.Command{Op: &wire.Command_Earlier{Earlier: pass.Counted}})
+	return idleRest, err
+}
+
+func seenOfEarlier(root string, deleting bool) *Seen {
+	seen := NewSeen(root)
+	seen.sweep = func(c *catalog.Catalog, tables []catalog.TableID) *catalog.Sweep {
+		return c.SweepEarlier(tables, deleting)
+	}
+	return seen
+}
+
+func eachBatch(ctx context.Context, store Store, shard uint32, folder string, empty func() *Seen, do func(*Seen) error) (err error) {
+	for after, more := "", true; more && err == nil; more = after != "" {
+		seen := empty()
+		if after, err = seen.list(ctx, store, shard, folder, after); err == nil {
+			err = do(seen)
+		}
+	}
+	return err
+}
+
+func (c *collector) countOrphans(ctx context.Context, seen *Seen, total *tampv1.EarlierUploads) error {
+	var sweep *catalog.Sweep
+	if err := c.shard.Read(ctx, func(cat *catalog.Catalog) { sweep = seen.Sweep(cat) }); err != nil {
+		return err
+	}
+	for _, path := range sweep.Orphans(seen.paths) {
+		total.Objects, total.Bytes = total.Objects+1, total.Bytes+uint64(seen.sizes[path])
+	}
+	return nil
+}

@@ -1,0 +1,272 @@
+// Package salvage has the procedures by which an operator gets back the rows that a takeover left out, and then
+// removes the uploads of earlier epochs. docs/recovery.md is their guide.
+//
+// The catalog decides everything, and these only copy files and ask. So they may stop at any step, or race with one another.
+package salvage
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// So many of a shard's tables are salvaged at once, and so many of an ingest's files copied.
+	parallelTables, parallelCopies = 8, 8
+	// A lease can end by a move or a restart.
+	leaseTries = 3
+)
+
+// Store is what a salvage needs of an object store. The methods are those of s3store.Store.
+type Store interface {
+	collector.Lister
+	Copy(ctx context.Context, from, to string, size int64) error
+}
+
+// A Salvager runs the procedures, on any one node. It remembers nothing.
+type Salvager struct {
+	Env     chores.Env
+	Shards  uint32
+	Cluster chores.Logger
+	// Open is called for every use of a store, and none is ever closed.
+	Open func(*tampv1.Store) (Store, error)
+}
+
+// A Refusal is a failure that a client must not answer with a repeat.
+type Refusal string //nolint:errname // It is the word that the API uses.
+
+func (r Refusal) Error() string { return string(r) }
+
+// each calls do with 0 to n-1, until one fails.
+func (s Salvager) each(ctx context.Context, n, parallel int, do func(ctx context.Context, i int) error) error {
+	if parallel = s.Env.Parallel(parallel); parallel <= 1 {
+		for i := range n {
+			if err := do(ctx, i); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(parallel)
+	for i := range n {
+		calls.Go(func() error { return do(ctx, i) })
+	}
+	return calls.Wait()
+}
+
+func (s Salvager) eachShard(ctx context.Context, do func(ctx context.Context, shard uint32) error) error {
+	return s.each(ctx, int(s.Shards), int(s.Shards), func(ctx context.Context, i int) error { return do(ctx, uint32(i)) })
+}
+
+func (s Salvager) log(ctx context.Context, shard uint32, step *wire.SalvageStep) (*wire.Outcome, error) {
+	return s.Cluster.Log(ctx, shard, &wire.Command{Op: &wire.Command_Salvage{Salvage: step}})
+}
+
+// Salvage returns once what it has committed is settled. An ingest that cannot be committed stops only its own table.
+func (s Salvager) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
+	reports := make([]*tampv1.SalvageReport, s.Shards)
+	err := s.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
+		reports[shard], err = s.ofShard(ctx, shard, req)
+		return err
+	})
+	all := &tampv1.SalvageReport{}
+	for _, report := range reports {
+		all.Tables, all.Unlisted = append(all.Tables, report.GetTables()...), all.Unlisted+report.GetUnlisted()
+	}
+	return all, err
+}
+
+func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
+	report := &tampv1.SalvageReport{}
+	var names []string
+	lists := map[string][]*list{}
+	for next := uint64(0); ; {
+		asked, err := s.log(ctx, shard, &wire.SalvageStep{List: next})
+		if err != nil {
+			return nil, err
+		}
+		page := asked.GetSalvage().GetPage()
+		if report.Unlisted, next = asked.GetSalvage().GetUnlisted(), page.GetNumber()+1; page == nil {
+			break
+		}
+		if name := page.GetSpec().GetName(); len(req.GetTableNames()) == 0 || slices.Contains(req.GetTableNames(), name) {
+			if lists[name] == nil {
+				names = append(names, name)
+			}
+			l := &list{Salvager: s, req: req, shard: shard, number: page.GetNumber(), did: &tampv1.TableSalvage{Table: name}}
+			lists[name], report.Tables = append(lists[name], l), append(report.Tables, l.did)
+		}
+	}
+	err := s.each(ctx, len(names), parallelTables, func(ctx context.Context, i int) error {
+		for _, l := range lists[names[i]] {
+			if err := l.run(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && !req.GetDryRun() {
+		// An earlier try may have committed the last of them.
+		err = chores.Settle(ctx, s.Cluster, shard)
+	}
+	return report, err
+}
+
+// A list is the salvage of one wire.LostIngests.
+type list struct {
+	Salvager
+	req    *tampv1.SalvageRequest
+	shard  uint32
+	number uint64
+	did    *tampv1.TableSalvage
+	// As of the latest page.
+	fits    *tampv1.TableSpec
+	missing []uint64
+}
+
+func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, token *tampv1.Token) (*wire.Outcome, error) {
+	step := &wire.SalvageStep{Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(), Fits: l.fits, Missing: l.missing}
+	if kind != wire.SalvageStep_KIND_FORECAST {
+		step.Missing = slices.DeleteFunc(slices.Clone(l.missing), func(other uint64) bool { return other != id })
+	}
+	outcome, err := l.log(ctx, l.shard, step)
+	did := outcome.GetSalvage().GetDid()
+	l.did.Committed, l.did.Rows = l.did.Committed+did.GetCommitted(), l.did.Rows+did.GetRows()
+	l.did.Replayed, l.did.GivenUp, l.did.Left = l.did.Replayed+did.GetReplayed(), l.did.GivenUp+did.GetGivenUp(), did.GetLeft()
+	if did.GetObstacle() != "" {
+		l.did.Obstacle = did.GetObstacle()
+	}
+	return outcome, err
+}
+
+func (l *list) run(ctx context.Context) error {
+	for offset := 0; ; {
+		page, err := l.page(ctx, offset)
+		switch {
+		case err != nil:
+			return err
+		case len(page) == 0 && l.req.GetDryRun():
+			_, err = l.step(ctx, wire.SalvageStep_KIND_FORECAST, 0, nil)
+			return err
+		case len(page) == 0:
+			return nil
+		case l.req.GetDryRun():
+			offset += len(page)
+			continue
+		}
+		for _, in := range page {
+			if err := l.salvage(ctx, in); err != nil || l.did.Left > 0 {
+				return err
+			}
+		}
+		l.missing = nil
+	}
+}
+
+// page returns some of the list's ingests, and finds out what the catalog cannot know of them.
+func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
+	asked, err := l.log(ctx, l.shard, &wire.SalvageStep{List: l.number, Offset: uint64(offset)})
+	page, settings := asked.GetSalvage().GetPage(), asked.GetCluster().GetSettings()
+	if err != nil || page.GetNumber() != l.number {
+		return nil, err
+	}
+	if l.fits = asked.GetSalvage().GetSpec(); !fits(page.GetSpec(), l.fits) {
+		l.fits = nil
+	}
+	sizes, ids := map[string]uint64{}, map[string]uint64{}
+	for _, in := range page.GetIngests() {
+		for name, bytes := range catalog.EachUpload(in) {
+			path := catalog.PrefixOf(settings.GetRoot(), in) + name
+			sizes[path], ids[path] = bytes, in.GetId()
+		}
+	}
+	store, err := l.Open(settings.GetStore())
+	if err != nil {
+		return nil, err
+	}
+	missing, err := collector.Missing(ctx, l.Env, store, sizes)
+	for _, path := range missing {
+		l.missing = append(l.missing, ids[path])
+	}
+	l.missing = slices.Compact(l.missing)
+	return page.GetIngests(), err
+}
+
+// fits reports whether a table takes files that were written for another spec.
+func fits(then, now *tampv1.TableSpec) bool {
+	if now == nil {
+		return false
+	}
+	then = proto.CloneOf(then)
+	if now.GetFormat() == "parquet" && columns.Extends(then.GetFormatOptions(), now.GetFormatOptions()) {
+		then.FormatOptions = now.GetFormatOptions()
+	}
+	then.Policy, then.Restoring = now.GetPolicy(), now.GetRestoring()
+	return proto.Equal(then, now)
+}
+
+func (l *list) salvage(ctx context.Context, in *wire.Ingest) error {
+	var verdict *tampv1.Verdict
+	for range leaseTries {
+		begun, err := l.step(ctx, wire.SalvageStep_KIND_BEGIN, in.GetId(), nil)
+		if err != nil || begun.GetLease() == nil {
+			return err
+		}
+		if err := l.copyUploads(ctx, in, begun); err != nil {
+			return Refusal(fmt.Sprintf("the salvage of table %q is unfinished; repeat it once this is put right: %v", l.did.Table, err))
+		}
+		ended, err := l.step(ctx, wire.SalvageStep_KIND_COMMIT, in.GetId(), begun.GetLease().GetToken())
+		if verdict = ended.GetVerdict(); err != nil || verdict == nil {
+			return err
+		}
+	}
+	return Refusal(fmt.Sprintf("table %q does not take the copy of an ingest: %v %s", l.did.Table, verdict.GetKind(), verdict.GetReason()))
+}
+
+// copyUploads gives an ingest's files the same names under a lease's prefix.
+func (l *list) copyUploads(ctx context.Context, in *wire.Ingest, begun *wire.Outcome) error {
+	lease := begun.GetLease()
+	store, err := l.Open(lease.GetStore())
+	if err != nil {
+		return err
+	}
+	if l.Env.Parallel(2) > 1 {
+		defer l.keepRenewing(ctx, lease)()
+	}
+	from, to := catalog.PrefixOf(begun.GetRoot(), in), rules.Prefix(begun.GetRoot(), catalog.TableID(begun.GetTableId()), lease.GetToken())
+	sizes := maps.Collect(catalog.EachUpload(in))
+	names := slices.Sorted(maps.Keys(sizes))
+	return l.each(ctx, len(names), parallelCopies, func(ctx context.Context, i int) error {
+		return store.Copy(ctx, from+names[i], to+names[i], int64(sizes[names[i]]))
+	})
+}
+
+// keepRenewing ignores failures, since the commit finds out whether the lease has ended.
+func (l *list) keepRenewing(ctx context.Context, lease *tampv1.Lease) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewing errgroup.Group
+	renewing.Go(func() error {
+		for progress := uint64(1); l.Env.Sleep(ctx, time.Duration(lease.GetDurationMs())*time.Millisecond/3); progress++ {
+			_, _ = l.Cluster.Log(ctx, l.shard, &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: lease.GetToken(), Progress: progress}}})
+		}
+		return nil
+	})
+	return func() {
+		cancel()
+		_ = renewing.Wait()
+	}
+}

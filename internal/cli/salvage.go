@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type salvageCmd struct {
+	Tables        []string      `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
+	DryRun        bool          `commandLineOnly:"" help:"Only say what would happen."`
+	AsNewest      bool          `commandLineOnly:"" help:"Go on in a newest-wins table that has had other writes, although the salvaged rows then hide those."`
+	GiveUp        bool          `commandLineOnly:"" help:"Forget each ingest that cannot be committed, and go on with the next. Its uploads stay."`
+	RemoveUploads bool          `commandLineOnly:"" help:"Afterwards, and by itself: delete the uploads of earlier epochs that no table has."`
+	Yes           bool          `short:"y" commandLineOnly:"" help:"With --remove-uploads: do it. Without this, it only counts them."`
+	Timeout       time.Duration `default:"1h" help:"How long to wait for the cluster, which copies or lists the objects."`
+	clusterFlag
+}
+
+func (*salvageCmd) Help() string {
+	return "A takeover that goes on from the store leaves out the ingests that only this cluster had acknowledged. This commits copies of them, in order. " +
+		"Run it before writers go on. Repeating it is safe."
+}
+
+func (c *salvageCmd) Run(ctx context.Context, out *console) error {
+	if c.RemoveUploads && (len(c.Tables) > 0 || c.AsNewest || c.GiveUp) || c.Yes && (!c.RemoveUploads || c.DryRun) {
+		return usagef("--remove-uploads is for the whole cluster, and takes only --yes or --dry-run")
+	}
+	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
+		if c.RemoveUploads {
+			return c.removeUploads(ctx, out, conn)
+		}
+		report, err := conn.Salvage(ctx, &tampv1.SalvageRequest{TableNames: c.Tables, DryRun: c.DryRun, AsNewest: c.AsNewest, GiveUp: c.GiveUp})
+		if err != nil {
+			return err
+		}
+		return c.print(out, report)
+	})
+}
+
+func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
+	if report.Unlisted > 0 {
+		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", plural(report.Unlisted, "other ingest"))
+	}
+	if len(report.Tables) == 0 {
+		fmt.Fprintln(out.stdout, "There is nothing to salvage.")
+		return nil
+	}
+	slices.SortStableFunc(report.Tables, func(a, b *tampv1.TableSalvage) int { return cmp.Compare(a.Table, b.Table) })
+	g, left := newGrid(out.stdout, "TABLE", "INGESTS COMMITTED", "THEIR ROWS", "REPLAYED BEFORE", "GIVEN UP", "LEFT"), uint64(0)
+	for _, t := range report.Tables {
+		g.row(t.Table, t.Committed, t.Rows, t.Replayed, t.GivenUp, t.Left)
+		left += t.Left
+	}
+	if err := g.flush(); err != nil {
+		return err
+	}
+	for _, t := range report.Tables {
+		if t.Obstacle != "" {
+			fmt.Fprintf(out.stdout, "In table %s, %s.\n", printable(t.Table), printable(t.Obstacle))
+		}
+	}
+	switch {
+	case c.DryRun:
+		fmt.Fprintln(out.stdout, "This was a dry run, and nothing was changed.")
+	case left > 0:
+		return fmt.Errorf("%s could not be committed. Put the causes right and repeat this, or name their tables and add --give-up", plural(left, "ingest"))
+	}
+	return nil
+}
+
+func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *connection) error {
+	left, err := conn.CountEarlierUploads(ctx, &tampv1.EarlierUploadsRequest{Remove: c.Yes})
+	switch uploads := fmt.Sprintf("%s of earlier epochs (%s)", plural(left.GetObjects(), "upload"), byteSize(left.GetBytes())); {
+	case err != nil:
+		return err
+	case left.Objects == 0:
+		fmt.Fprintln(out.stdout, "No upload of an earlier epoch is left.")
+	case c.DryRun:
+		fmt.Fprintf(out.stdout, "The store has %s.\n", uploads)
+	case c.Yes:
+		return fmt.Errorf(`the store still has %s. They stay in a table whose deleting is paused, or that lacks a file: see "tamp resume --deleting" and "tamp verify"`, uploads)
+	default:
+		return fmt.Errorf("nothing was changed: this would delete %s, and cannot be undone. They may be the last copy of rows that were acknowledged before a loss, "+
+			"or by another copy of this cluster. If no rows are missing, and no copy will take over, add --yes", uploads)
+	}
+	return nil
+}
+
+// printEarlierUploads adds a row to the status of a cluster that has any.
+func printEarlierUploads(g *grid, totals *tampv1.ShardStatus) {
+	if n := totals.GetEarlierUploads(); n > 0 {
+		g.row("Uploads", fmt.Sprintf(`%s of earlier epochs (%s) in no table; see "tamp salvage --help"`, count(n), byteSize(totals.GetEarlierUploadBytes())))
+	}
+}

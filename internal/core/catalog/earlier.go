@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// No sweep takes an upload of another epoch, since it may hold rows that a lost history acknowledged. The collector
+// only counts those. An operator's entry condemns them, for one pass, which then settles and looks as any sweep does.
+
+var earlier = registerRecord[wire.Earlier]("earlier", nil)
+
+func init() {
+	register[*wire.Command_Earlier]((*wire.Command).GetEarlier, command[*wire.EarlierStep]{check: unchecked[*wire.EarlierStep], apply: (*Catalog).earlierStep})
+}
+
+func (c *Catalog) firstCounter() uint64 { return c.chain.GetEpoch().GetFirstCounter() }
+
+// noteIncarnations adds to those whose folders may have such uploads.
+func (c *Catalog) noteIncarnations(more ...uint32) {
+	if had := earlier.get(c).GetIncarnations(); len(without(more, had)) > 0 {
+		next := clone(earlier.get(c))
+		next.Incarnations = union(had, more)
+		earlier.set(c, next)
+	}
+}
+
+func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
+	next := clone(earlier.get(c))
+	switch {
+	case step.Kind == wire.EarlierStep_KIND_ASK || step.FirstCounter != c.firstCounter():
+	case !c.chain.MayDelete():
+		return c.refusalOfPhase()
+	case step.Kind == wire.EarlierStep_KIND_COUNTED:
+		if step.Pass == next.Asked {
+			next.Ended, next.CondemnedIn, next.CountedIn, next.Uploads = step.Pass, 0, step.FirstCounter, step.Uploads
+			earlier.set(c, next)
+		}
+	case step.Kind == wire.EarlierStep_KIND_REMOVE && c.unsalvaged() > 0:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `acknowledged rows are in those uploads: first run "tamp salvage"`)
+	case step.Pass == next.Asked+1:
+		if next.Asked++; step.Kind == wire.EarlierStep_KIND_REMOVE {
+			next.CondemnedIn = step.FirstCounter
+			c.forgetUnlisted()
+		}
+		earlier.set(c, next)
+	}
+	return &wire.Outcome{Earlier: next, Chain: c.chain.Chain}
+}
+
+func (c *Catalog) forgetUnlisted() {
+	if had := salvage.get(c); had.GetUnlisted() > 0 {
+		salvage.set(c, &wire.Salvage{Lists: had.Lists, LastNumber: had.LastNumber, Ended: had.Ended})
+	}
+}
+
+// An EarlierPass is a listing of the uploads of earlier epochs.
+type EarlierPass struct {
+	Folders []string
+	// Removes is set if they are condemned.
+	Removes bool
+	// Counted reports its end, once it has its uploads.
+	Counted *wire.EarlierStep
+}
+
+// DueEarlierPass returns nil unless an operator has asked for one, or an epoch has begun and the last one's tokens are closed.
+func (c *Catalog) DueEarlierPass() *EarlierPass {
+	e := earlier.get(c)
+	if e.GetAsked() == e.GetEnded() {
+		if c.chain.GetEpoch().GetNumber() == 0 || e.GetCountedIn() == c.firstCounter() {
+			return nil
+		}
+		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.leases, open.unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {
+			return nil
+		}
+	}
+	pass := &EarlierPass{Removes: c.earlierCondemned(), Counted: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter(), Pass: e.GetAsked()}}
+	for _, incarnation := range e.GetIncarnations() {
+		pass.Folders = append(pass.Folders, string(rules.AppendIncarnationFolder(nil, c.Settings().GetRoot(), incarnation)))
+	}
+	return pass
+}
+
+func (c *Catalog) earlierCondemned() bool {
+	return earlier.get(c).GetCondemnedIn() != 0 && earlier.get(c).GetCondemnedIn() == c.firstCounter()
+}
+
+// SweepEarlier is Sweep for the uploads that were not made in this epoch, in tables that only another history had too.
+// One that is for deleting finds none unless they are condemned. One that is for counting takes no heed of pauses.
+func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *Sweep {
+	s := c.Sweep(nil)
+	s.earlier = true
+	for _, id := range tables {
+		if rules.ShardOfTableID(id) == c.shard && (!deleting || c.earlierCondemned() && !c.DeletingWaits(id)) {
+			s.images[id], s.claims[id] = cmp.Or(c.imageOf(id), c.emptyImage(id)), c.oldClaimOn(id)
+		}
+	}
+	return s
+}
+
+func (c *Catalog) describeSalvage(s *tampv1.ShardStatus) {
+	s.UnsalvagedIngests, s.UnlistedIngests = c.unsalvaged(), salvage.get(c).GetUnlisted()
+	s.EarlierUploads, s.EarlierUploadBytes = earlier.get(c).GetUploads().GetObjects(), earlier.get(c).GetUploads().GetBytes()
+}

@@ -1,0 +1,215 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A salvage commits a copy of each ingest that a takeover has left out. One entry adds the copy and takes the ingest off
+// its list, and only a list's first can go, so each is committed once and in order. Package chores/salvage makes the copies.
+
+// A page of a list ends at this size.
+const salvagePageBytes = 256 << 10
+
+func init() {
+	register[*wire.Command_Salvage]((*wire.Command).GetSalvage, command[*wire.SalvageStep]{
+		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], applyAs: (*Catalog).salvageStep,
+	})
+}
+
+// EachUpload yields the name and the size of each of an ingest's files.
+func EachUpload(in *wire.Ingest) func(yield func(name string, bytes uint64) bool) {
+	return func(yield func(string, uint64) bool) {
+		for run := range runstore.Each(string(in.GetRuns())) {
+			for f := range run.EachFile() {
+				if !yield(f.Name, f.Bytes) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// PrefixOf returns the start of an ingest's paths.
+func PrefixOf(root string, in *wire.Ingest) string {
+	return rules.Prefix(root, TableID(in.GetTable()), &tampv1.Token{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()})
+}
+
+func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.Outcome {
+	lists := salvage.get(c).GetLists()
+	index, found := slices.BinarySearchFunc(lists, step.List, func(l *wire.LostIngests, number uint64) int { return cmp.Compare(l.Number, number) })
+	answer := &wire.SalvageAnswer{Unlisted: salvage.get(c).GetUnlisted(), Did: &tampv1.TableSalvage{}}
+	outcome := &wire.Outcome{}
+	switch {
+	case step.Kind == wire.SalvageStep_KIND_ASK && index < len(lists):
+		c.pageOf(lists[index], step.Offset, answer)
+	case found && step.Kind == wire.SalvageStep_KIND_FORECAST:
+		c.forecast(lists[index], step, answer.Did)
+	case found && lists[index].Ingests[0].Id == step.Id:
+		outcome = c.salvageFirst(cmd.GetOwner(), index, step, answer.Did)
+	case step.Token != nil: // Another salvage has got there first, or this is a repeat.
+		c.release(cmd.GetOwner(), &tampv1.ReleaseRequest{Token: step.Token})
+	}
+	outcome.Salvage, outcome.Cluster = answer, c.Cluster()
+	return outcome
+}
+
+func (c *Catalog) pageOf(list *wire.LostIngests, offset uint64, answer *wire.SalvageAnswer) {
+	rest, n := list.Ingests[min(offset, uint64(len(list.Ingests))):], 0
+	for bytes := 0; n < len(rest) && (n == 0 || bytes+rest[n].SizeVT() < salvagePageBytes); n++ {
+		bytes += rest[n].SizeVT()
+	}
+	answer.Page, answer.Did.Left = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: rest[:n:n]}, uint64(len(list.Ingests))
+	if t := c.byName[list.Spec.GetName()]; t != nil {
+		answer.Spec = t.spec
+	}
+}
+
+// A prospect is a table as it is, or as it would be part-way through a list.
+type prospect struct {
+	*Table
+	step *wire.SalvageStep
+	// What has been ingested into it, or given up.
+	bytes uint64
+	// The producers that would have gone on.
+	sequences map[string]uint64
+}
+
+func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
+	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, bytes: list.BytesGivenUp}
+	if p.Table != nil {
+		p.bytes += p.ingestedBytes
+	}
+	return p
+}
+
+func resultOfLost(in *wire.Ingest) *wire.Result {
+	result := &wire.Result{Runs: string(in.Runs), Producer: in.Producer, Sequence: in.Sequence, Fingerprint: in.Id}
+	if in.Replaced != nil {
+		result.Rare = &wire.RareResult{Replace: &tampv1.Replacement{Cells: in.Replaced}}
+	}
+	return result
+}
+
+// judgeLost says whether an ingest's producer has replayed it, or else why it cannot be committed.
+func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstacle string) {
+	if p.Table == nil {
+		return false, `there is no such table now: bring it back with "tamp table restore", or create it as it was`
+	}
+	var last uint64
+	if in.Producer != "" {
+		producer := p.producer(in.Producer)
+		if last = max(producer.sequence, p.sequences[in.Producer]); in.Sequence <= producer.sequence {
+			if difference, _ := producer.compare(in.Sequence, c.summaryOf(resultOfLost(in))); difference != "" {
+				return false, fmt.Sprintf("sequence %d of producer %q has since been committed with %s", in.Sequence, in.Producer, difference)
+			}
+			return true, ""
+		}
+	}
+	switch {
+	case in.Replaced != nil:
+		return false, "it replaced cells, which may have changed since they were read: give it up, and have its writer repeat it"
+	case in.Sequence > last+1:
+		return false, fmt.Sprintf("producer %q is at sequence %d, and this is its %d: have it replay", in.Producer, last, in.Sequence)
+	case slices.Contains(p.step.Missing, in.Id):
+		return false, "the store lacks its upload"
+	case !proto.Equal(p.step.Fits, p.spec):
+		return false, "the table's format, format options or merge rule are not those that its files were written for: repeat the change to the table that was lost"
+	case p.Phase() != PhaseOpen:
+		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
+	case p.anyExpired(string(in.Runs)):
+		return false, "the table's retention has dropped one of its windows"
+	case p.NewestWins() && p.bytes != in.BytesBefore && !p.step.AsNewest && len(in.Runs) > 0:
+		return false, "the table has had other writes, whose rows these would hide where they share a key. To go ahead, add --as-newest"
+	}
+	return false, ""
+}
+
+// tally adds an ingest's fate to a report, and reports whether it leaves its list.
+func (c *Catalog) tally(did *tampv1.TableSalvage, step *wire.SalvageStep, in *wire.Ingest, replayed bool, obstacle string) bool {
+	if obstacle != "" {
+		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", PrefixOf(c.Settings().GetRoot(), in), obstacle)
+	}
+	switch {
+	case replayed:
+		did.Replayed++
+	case obstacle == "":
+		did.Committed, did.Rows = did.Committed+1, did.Rows+sumRuns(string(in.Runs)).rows
+	case step.GiveUp:
+		did.GivenUp++
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Catalog) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *tampv1.TableSalvage) {
+	p := c.prospectOf(list, step)
+	p.sequences = map[string]uint64{}
+	c.hiddenWork += len(list.Ingests)
+	for i, in := range list.Ingests {
+		replayed, obstacle := c.judgeLost(p, in)
+		if !c.tally(did, step, in, replayed, obstacle) {
+			did.Left = uint64(len(list.Ingests) - i)
+			return
+		}
+		if !replayed {
+			p.bytes += sumRuns(string(in.Runs)).bytes
+		}
+		if !replayed && obstacle == "" {
+			p.sequences[in.Producer] = in.Sequence
+		}
+	}
+}
+
+func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, did *tampv1.TableSalvage) *wire.Outcome {
+	list := salvage.get(c).Lists[index]
+	p, in := c.prospectOf(list, step), list.Ingests[0]
+	replayed, obstacle := c.judgeLost(p, in)
+	switch sound := !replayed && obstacle == ""; {
+	case sound && step.Kind == wire.SalvageStep_KIND_BEGIN:
+		return cmp.Or(c.leaseTable(owner, p.spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
+	case sound:
+		if answer := c.commitCopy(owner, p.Table, in, wire.TokenOf(step.Token)); answer != nil {
+			return answer
+		}
+	case step.Token != nil:
+		c.release(owner, &tampv1.ReleaseRequest{Token: step.Token})
+	}
+	switch {
+	case !c.tally(did, step, in, replayed, obstacle):
+		did.Left = uint64(len(list.Ingests))
+	case obstacle != "":
+		c.endLost(index, sumRuns(string(in.Runs)).bytes)
+	default:
+		c.endLost(index, 0)
+	}
+	return &wire.Outcome{}
+}
+
+// commitCopy returns nil if it has added the runs, and otherwise the answer.
+func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire.Token) *wire.Outcome {
+	l, _, answer := c.findLease(owner, token)
+	switch {
+	case l == nil:
+		return answer
+	case c.Fenced():
+		return c.endLate(l, fencedReason)
+	case l.table != t || l.kind != wire.LeaseKind_LEASE_KIND_INGEST || !c.issuedTokens().has(l.counter):
+		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
+	}
+	result := resultOfLost(in)
+	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in.Id); fault != nil {
+		return fault
+	}
+	c.closeLease(l, committedVerdict(t.version, wholeFingerprint(result)))
+	return nil
+}

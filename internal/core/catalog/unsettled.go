@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A commit is acknowledged before the store has it, so a takeover that adopts another history can leave it out. Its
+// uploads stay, and the catalog remembers how to commit them again until a settled link has it. See salvage.go.
+
+const (
+	// Past this, ingests are only counted.
+	maxUnsettledBytes = 16 << 20
+	// Past this, the last link stands for those between, whose ingests are then remembered for longer.
+	maxUnsettledLinks = 64
+	// Histories that parted so many epochs ago are compared only by their files.
+	maxIngestEpochs = 64
+)
+
+var unsettled = registerPart("unsettled", func() *unsettledIngests { return &unsettledIngests{} })
+
+// unsettledIngests is a wire.Unsettled. Snapshots share its lists, so their items are never changed, and only ingests is appended to.
+type unsettledIngests struct {
+	ingests              []*wire.Ingest
+	bytes                int
+	count, hash, settled uint64
+	links                []*wire.IngestsOfLink
+	// The count and the hash of the last are those above.
+	epochs []*wire.IngestsOfEpoch
+}
+
+func (u *unsettledIngests) save() savedMessage {
+	if u.count == 0 {
+		return nil
+	}
+	return &wire.Unsettled{Ingests: slices.Clip(u.ingests), Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs}
+}
+
+func (u *unsettledIngests) load(_ *Catalog, saved []byte) error {
+	m := &wire.Unsettled{}
+	err := m.UnmarshalVT(saved)
+	*u = unsettledIngests{m.Ingests, sizeOfAll(m.Ingests), m.Count, m.Hash, m.Settled, m.Links, m.Epochs}
+	return err
+}
+
+func (u *unsettledIngests) digest(d *digests) uint64 {
+	if u.count == 0 {
+		return 0
+	}
+	sum := d.hash(&wire.Unsettled{Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs})
+	for _, in := range u.ingests {
+		sum += d.hash(in)
+	}
+	return sum
+}
+
+func (*unsettledIngests) check(*Catalog) error { return nil }
+
+func sizeOfAll(ingests []*wire.Ingest) (bytes int) {
+	for _, in := range ingests {
+		bytes += in.SizeVT()
+	}
+	return bytes
+}
+
+// epochsNow returns a copy of the epochs, of which the last is up to date.
+func (u *unsettledIngests) epochsNow() []*wire.IngestsOfEpoch {
+	epochs := slices.Clone(u.epochs)
+	if n := len(epochs) - 1; n >= 0 {
+		epochs[n] = &wire.IngestsOfEpoch{FirstCounter: epochs[n].FirstCounter, Count: u.count, Hash: u.hash, Settled: epochs[n].Settled}
+	}
+	return epochs
+}
+
+// lastIsIn reports whether the last ingest was in an epoch.
+func (u *unsettledIngests) lastIsIn(epoch *wire.Epoch) bool {
+	return len(u.epochs) > 0 && u.epochs[len(u.epochs)-1].FirstCounter == epoch.GetFirstCounter()
+}
+
+// rememberIngest precedes the commit of an ingest. One under a token of an earlier epoch is acknowledged only once it is settled.
+func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, id uint64) {
+	u, epoch := unsettled.of(c), c.chain.GetEpoch()
+	if !c.HasStore() || from.Counter < epoch.GetFirstCounter() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
+		return
+	}
+	if !u.lastIsIn(epoch) {
+		u.epochs = u.epochsNow()[max(0, len(u.epochs)+1-maxIngestEpochs):]
+		u.epochs = append(u.epochs, &wire.IngestsOfEpoch{FirstCounter: epoch.GetFirstCounter()})
+	}
+	u.count, u.hash = u.count+1, mix(u.hash, id, from.Counter, req.Fingerprint)
+	if u.bytes < maxUnsettledBytes {
+		in := &wire.Ingest{
+			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: []byte(req.Runs), Producer: strings.Clone(req.Producer),
+			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), BytesBefore: t.ingestedBytes, Count: u.count, Hash: u.hash,
+		}
+		u.ingests, u.bytes = append(u.ingests, in), u.bytes+in.SizeVT()
+	}
+}
+
+func idOfIngest(from Origin) uint64 { return mix(uint64(from.Incarnation), from.Counter) }
+
+// ingestsAtCut ends the entry that names a link.
+func (c *Catalog) ingestsAtCut() {
+	u := unsettled.of(c)
+	if n := len(u.links); u.count > u.settled && (n == 0 || u.count > u.links[n-1].Count) {
+		u.links = append(slices.Clip(u.links[:min(n, maxUnsettledLinks-1)]), &wire.IngestsOfLink{Link: c.chain.GetNamed(), Count: u.count})
+	}
+}
+
+func (c *Catalog) ingestsAtSettle() {
+	u, before := unsettled.of(c), unsettled.of(c).settled
+	for len(u.links) > 0 && c.chain.IsSettled(u.links[0].Link) {
+		u.settled, u.links = u.links[0].Count, u.links[1:]
+	}
+	if u.settled == before {
+		return
+	}
+	gone := u.after(u.settled)
+	u.ingests, u.bytes = slices.Clone(u.ingests[gone:]), u.bytes-sizeOfAll(u.ingests[:gone])
+	// After a cold start the log may end with entries that no other copy of the shard has committed.
+	if u.lastIsIn(c.chain.GetEpoch()) {
+		u.epochs = slices.Clone(u.epochs)
+		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: c.chain.GetEpoch().GetFirstCounter(), Settled: u.settled}
+	}
+}
+
+// after returns the index of the first ingest with a higher count.
+func (u *unsettledIngests) after(count uint64) int {
+	if i := slices.IndexFunc(u.ingests, func(in *wire.Ingest) bool { return in.Count > count }); i >= 0 {
+		return i
+	}
+	return len(u.ingests)
+}
+
+// sharedWith returns how many of this history's first ingests the head of a chain is sure to have had, or were never acknowledged.
+func (u *unsettledIngests) sharedWith(head *Catalog) uint64 {
+	shared, other := u.settled, unsettled.of(head)
+	theirs := other.epochsNow()
+	if other.lastIsIn(head.chain.GetEpoch()) {
+		theirs[len(theirs)-1].Settled = other.count // A link has them all.
+	}
+	for _, mine := range u.epochsNow() {
+		i := slices.IndexFunc(theirs, func(e *wire.IngestsOfEpoch) bool { return e.FirstCounter == mine.FirstCounter })
+		if i < 0 {
+			continue
+		}
+		shared = max(shared, min(mine.Count, theirs[i].Settled))
+		if mine.Hash == theirs[i].Hash || slices.ContainsFunc(u.ingests, func(in *wire.Ingest) bool { return in.Hash == theirs[i].Hash }) {
+			shared = max(shared, theirs[i].Count)
+		}
+	}
+	return shared
+}
