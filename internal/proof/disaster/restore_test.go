@@ -577,3 +577,27 @@ func TestASecuredClustersWorkerGoesOnThroughARestore(t *testing.T) {
 	r.await("the merge", func() bool { return len(r.liveFiles("t")) == 1 })
 	r.wantRows("t", 2)
 }
+
+func TestARestoreOfTheWrongBackupIsUndoneByAnother(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	tables := []string{r.createTable(tableIn(0)), r.createTable(tableIn(1))}
+	wrong := r.tamp("backup", "create")
+	for _, table := range tables {
+		r.write(table, 1, 2)
+	}
+	r.awaitShipped()
+	r.returnTo(nil)
+	r.tamp(r.restore(wrong, r.store)...)
+	r.tamp("resume", "--all", "--deleting")
+	r.wantDeleting(r.store)
+	var lastState []string
+	r.await("the last state to be listed", func() bool {
+		lastState = epochBackup.FindStringSubmatch(r.tamp("backup", "list"))
+		return lastState != nil
+	})
+	r.returnTo(nil)
+	r.tamp(r.restore(lastState[1], r.store)...)
+	for _, table := range tables {
+		r.wantRows(table, 2)
+	}
+}
