@@ -50,6 +50,12 @@ func (j *job) outputSchema() (*schema, error) {
 			return nil, in.blame(unfitError{err})
 		}
 	}
+	for _, in := range j.inputs {
+		run := j.task.Job.GetInputs()[0]
+		if err := p.checkCell(table.Ties, in, Cell{run.GetPartition(), run.GetWindow()}); err != nil {
+			return nil, err
+		}
+	}
 	return targetOf(table, j.inputs, kept)
 }
 

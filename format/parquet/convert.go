@@ -1,11 +1,14 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -17,12 +20,14 @@ var errChanged = errors.New("it changed while it was being read; wait until its 
 // A conversion is a merge of one file that is not yet in its table.
 type conversion struct {
 	*job
-	in   *input
-	pass *pass
+	in    *input
+	pass  *pass
+	place Place
 }
 
-// newConversion takes a file that the codec's table has admitted.
-func (c *codec) newConversion(ctx context.Context, task *worker.Task, file io.ReaderAt, size int64) (*conversion, error) {
+// newConversion takes a file that has been admitted.
+func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64) (*conversion, error) {
+	c, task := w.codec, w.task
 	in, own, err := openNew(ctx, file, size)
 	if err != nil {
 		return nil, err
@@ -44,62 +49,112 @@ func (c *codec) newConversion(ctx context.Context, task *worker.Task, file io.Re
 		return nil, err
 	}
 	p.progress, p.mends = task.Progress, true
-	return &conversion{j, in, p}, nil
+	return &conversion{j, in, p, w.Place}, nil
 }
 
-// write gives store each output, which lasts until that returns. There is only one, unless pyarrow could not read it.
-func (c *conversion) write(store func(*tampv1.File, *io.SectionReader) error) error {
+// A sink is given each output, which lasts until it returns.
+type sink func(Cell, *tampv1.File, *io.SectionReader) error
+
+// run checks the file, and writes it unless store is nil. A cell has one output, unless pyarrow could not read that.
+func (c *conversion) run(store sink) error {
+	given := Cell{*cmp.Or(c.place.Partition, new("")), *cmp.Or(c.place.Window, new(int64))}
 	c.scratch = c.task.NewScratch()
 	defer c.scratch.Close()
-	release, err := c.fitInMemory(c.pass)
+	if !c.table.IsTied() {
+		return c.write(c.job, c.pass, given, store)
+	}
+	runs, err := c.split(given)
+	if err != nil {
+		return err
+	}
+	for _, cell := range sortedCells(runs) {
+		j := *c.job
+		j.runs, j.inputs = runs[cell], slices.Concat(runs[cell]...)
+		p, err := c.newPass(c.ctx, c.pass.schema, j.runs)
+		if err != nil {
+			return err
+		}
+		p.progress = c.task.Progress
+		if err := c.write(&j, p, cell, store); err != nil {
+			return err
+		}
+		for _, small := range j.inputs {
+			if err := format.CheckFile(small.expected, small.found); err != nil {
+				return fmt.Errorf("the writer is faulty: once its rows are sorted, %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
+	if store == nil {
+		return cmp.Or(p.run(), c.admitCell(cell))
+	}
+	release, err := j.fitInMemory(p)
 	if err != nil {
 		return err
 	}
 	defer release()
 	// A replay after the table has widened must not be taken for other rows.
-	keepsDigest := c.in.keepsDigest(c.pass.schema)
-	return c.auditing(c.pass.schema, func() error {
-		out := c.pass.writeTo(c.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) error {
+	keepsDigest := c.in.keepsDigest(p.schema)
+	return j.auditing(p.schema, func() error {
+		out := p.writeTo(c.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) error {
 			defer written.free()
-			if err := c.readBack(written.data, written.file); err != nil {
+			if err := cmp.Or(c.admitCell(cell), j.readBack(written.data, written.file)); err != nil {
 				return err
 			}
 			if !keepsDigest {
 				written.file.ColumnDigest = nil
 			}
-			return store(written.file, written.data)
+			return store(cell, written.file, written.data)
 		})
 		defer out.close()
-		if err := c.pass.runWeighed(); err != nil {
+		if err := p.runWeighed(); err != nil {
 			return err
 		}
 		return out.endFile(true)
 	})
 }
 
-// convert stores a file's rows in the table's schema. name returns that of each output, which it is given the number of.
-func (c *codec) convert(ctx context.Context, task *worker.Task, file io.ReaderAt, size int64, name func(int) (string, error)) (files []*tampv1.File, _ error) {
+// admitCell refuses rows whose columns put them in another cell than the writer has named.
+func (c *conversion) admitCell(cell Cell) error {
+	named := Cell{*cmp.Or(c.place.Partition, &cell.Partition), *cmp.Or(c.place.Window, &cell.Window)}
+	if named != cell {
+		return misplaced(cell, named)
+	}
+	return nil
+}
+
+// convert stores a file's rows in the table's schema, as a run for each cell. name returns that of each output, which it is
+// given the number of.
+func (w *Writer) convert(ctx context.Context, file io.ReaderAt, size int64, name func(int) (string, error)) (runs []*tampv1.Run, _ error) {
 	before, err := worker.Checksum(io.NewSectionReader(file, 0, size))
 	if err != nil {
 		return nil, err
 	}
-	conversion, err := c.newConversion(ctx, task, file, size)
+	outputs := 0
+	c, err := w.newConversion(ctx, file, size)
 	if err == nil {
-		err = conversion.write(func(described *tampv1.File, data *io.SectionReader) error {
-			next, err := name(len(files))
+		err = c.run(func(cell Cell, described *tampv1.File, data *io.SectionReader) error {
+			next, err := name(outputs)
 			if err != nil {
 				return err
 			}
-			stored, err := task.Upload(ctx, next, data, data.Size())
+			stored, err := w.task.Upload(ctx, next, data, data.Size())
 			if err != nil {
 				return fmt.Errorf("storing it: %w", err)
 			}
-			described.Path, described.Bytes, described.Checksum, files = stored.Path, stored.Bytes, stored.Checksum, append(files, described)
+			described.Path, described.Bytes, described.Checksum, outputs = stored.Path, stored.Bytes, stored.Checksum, outputs+1
+			if last := len(runs) - 1; last < 0 || cell != (Cell{runs[last].Partition, runs[last].Window}) {
+				runs = append(runs, &tampv1.Run{Partition: cell.Partition, Window: cell.Window})
+			}
+			runs[len(runs)-1].Files = append(runs[len(runs)-1].Files, described)
 			return nil
 		})
 	}
 	if after, readErr := worker.Checksum(io.NewSectionReader(file, 0, size)); readErr != nil || after != before {
 		return nil, errors.Join(errChanged, readErr)
 	}
-	return files, err
+	return runs, w.refusal(err)
 }

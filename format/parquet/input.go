@@ -20,6 +20,8 @@ type input struct {
 	*schema
 	// declared is what the catalog says of the file. It is nil for a file that is in no table yet.
 	declared *tampv1.File
+	// expected is set for a file that a conversion has made for itself.
+	expected *tampv1.File
 	data     io.ReaderAt
 	size     int64
 	// groups leaves out those that have no rows.

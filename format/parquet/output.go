@@ -132,7 +132,7 @@ func (o *output) endFile(isLast bool) error {
 	}
 	earlier := o.earlier
 	o.earlier, o.groups, o.fileBytes, o.nestedWeight = nil, nil, 0, 0
-	return o.finished(writtenFile{file, io.NewSectionReader(data, 0, data.size), func() { closeAll(earlier) }, isLast})
+	return o.finished(writtenFile{file, data.reader(), func() { closeAll(earlier) }, isLast})
 }
 
 func closeAll(scratches []*worker.Scratch) {
@@ -167,7 +167,7 @@ func (o *output) assemble(rows int64) (*pieces, error) {
 			}
 		}
 	}
-	headers, err := headersOf(io.NewSectionReader(file, 0, file.size), metadata.RowGroups)
+	headers, err := headersOf(file.reader(), metadata.RowGroups)
 	if err != nil {
 		return nil, err
 	}
@@ -252,6 +252,8 @@ type piece struct {
 func (f *pieces) add(source io.ReaderAt, from column.Extent) {
 	f.list, f.size = append(f.list, piece{f.size, source, from}), f.size+from.Length
 }
+
+func (f *pieces) reader() *io.SectionReader { return io.NewSectionReader(f, 0, f.size) }
 
 func (f *pieces) addBytes(data []byte) {
 	f.add(bytes.NewReader(data), column.Extent{Length: int64(len(data))})

@@ -29,6 +29,10 @@ import (
 // Name is the TableSpec.format of tables of Parquet files.
 const Name = "parquet"
 
+// TiedCells is the capability that a table needs of its writers if its cells are tied to its columns. Put it in
+// [client.Config] if every file of the client's comes from [UploadRuns] or a [Writer], or has passed [CheckCell].
+const TiedCells = "parquet+cells"
+
 // Format merges Parquet files.
 var Format format.Format = parquetFormat{}
 
@@ -40,7 +44,7 @@ type parquetFormat struct{}
 func (parquetFormat) Name() string { return Name }
 
 // Capabilities are those of a worker that has the format. See [worker.Capable].
-func (parquetFormat) Capabilities() []string { return []string{"parquet+schema"} }
+func (parquetFormat) Capabilities() []string { return []string{"parquet+schema", TiedCells} }
 
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 

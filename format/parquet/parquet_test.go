@@ -58,9 +58,9 @@ func (tb *table) put(data []byte) error {
 	if err := w.Admit(ctx, file, size); err != nil {
 		return err
 	}
-	files, err := w.Upload(ctx, "put", file, size)
+	runs, err := w.Upload(ctx, "put", file, size)
 	if err == nil {
-		tb.spec, tb.runs = w.Spec(), append(tb.runs, &tampv1.Run{Files: files})
+		tb.spec, tb.runs = w.Spec(), append(tb.runs, runs...)
 	}
 	return err
 }

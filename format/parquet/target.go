@@ -17,7 +17,7 @@ import (
 // targetOf returns the schema of the files that Tamp writes from some inputs, given the table's.
 func targetOf(table *columns.Schema, inputs []*input, kept habits) (*schema, error) {
 	metadata := table.Metadata()
-	maps.Copy(metadata, sharedNotes(inputs))
+	maps.Copy(metadata, sharedNotes(inputs, inputs[0].declared == nil && !table.IsTied()))
 	if kept.frame != nil {
 		metadata[columns.PandasKey] = kept.frame.Apply(table)
 	}
@@ -50,11 +50,11 @@ func targetOf(table *columns.Schema, inputs []*input, kept habits) (*schema, err
 }
 
 // sharedNotes returns the entries of metadata that are no part of a schema, and that all the inputs have. Any other would
-// say of some rows what was not said of them.
-func sharedNotes(inputs []*input) map[string]string {
+// say of some rows what was not said of them. isCopy says that the output has just the rows of its one input.
+func sharedNotes(inputs []*input, isCopy bool) map[string]string {
 	notes := inputs[0].allMetadata()
 	maps.DeleteFunc(notes, func(key, value string) bool {
-		return columns.IsReadersKey(key) || !slices.ContainsFunc(inputs, func(in *input) bool { return !in.countsRows(key, value) })
+		return columns.IsReadersKey(key) || !isCopy && !slices.ContainsFunc(inputs, func(in *input) bool { return !in.countsRows(key, value) })
 	})
 	for i := 1; i < len(inputs) && len(notes) > 0; i++ {
 		own := inputs[i].allMetadata()
@@ -68,9 +68,8 @@ var countName = regexp.MustCompile(`(?i)((^|[^a-z])(n|num|number.?of|total|file)
 	`|(^|[.:/])((n|num|number.?of|total).?)?(count|length)$`)
 
 // countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
-// A new file that is converted keeps its count.
 func (in *input) countsRows(key, value string) bool {
-	return in.declared != nil && value == strconv.FormatInt(in.rows, 10) && countName.MatchString(key)
+	return value == strconv.FormatInt(in.rows, 10) && countName.MatchString(key)
 }
 
 func groupElement(name string, repetition footer.FieldRepetitionType, children int) element {

@@ -14,7 +14,45 @@ import (
 
 // Upload checks a sorted file, declares any columns and wider types that it needs, and stores its rows in the table's
 // schema under the ingest's lease. The caller commits the file that it returns. The name must be new within the lease.
+// A table whose cells are tied to its columns takes [UploadRuns] instead.
 func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, name string, file io.ReaderAt, size int64) (*tampv1.File, error) {
+	if codec, err := newCodec(ingest.Table); err == nil && codec.table.IsTied() {
+		return nil, fmt.Errorf("the cells of table %q are tied to its columns, so write to it with UploadRuns", ingest.Table.GetName())
+	}
+	w, err := writerOf(ctx, c, store, ingest, Place{}, file, size)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := w.convert(ctx, file, size, func(output int) (string, error) {
+		if output > 0 {
+			return "", errors.New("pyarrow could not read so much of a nested column from one file; write it as several")
+		}
+		return name, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return runs[0].Files[0], nil
+}
+
+// A Place names the cell of some rows. A half that is nil is as the table's ties have it, or else "" or 0.
+type Place struct {
+	Partition *string
+	Window    *int64
+}
+
+// UploadRuns is [Upload] for any table, and returns the runs to commit. If the table's cells are tied to its columns, it sorts
+// the rows and makes a run for each cell, and refuses rows that are not in place. The files' names start with name.
+func UploadRuns(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, place Place, name string, file io.ReaderAt, size int64) ([]*tampv1.Run, error) {
+	w, err := writerOf(ctx, c, store, ingest, place, file, size)
+	if err != nil {
+		return nil, err
+	}
+	return w.Upload(ctx, name, file, size)
+}
+
+// writerOf returns one that is ready to upload a file.
+func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, place Place, file io.ReaderAt, size int64) (*Writer, error) {
 	table, err := WithStoredColumns(ctx, store, ingest.Table, func() (*tampv1.Listing, error) {
 		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName()})
 	})
@@ -25,32 +63,20 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 	if err != nil {
 		return nil, err
 	}
-	if err := w.Admit(ctx, file, size); err != nil {
+	w.Place = place
+	if err := w.Admit(ctx, file, size); err != nil || !w.MustDeclare() {
+		return w, err
+	}
+	if err := w.Check(ctx, file, size); err != nil {
 		return nil, err
 	}
-	if w.MustDeclare() {
-		if err := w.Check(ctx, file, size); err != nil {
-			return nil, err
-		}
-		if err := w.Declare(ctx, c, ingest.GetTableId()); err != nil {
-			return nil, err
-		}
-	}
-	files, err := w.convert(ctx, w.task, file, size, func(output int) (string, error) {
-		if output > 0 {
-			return "", errors.New("pyarrow could not read so much of a nested column from one file; write it as several")
-		}
-		return name, nil
-	})
-	if err != nil {
-		return nil, w.refusal(err)
-	}
-	return files[0], nil
+	return w, w.Declare(ctx, c, ingest.GetTableId())
 }
 
-// A Writer is [Upload] in steps, for several files of which a refusal must leave no column behind. Admit each file. Then, if
+// A Writer is [UploadRuns] in steps, for several files of which a refusal must leave no column behind. Admit each file. Then, if
 // MustDeclare, Check each and Declare. Then Upload each.
 type Writer struct {
+	Place Place
 	*codec
 	task *worker.Task
 	// needed has the columns of the admitted files, and any that only stored files have told.
@@ -96,9 +122,9 @@ func (w *Writer) MustDeclare() bool { return w.must }
 
 // Check reads all of a file, and refuses it if Upload would.
 func (w *Writer) Check(ctx context.Context, file io.ReaderAt, size int64) error {
-	c, err := w.newConversion(ctx, w.task, file, size)
+	c, err := w.newConversion(ctx, file, size)
 	if err == nil {
-		err = c.pass.run()
+		err = c.run(nil)
 	}
 	return w.refusal(err)
 }
@@ -118,13 +144,12 @@ func (w *Writer) Declare(ctx context.Context, c *client.Client, id uint64) error
 	return err
 }
 
-// Upload stores a file's rows as one run, in files whose names start with name.
-func (w *Writer) Upload(ctx context.Context, name string, file io.ReaderAt, size int64) ([]*tampv1.File, error) {
-	files, err := w.convert(ctx, w.task, file, size, func(output int) (string, error) {
+// Upload stores a file's rows as a run for each cell, in files whose names start with name.
+func (w *Writer) Upload(ctx context.Context, name string, file io.ReaderAt, size int64) ([]*tampv1.Run, error) {
+	return w.convert(ctx, file, size, func(output int) (string, error) {
 		if output > 0 {
 			return fmt.Sprintf("%s-%d.parquet", name, output), nil
 		}
 		return name + ".parquet", nil
 	})
-	return files, w.refusal(err)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server/access"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -26,7 +27,7 @@ type accessFlags struct {
 
 // dialNodes is the one place where a command makes a client. The logger may be nil.
 func (f accessFlags) dialNodes(nodes addresses, logger *slog.Logger) (cl *client.Client, err error) {
-	config := client.Config{Addresses: nodes, Logger: logger}
+	config := client.Config{Addresses: nodes, Logger: logger, Capabilities: []string{parquet.TiedCells}}
 	switch {
 	case f.Credential != "":
 		if config.Credential, err = client.LoadCredential(f.Credential, f.CA); err != nil {

@@ -170,10 +170,13 @@ func (*tableRetainCmd) Help() string {
 }
 
 func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
-	if c.Period != 0 && c.WindowLength == nil {
-		return usagef("say how long a window is, such as --window-length 1h, so that the period can count from its end")
-	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) (err error) {
+		if c.Period != 0 && c.WindowLength == nil {
+			table, _ := conn.GetTable(ctx, c.Table)
+			if c.WindowLength = new(windowLength(tiesOf(table.GetSpec()).WindowSeconds)); *c.WindowLength == 0 {
+				return usagef("say how long a window is, such as --window-length 1h, so that the period can count from its end")
+			}
+		}
 		r, e := &tampv1.Retention{}, extent{}
 		if c.Period == 0 {
 			e.table, err = conn.GetTable(ctx, c.Table)

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -46,12 +48,13 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 		}
 		inspectors[i] = newInspector(store, t.spec)
 		for _, run := range t.fresh {
-			for _, f := range run.Decode().GetFiles() {
+			decoded := run.Decode()
+			for _, f := range decoded.GetFiles() {
 				if checking.Err() != nil {
 					return cmp.Or(group.Wait(), ctx.Err())
 				}
 				group.Go(func() error {
-					if err := checkObject(checking, sizes, inspectors[i], f); err != nil {
+					if err := checkObject(checking, sizes, inspectors[i], cellOfRun(decoded), f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
 					}
 					bar.add(1)
@@ -71,7 +74,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 
 const unchecked = "\nTo import without checking the store, add --no-check-store"
 
-func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, f *tampv1.File) error {
+func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, cell parquet.Cell, f *tampv1.File) error {
 	size, stored := sizes[f.Path]
 	switch {
 	case !stored:
@@ -81,7 +84,7 @@ func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspect
 	case !canInspect(inspector.spec):
 		return nil
 	}
-	found, err := inspector.inspect(ctx, f.Path, size)
+	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error { return parquet.CheckCell(ctx, inspector.spec, object, size, cell) })
 	if _, down := errors.AsType[*worker.StoreDownError](err); down {
 		return fmt.Errorf("%w"+unchecked, err)
 	}

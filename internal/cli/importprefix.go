@@ -63,12 +63,18 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 	group.SetLimit(parallelInspections)
 	for i, object := range objects {
 		group.Go(func() error {
-			file, err := inspector.inspect(reading, object.Path, object.Bytes)
+			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
+			cell := parquet.Cell{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64))}
+			file, err := inspector.inspect(reading, object.Path, object.Bytes, func(data io.ReaderAt) (err error) {
+				if cell, err = parquet.CellOf(reading, spec, data, object.Bytes, cell); err == nil && f.Window != nil && cell.Window != *f.Window {
+					err = fmt.Errorf("its rows are of window %d, not %d", cell.Window, *f.Window)
+				}
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("%q: %w", object.Path, err)
 			}
-			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
-			runs[i] = &tampv1.Run{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64)), Files: []*tampv1.File{file}}
+			runs[i] = &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{file}}
 			if spec.Format == parquet.Name {
 				if err := addChecksum(reading, conn, store, table, runs[i]); err != nil {
 					return fmt.Errorf("%q: %w", object.Path, err)

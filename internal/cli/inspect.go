@@ -43,8 +43,8 @@ func canInspect(spec *tampv1.TableSpec) bool {
 	return spec.GetFormat() == sstable.Name || spec.GetFormat() == parquet.Name
 }
 
-// inspect returns what an object says of itself: its rows and its key range.
-func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tampv1.File, error) {
+// inspect returns what an object says of itself: its rows and its key range. place is given a Parquet file, to look at its cell.
+func (i *inspector) inspect(ctx context.Context, path string, size int64, place func(io.ReaderAt) error) (*tampv1.File, error) {
 	task := worker.NewTask(&tampv1.Lease{Table: i.spec}, i.store, nil)
 	object := &tailCache{object: task.ReaderAt(ctx, &tampv1.File{Path: path, Bytes: uint64(size)}), start: max(0, size-tailBytes)}
 	object.tail = make([]byte, size-object.start)
@@ -57,6 +57,9 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64) (*tamp
 		var wider *tampv1.TableSpec
 		if file, wider, err = parquet.Inspect(i.spec, object, size); err == nil && wider != i.spec {
 			err = i.addColumns(wider)
+		}
+		if err == nil && place != nil {
+			err = place(object)
 		}
 	} else {
 		file, err = sstable.InspectFor(i.spec, object, size)

@@ -43,7 +43,7 @@ To rewrite some cells in one version, and fail if anything is written to them me
 
 That pipe must bring a row for each key that the scan printed. To add or drop rows, give put a file.
 
-A Parquet table takes Parquet files that are sorted by its columns:
+A Parquet table takes Parquet files that are sorted by its columns, or in any order if its cells are tied to columns:
 
 	tamp put logs monday.parquet tuesday.parquet`
 }
@@ -105,13 +105,16 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 	}
 	if table.Spec.Format == parquet.Name {
 		var input inputFacts
-		input.partitions.add(c.partition() != nil)
-		input.windows.add(c.Window != nil)
+		ties := tiesOf(table.Spec)
+		input.partitions.add(c.partition() != nil || ties.PartitionBy != "")
+		input.windows.add(c.Window != nil || ties.WindowBy != "")
 		return c.ingest(ctx, conn, table.Id, input, func(store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			runs, err := c.uploadParquet(ctx, conn, store, ingest)
 			result.Rows = 0
 			for _, run := range runs {
-				result.Rows += int(run.Files[0].Rows)
+				for _, file := range run.Files {
+					result.Rows += int(file.Rows)
+				}
 			}
 			return runs, err
 		}, result)

@@ -16,7 +16,7 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// uploadParquet converts each file to the table's schema, and stores it as one run. It checks them all before it
+// uploadParquet converts each file to the table's schema, and stores it as a run for each cell. It checks them all before it
 // declares their columns, so that a put that is refused fixes no column's type.
 func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete || c.HeadingLine != 0 {
@@ -30,6 +30,7 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	if err != nil {
 		return nil, err
 	}
+	w.Place = parquet.Place{Partition: c.partition(), Window: c.Window}
 	if err := c.eachParquet(func(file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
 		return nil, err
 	}
@@ -43,10 +44,8 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	}
 	var runs []*tampv1.Run
 	err = c.eachParquet(func(file io.ReaderAt, size int64) error {
-		files, err := w.Upload(ctx, strconv.Itoa(len(runs)), file, size)
-		if err == nil {
-			runs = append(runs, &tampv1.Run{Partition: *cmp.Or(c.Partition, new("")), Window: *cmp.Or(c.Window, new(int64)), Files: files})
-		}
+		own, err := w.Upload(ctx, strconv.Itoa(len(runs)), file, size)
+		runs = append(runs, own...)
 		return err
 	})
 	return runs, err
@@ -97,7 +96,7 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 		}
 	}
 	table, err := conn.GetTable(ctx, c.Table)
-	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && window < table.Retention.Cutoff {
+	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && tiesOf(table.Spec).WindowBy == "" && window < table.Retention.Cutoff {
 		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, table.Retention.Cutoff)
 	}
 	return err == nil, err

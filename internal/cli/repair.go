@@ -236,7 +236,7 @@ func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, 
 		err := verify.Contents(ctx, store, f, spec, file)
 		if err == nil && spec.Format == parquet.Name {
 			// A digest leaves out what the stored values mean, such as a decimal's scale.
-			_, err = newInspector(store, spec).inspect(ctx, file.Path, int64(file.Bytes))
+			_, err = newInspector(store, spec).inspect(ctx, file.Path, int64(file.Bytes), nil)
 		}
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return bad.Err

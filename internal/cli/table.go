@@ -28,6 +28,7 @@ type tableCmd struct {
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
 	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
+	Tie         tableTieCmd         `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
 	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what a backup has of one."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
 	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
@@ -74,6 +75,7 @@ type tableCreateCmd struct {
 	AppendOnly    bool   `xor:"rule" help:"Keep every row. That is the default for Parquet."`
 	NewestWins    bool   `xor:"rule" help:"Keep only the newest row of each key. That is the default for all formats but Parquet, whose key is its sort columns."`
 	VersionColumn string `placeholder:"NAME" help:"With --newest-wins, in Parquet: keep the row that is highest in this column of integers or times."`
+	tieFlags
 	policyFlags
 	connectFlags
 	jsonFlag
@@ -82,6 +84,10 @@ type tableCreateCmd struct {
 func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy()}
 	if err := c.setMergeRule(spec); err != nil {
+		return err
+	}
+	spec, err := c.tied(spec)
+	if err != nil {
 		return err
 	}
 	f, notBuiltIn := formatOf(spec)

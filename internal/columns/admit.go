@@ -48,7 +48,7 @@ type admission struct {
 // Admit returns the table's schema with the rows' new columns and wider types, or s itself if they need none.
 // New fields may still lack ids.
 func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
-	if err := s.checkKeys(rows); err != nil {
+	if err := cmp.Or(s.checkKeys(rows), s.CheckColumns(rows)); err != nil {
 		return nil, err
 	}
 	a := &admission{table: s, mode: mode}

@@ -35,6 +35,9 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 	if i := slices.IndexFunc(before.Dropped, func(name string) bool { return wanted.Column(name) != nil }); i >= 0 {
 		return change, wasDropped(before.Dropped[i])
 	}
+	if err := wanted.CheckColumns(wanted); err != nil && len(wanted.Columns) > 0 {
+		return change, err
+	}
 	after, err := before.extended(wanted)
 	switch {
 	case err == nil:

@@ -17,9 +17,11 @@ type Keys struct {
 	NewestWins bool `json:"newest_wins,omitempty"`
 	// Version names the column that decides between rows of one key, before the order of their commits does.
 	Version string `json:"version,omitempty"`
+	Ties
 }
 
-// Options is TableSpec.format_options. Earlier releases refuse any other key, so the rest of a schema is in TableSpec.schema.
+// Options is TableSpec.format_options. Earlier releases refuse a key that they do not know. That is wanted
+// of a tie, which they would not keep. The rest of a schema is in TableSpec.schema.
 type Options struct {
 	Keys
 	// Columns is empty until a file has declared them.
@@ -56,7 +58,7 @@ func Parse(text string) (*Options, error) {
 	if o.Version != "" && (!o.NewestWins || slices.Contains(o.SortBy, o.Version)) {
 		return nil, errors.New("version is only for a newest-wins table, and cannot be a sort column")
 	}
-	return o, nil
+	return o, o.check()
 }
 
 // repeatedKey returns a key that a JSON object has twice, in any case, or "". Parsers differ on what that means.
@@ -122,9 +124,9 @@ func (l *TypeTexts) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// SameKeys reports whether both sort rows alike, and keep the same ones.
+// SameKeys reports whether both sort and place rows alike, and keep the same ones.
 func (k *Keys) SameKeys(other *Keys) bool {
-	return slices.Equal(k.SortBy, other.SortBy) && k.NewestWins == other.NewestWins && k.Version == other.Version
+	return slices.Equal(k.SortBy, other.SortBy) && k.NewestWins == other.NewestWins && k.Version == other.Version && k.Ties == other.Ties
 }
 
 // isKey reports whether a column's values decide a row's place, so that files and the catalog must agree on their encoding.

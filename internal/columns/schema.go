@@ -241,8 +241,8 @@ func (s *Schema) Drop(names []string) (*Schema, error) {
 			continue
 		case live[name] == nil:
 			return nil, fmt.Errorf("it has no column %q", name)
-		case s.isKey(name):
-			return nil, fmt.Errorf("column %q gives rows their order, so it cannot be dropped", name)
+		case s.isKey(name), s.ties(name):
+			return nil, fmt.Errorf("column %q gives rows their order or their cell, so it cannot be dropped", name)
 		}
 		gone[name], out.Dropped = true, append(out.Dropped, name)
 		live[name].Walk(func(path string, _ *Field) { delete(out.chosenIDs, path) })

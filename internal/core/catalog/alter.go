@@ -59,7 +59,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
-	if refusal := t.judgeOptions(spec.GetFormatOptions()); refusal != nil {
+	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req)); refusal != nil {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,7 +80,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
-		if reason := t.expired(run.GetWindow()); reason != "" && !outcome.Present[i] {
+		if reason := cmp.Or(t.expired(run.GetWindow()), t.impossibleWindow(run.GetWindow())); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.exported {

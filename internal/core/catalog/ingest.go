@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -32,7 +33,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin) *wire.Ou
 			return invalid("a run has no files")
 		}
 		// A replayed step is a duplicate, even if its windows have expired since.
-		if reason := t.expired(run.Window); reason != "" && !replay {
+		if reason := cmp.Or(t.expired(run.Window), t.impossibleWindow(run.Window)); reason != "" && !replay {
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}

@@ -16,7 +16,11 @@ const parquetFormat = "parquet"
 
 // needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged: those that
 // have had a column widened or dropped, and those that declare a list in a layout that merges no longer write.
+// Tied cells need writers and workers that know of them.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
+	if tiesOf(spec) != (ties{}) {
+		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells"}
+	}
 	if spec.GetFormat() == parquetFormat && (strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) || strings.Contains(spec.GetFormatOptions(), " REPEATED")) {
 		return needs{ofWorkers: "parquet+schema"}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -18,7 +19,9 @@ const (
 )
 
 // windowSeconds is the length that the table declares of its windows, or 0.
-func (t *tableState) windowSeconds() int64 { return int64(t.retention.GetWindowSeconds()) }
+func (t *tableState) windowSeconds() int64 {
+	return cmp.Or(t.cached.windowSeconds, int64(t.retention.GetWindowSeconds()))
+}
 
 // cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
 // The second result is false if it cannot.

@@ -146,7 +146,7 @@ func declared(table *columns.Schema, req *tampv1.DeclareSchemaRequest) (after, r
 		return after, nil, err
 	case req.Columns != nil:
 		if rows, err = columns.LoadDeclaration(req.Columns); err == nil && !rows.SameKeys(&table.Keys) {
-			err = errors.New("its sort order or its version column has changed")
+			err = errors.New("its sort order, its version column or the columns of its cells have changed")
 		}
 	default:
 		rows, err = columns.FromArrowMessage(req.ArrowSchema)

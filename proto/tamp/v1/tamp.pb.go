@@ -1089,6 +1089,8 @@ type AlterTableRequest struct {
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
 	// Set by Tamp, with the format_options of a Parquet table.
 	Schema string `protobuf:"bytes,260,opt,name=schema,proto3" json:"schema,omitempty"`
+	// With format_options that tie the cells of a table that has files: its version, whose files the caller has checked.
+	CheckedVersion *uint64 `protobuf:"varint,261,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"`
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
@@ -1190,6 +1192,13 @@ func (x *AlterTableRequest) GetSchema() string {
 		return x.Schema
 	}
 	return ""
+}
+
+func (x *AlterTableRequest) GetCheckedVersion() uint64 {
+	if x != nil && x.CheckedVersion != nil {
+		return *x.CheckedVersion
+	}
+	return 0
 }
 
 func (x *AlterTableRequest) GetRetention() *Retention {
@@ -2586,7 +2595,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xd6\x04\n" +
+	"\v_dropped_id\"\x99\x05\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2595,17 +2604,19 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
 	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x12\x17\n" +
-	"\x06schema\x18\x84\x02 \x01(\tR\x06schema\x120\n" +
+	"\x06schema\x18\x84\x02 \x01(\tR\x06schema\x12-\n" +
+	"\x0fchecked_version\x18\x85\x02 \x01(\x04H\x02R\x0echeckedVersion\x88\x01\x01\x120\n" +
 	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
-	"\bexported\x18\f \x01(\bH\x02R\bexported\x88\x01\x01\x12!\n" +
+	"\bexported\x18\f \x01(\bH\x03R\bexported\x88\x01\x01\x12!\n" +
 	"\fcluster_gone\x18\r \x01(\bR\vclusterGone\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestoredB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
-	"\x10_deleting_pausedB\v\n" +
+	"\x10_deleting_pausedB\x12\n" +
+	"\x10_checked_versionB\v\n" +
 	"\t_exported\"p\n" +
 	"\vFileRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +

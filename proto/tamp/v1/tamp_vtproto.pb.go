@@ -1036,6 +1036,13 @@ func (m *AlterTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckedVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CheckedVersion))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Schema) > 0 {
 		i -= len(m.Schema)
 		copy(dAtA[i:], m.Schema)
@@ -2814,6 +2821,9 @@ func (m *AlterTableRequest) SizeVT() (n int) {
 	l = len(m.Schema)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckedVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CheckedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5970,6 +5980,26 @@ func (m *AlterTableRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Schema = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 261:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckedVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
