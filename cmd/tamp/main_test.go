@@ -51,6 +51,7 @@ func TestScripts(t *testing.T) {
 			"object":     changeObject,
 			"empty":      emptyFolder,
 			"prices":     writePrices,
+			"readings":   writeReadings,
 		},
 	})
 }

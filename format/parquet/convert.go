@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +56,7 @@ type sink func(Cell, *tampv1.File, *io.SectionReader) error
 
 // run checks the file, and writes it unless store is nil. A cell has one output, unless pyarrow could not read that.
 func (c *conversion) run(store sink) error {
-	given := Cell{*cmp.Or(c.place.Partition, new("")), *cmp.Or(c.place.Window, new(int64))}
+	given := c.place.over(Cell{})
 	c.scratch = c.task.NewScratch()
 	defer c.scratch.Close()
 	if !c.table.IsTied() {
@@ -67,7 +66,15 @@ func (c *conversion) run(store sink) error {
 	if err != nil {
 		return err
 	}
-	for _, cell := range sortedCells(runs) {
+	cells := sortedCells(runs)
+	for _, cell := range cells {
+		// The writer may have named a half that is tied.
+		if named := c.place.over(cell); named != cell {
+			return misplaced(cell, named)
+		}
+	}
+	for i := 0; i < len(cells) && store != nil; i++ {
+		cell := cells[i]
 		j := *c.job
 		j.runs, j.inputs = runs[cell], slices.Concat(runs[cell]...)
 		p, err := c.newPass(c.ctx, c.pass.schema, j.runs)
@@ -89,7 +96,7 @@ func (c *conversion) run(store sink) error {
 
 func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 	if store == nil {
-		return cmp.Or(p.run(), c.admitCell(cell))
+		return p.run()
 	}
 	release, err := j.fitInMemory(p)
 	if err != nil {
@@ -101,7 +108,7 @@ func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 	return j.auditing(p.schema, func() error {
 		out := p.writeTo(c.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) error {
 			defer written.free()
-			if err := cmp.Or(c.admitCell(cell), j.readBack(written.data, written.file)); err != nil {
+			if err := j.readBack(written.data, written.file); err != nil {
 				return err
 			}
 			if !keepsDigest {
@@ -115,15 +122,6 @@ func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 		}
 		return out.endFile(true)
 	})
-}
-
-// admitCell refuses rows whose columns put them in another cell than the writer has named.
-func (c *conversion) admitCell(cell Cell) error {
-	named := Cell{*cmp.Or(c.place.Partition, &cell.Partition), *cmp.Or(c.place.Window, &cell.Window)}
-	if named != cell {
-		return misplaced(cell, named)
-	}
-	return nil
 }
 
 // convert stores a file's rows in the table's schema, as a run for each cell. name returns that of each output, which it is

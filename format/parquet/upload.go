@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,10 @@ func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *c
 type Place struct {
 	Partition *string
 	Window    *int64
+}
+
+func (p Place) over(cell Cell) Cell {
+	return Cell{*cmp.Or(p.Partition, &cell.Partition), *cmp.Or(p.Window, &cell.Window)}
 }
 
 // UploadRuns is [Upload] for any table, and returns the runs to commit. If the table's cells are tied to its columns, it sorts
