@@ -83,7 +83,7 @@ func (p *pass) sharedFrame(inputs []*input) (*columns.Frame, error) {
 	layouts := map[string]bool{}
 	for i, in := range inputs {
 		if i == 0 || in.schema != inputs[i-1].schema {
-			frame = columns.FrameOf(in.allMetadata()[columns.PandasKey])
+			frame = in.frame()
 			layout = frame.Layout()
 		}
 		rounded, err := p.roundedColumns(in, frame.Index())

@@ -57,15 +57,20 @@ func (in *input) describe() (*columns.Schema, error) {
 		}
 		fields[i] = c.field()
 	}
-	metadata := in.allMetadata()
-	described, err := columns.Describe(fields, metadata)
+	described, err := columns.Describe(fields, in.allMetadata())
 	if err == nil {
-		err = columns.FrameOf(metadata[columns.PandasKey]).Check(described)
+		err = in.frame().Check(described)
 	}
 	if err != nil {
 		return nil, unfitError{err}
 	}
 	return described, nil
+}
+
+func (s *schema) has(column string) bool { return s.column(column) != nil }
+
+func (s *schema) frame() columns.Frame {
+	return columns.FrameOf(s.allMetadata()[columns.PandasKey], s.has)
 }
 
 // hasNullExtension reports whether an extension type, such as a tensor, rests on a list of fixed size that has nulls.

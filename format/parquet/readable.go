@@ -34,7 +34,7 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err != nil {
 		return nil, err
 	}
-	if err := columns.CheckNames(func(name string) bool { return in.column(name) != nil }); err != nil {
+	if err := columns.CheckNames(in.has); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
 	for _, check := range []func(*pass, *input) error{
@@ -146,7 +146,7 @@ func (p *pass) checkWeight(in *input, leaf *node, l load) error {
 
 // checkPandasTypes fails if an older merge has told pandas to read as integers a column that has fractions.
 func (p *pass) checkPandasTypes(in *input) error {
-	for _, name := range columns.FrameOf(in.allMetadata()[columns.PandasKey]).Integers() {
+	for _, name := range in.frame().Integers() {
 		n := in.column(name)
 		if n == nil || n.stored.Order != column.Floating {
 			continue

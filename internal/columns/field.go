@@ -65,8 +65,10 @@ type Details struct {
 
 	// These are only of columns. Pandas is one of the flavours in pandas.go. Geo and Spark are those readers' entries.
 	Pandas string `json:"pandas,omitempty"`
-	Geo    object `json:"geo,omitempty"`
-	Spark  object `json:"spark,omitempty"`
+	// PandasZone is one that only pandas gives the column.
+	PandasZone string `json:"pandas_zone,omitempty"`
+	Geo        object `json:"geo,omitempty"`
+	Spark      object `json:"spark,omitempty"`
 }
 
 // Untyped reports whether a field has had only nulls.

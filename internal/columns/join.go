@@ -103,6 +103,10 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 	if !converts && !same {
 		return Type{}, otherType(path, own, declared)
 	}
+	// Where the type has a zone, another only shows the same instants otherwise.
+	if _, stored := own.Type.Clock(); a.mode != Converted && a.compare && stored == "" && (declared.PandasZone == "") != (own.PandasZone == "") {
+		return Type{}, fmt.Errorf("pandas reads column %q in the zone %q, but the table's in %q", path, own.PandasZone, declared.PandasZone)
+	}
 	return declared.Type, nil
 }
 

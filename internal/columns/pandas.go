@@ -3,6 +3,7 @@ package columns
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -44,6 +45,16 @@ func (f *Field) pandasFlavour(entry object) string {
 	return ""
 }
 
+// pandasZone returns the zone that pandas gives a column of timestamps, if that is not the one that pyarrow reads.
+func (f *Field) pandasZone(entry object) string {
+	kind, _ := f.clock()
+	_, stored := f.Type.Clock()
+	if zone := member[string](member[object](entry, "metadata"), "timezone"); kind == "TIMESTAMP" && entry["pandas_type"] == "datetimetz" && zone != stored {
+		return zone
+	}
+	return ""
+}
+
 // pandasMetadata describes the columns that pandas should not read by their Arrow types. Beside a null it would make
 // integers floats, and so round those of 64 bits.
 func (s *Schema) pandasMetadata() object {
@@ -55,6 +66,10 @@ func (s *Schema) pandasMetadata() object {
 		}
 		if name := c.pandasType(flavour); name != "" {
 			described = append(described, pandasEntry(c.Name, name))
+		} else if c.PandasZone != "" {
+			entry := pandasEntry(c.Name, "datetime64[ns]")
+			entry["pandas_type"], entry["metadata"] = "datetimetz", object{"timezone": c.PandasZone}
+			described = append(described, entry)
 		}
 	}
 	if described == nil {
@@ -71,8 +86,23 @@ func pandasEntry(name, kind string) object {
 // labels that are the columns' names. Files that are stored as they came may have another.
 type Frame struct{ metadata object }
 
-// FrameOf takes a file's entry for [PandasKey].
-func FrameOf(text string) Frame { return Frame{objectOf(text)} }
+// FrameOf takes a file's entry for [PandasKey]. That may still speak of columns that were left out when the file was written.
+func FrameOf(text string, has func(column string) bool) Frame {
+	f := Frame{objectOf(text)}
+	if f.metadata == nil {
+		return f
+	}
+	for _, key := range []string{"index_columns", "columns"} {
+		f.metadata[key] = slices.DeleteFunc(member[[]any](f.metadata, key), func(item any) bool {
+			if entry, ok := item.(object); ok {
+				item = entry["field_name"]
+			}
+			name, ok := item.(string)
+			return ok && !has(name)
+		})
+	}
+	return f
+}
 
 // Check refuses an evenly spaced index that has a name and is no column too, since its values are only in the metadata.
 // One with no name is taken to number the rows.
@@ -109,6 +139,9 @@ func (f Frame) Integers() (names []string) {
 	return names
 }
 
+// pandas leaves labels of these kinds as text. fastparquet calls any "mixed-integer".
+var textLabels = []string{"unicode", "string", "object", "mixed", "mixed-integer", "empty"}
+
 // Layout is "" for the plain one. Frames that have the same give all their columns the same labels and roles.
 func (f Frame) Layout() string {
 	var kinds []string
@@ -120,7 +153,7 @@ func (f Frame) Layout() string {
 	for name, entry := range objectsByName(member[[]any](f.metadata, "columns"), "field_name") {
 		labels[name], renamed = entry["name"], renamed || entry["name"] != nil && entry["name"] != name
 	}
-	areTexts := len(kinds) == 0 || len(kinds) == 1 && (kinds[0] == "unicode" || kinds[0] == "string")
+	areTexts := len(kinds) == 0 || len(kinds) == 1 && slices.Contains(textLabels, kinds[0])
 	if len(f.Index()) == 0 && areTexts && !renamed {
 		return ""
 	}

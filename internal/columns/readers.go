@@ -28,7 +28,7 @@ func Describe(fields []*Field, metadata map[string]string) (*Schema, error) {
 	spark := objectsByName(member[[]any](objectOf(metadata[sparkSchemaKey]), "fields"), "name")
 	geo := objectOf(metadata[GeoKey])
 	for _, c := range fields {
-		c.Pandas, c.Spark = c.pandasFlavour(pandas[c.Name]), sparkEntry(spark[c.Name])
+		c.Pandas, c.PandasZone, c.Spark = c.pandasFlavour(pandas[c.Name]), c.pandasZone(pandas[c.Name]), sparkEntry(spark[c.Name])
 		if c.Geo = geoEntry(member[object](member[object](geo, "columns"), c.Name)); c.Geo != nil {
 			if c.Untyped() && c.Geo["encoding"] == "WKB" {
 				c.Type = Type{Physical: "BYTE_ARRAY"}

@@ -71,7 +71,7 @@ func (e *entry) UnmarshalJSON(text []byte) error {
 
 func (d *Details) isDefault() bool {
 	return !d.Large && !d.Dictionary && !d.Date64 && !d.Seconds && !d.Nanos && d.Zone == "" && d.Metadata == nil &&
-		d.Calendar == "" && d.Pandas == "" && d.Geo == nil && d.Spark == nil
+		d.Calendar == "" && d.Pandas == "" && d.PandasZone == "" && d.Geo == nil && d.Spark == nil
 }
 
 // Spec is what a table's spec has of its schema.

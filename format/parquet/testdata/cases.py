@@ -68,7 +68,10 @@ CASES = {
         [rows([-1]), rows([1], pa.uint64())], refusal='"v" is uint64, but the table\'s is int64'
     ),
     "wider-float": Case([rows([0.1, -0.0], pa.float32()), rows([1e40]), rows([0.5], pa.float32())], pa.float64()),
-    "half-float": Case([rows([-1.5, 6e-8, -0.0, 65504.0, float("-inf"), float("nan")], pa.float16()), rows([0.1], pa.float32())], pa.float32()),
+    "half-float": Case(
+        [rows([-1.5, 6e-8, -0.0, 65504.0, float("-inf"), float("nan")], pa.float16()), rows([0.1], pa.float32())],
+        pa.float32(),
+    ),
     "wider-decimal": Case(
         [rows([Decimal("-1.25")], pa.decimal32(9, 2)), rows([Decimal(10**20)], pa.decimal128(30, 2))],
         pa.decimal128(30, 2),

@@ -30,7 +30,7 @@ import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
 Writer = Callable[[Path], object]
 Rows = dict[int, dict[str, Any]]
 rng = random.Random()
-RETYPED = {"raw-json", "mixed-json", "mixed-days"}
+RETYPED = dict.fromkeys(["raw-json", "mixed-json", "mixed-days"], "polars") | {"zone-in-one-file": "pandas"}
 MODES = ("put", "import", "older")
 COUNTS = dict.fromkeys([b"file_row_count", b"app-num-rows", b"sourceRecordCount", b"file_rows"], b"1")
 NOT_COUNTS = dict.fromkeys([b"account", b"country", b"vector_length", b"count"], b"2")
@@ -272,6 +272,20 @@ def indexed(ids: list[int | None], k: int) -> Writer:
     return writer
 
 
+def zoned_int96(k: int) -> Writer:
+    rows = pd.DataFrame({"k": [k], "v": pd.to_datetime([0], utc=True).tz_convert("Asia/Tokyo").as_unit("ns")})
+    return lambda path: rows.to_parquet(path, use_deprecated_int96_timestamps=True)
+
+
+FASTPARQUETS = json.dumps(
+    {
+        "index_columns": [],
+        "column_indexes": [{"name": None, "pandas_type": "mixed-integer", "numpy_type": "object", "metadata": None}],
+        "columns": [{"name": "k", "field_name": "k", "pandas_type": "int64", "numpy_type": "int64", "metadata": None}],
+    }
+)
+
+
 def raw_json(k: int) -> Writer:
     return lambda path: duckdb.sql(f"select {k}::bigint k, '[1]'::json v").write_parquet(str(path))
 
@@ -301,6 +315,7 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
     far, near, wide = dt.date(9999, 12, 31), 10**18, pa.decimal128(30, 0)
     far_ms = (far - dt.date(1970, 1, 1)).days * 86_400_000
     times = pa.array([-1], pa.timestamp("us"))
+    indexed_table = pa.table(pd.DataFrame({"k": [1]}, index=["a"]))
     integers = pa.table(pd.DataFrame({"k": [1, 2], "v": pd.array([1, 2], "Int8")}))
     whole_prices, narrow_ids = (integers.set_column(1, "v", integers["v"].cast(kind)) for kind in ("double", "int64"))
     deltas = {"use_dictionary": False, "column_encoding": {"v": "DELTA_LENGTH_BYTE_ARRAY"}}
@@ -374,6 +389,10 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
         "other-indexes": (only("", "stays"), [frame([0]), indexed([2**60 + 1], 1)]),
         "null-in-an-index": (only("", "stays"), [indexed([2**60 + 1], 1), indexed([None], 2)]),
         "large-index": ("", [indexed([2**60 + 1], 1), indexed([2**60 + 3], 2)]),
+        "pandas-zones": ("", [zoned_int96(k) for k in range(2)]),
+        "zone-in-one-file": (only("", "pandas"), [int96(0, near, "ns", "Asia/Tokyo"), zoned_int96(1)]),
+        "stale-index": ("", [arrow(indexed_table.select(["k"])), frame([2])]),
+        "fastparquets-labels": ("", [arrow(pa.table({"k": [1]}, metadata={"pandas": FASTPARQUETS})), frame([2])]),
         "raw-json": (only("", "", ""), [raw_json(1), raw_json(2), columns(k=[3])]),
         "mixed-json": (only("", "stays"), [raw_json(1), columns(k=[2], v=pa.array(["1"], pa.json_()))]),
         "date64": ("", [columns(k=[k], v=pa.array([old], pa.date64())) for k in range(2)]),
@@ -550,8 +569,8 @@ def check(folder: Path) -> int:
     """Returns how many readers could read the inputs."""
     given, outputs = sorted(folder.glob("in*.parquet")), sorted(folder.glob("out*.parquet"))
     inputs = sorted(folder.glob("put*.parquet")) or given
-    # A conversion keeps the values too. It does make polars read a date64, or JSON, as the table has it.
-    for reader in [] if inputs == given else set(READERS) - ({"polars"} if folder.stem in RETYPED else set()):
+    # A conversion keeps the values too. It does make readers take a date64, JSON or a zone as the table has it.
+    for reader in [] if inputs == given else set(READERS) - {RETYPED.get(folder.stem)}:
         for before, after in zip(given, inputs, strict=True):
             try:
                 want = rows_of(reader, [before])
