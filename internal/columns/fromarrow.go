@@ -90,6 +90,9 @@ var storedTypes = map[arrow.Type]Type{
 func storedLeaf(kind arrow.DataType, extension string) (Type, error) {
 	switch t := kind.(type) {
 	case arrow.DecimalType:
+		if t.GetScale() < 0 || t.GetScale() > t.GetPrecision() {
+			return Type{}, fmt.Errorf("has the type %s, and Parquet cannot store that; cast it to a decimal whose scale is from 0 to its precision", kind)
+		}
 		return decimalType(t.GetPrecision(), t.GetScale(), Type{}), nil
 	case *arrow.TimestampType:
 		return Type{Physical: "INT64", Logical: "TIMESTAMP", Arguments: strings.TrimSuffix(unitNames[t.Unit]+","+t.TimeZone, ",")}, nil

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/apache/arrow-go/v18/arrow"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -88,5 +90,15 @@ func TestSparksOwnTypesStayDescribedBesideOtherColumns(t *testing.T) {
 	}
 	if _, err := s.Admit(rows("born", "INT32/DATE", map[string]string{sparkVersionKey: "2.4.8"}), Converted); err == nil || !strings.Contains(err.Error(), "calendar") {
 		t.Errorf("a column in the other calendar gave %v", err)
+	}
+}
+
+func TestATypeThatParquetCannotStoreIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []arrow.DataType{&arrow.Decimal128Type{Precision: 5, Scale: -2}, &arrow.Decimal128Type{Precision: 5, Scale: 6}, arrow.FixedWidthTypes.MonthDayNanoInterval} {
+		_, err := FromArrowMessage(must(EncodeArrow(arrow.NewSchema([]arrow.Field{{Name: "v", Type: kind}}, nil))))
+		if err == nil || !strings.Contains(err.Error(), `"v" has the type`) {
+			t.Errorf("%v gave %v", kind, err)
+		}
 	}
 }
