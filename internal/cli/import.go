@@ -284,7 +284,7 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 		t.id = table.GetId()
 	}
 	// Before the runs, so that no reader sees a file whose columns the table lacks.
-	if t.spec != t.declared {
+	if t.spec.GetFormatOptions() != t.declared.GetFormatOptions() || t.spec.GetSchema() != t.declared.GetSchema() {
 		ctx, cancel := conn.bound(ctx)
 		defer cancel()
 		if err := parquet.Declare(ctx, conn.Client, t.spec); err != nil {
