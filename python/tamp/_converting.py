@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._columns import holds, items_of, plain
+from ._columns import holds, items_of, plain, retyped
 from ._describing import categories_of
 from ._errors import BadDataError
 
@@ -64,9 +64,17 @@ def _coded(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
 
 
 def _struct(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
-    own = {member.name: values.field(i) for i, member in enumerate(values.type if values.type.num_fields else ())}
+    if pa.types.is_null(values.type):
+        # pyarrow's writer wants a value in a required field even so, and its builder makes one up.
+        required = pa.struct(retyped(member, _stored) for member in kind if not member.nullable)
+        values = pa.array([None] * len(values), required)
+    own = {member.name: values.field(i) for i, member in enumerate(values.type)}
     members = [_as(own.get(f.name, pa.nulls(len(values))), f, f"{path}.{f.name}") for f in kind]
     return pa.StructArray.from_arrays(members, fields=list(kind), mask=values.is_null() if values.null_count else None)
+
+
+def _stored(kind: pa.DataType) -> pa.DataType:
+    return retyped(pa.field("", plain(kind)), _stored).type if plain(kind) != kind else kind
 
 
 def _lists(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:

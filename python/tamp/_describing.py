@@ -1,5 +1,6 @@
 """Says what only the values of some rows can tell of their schema."""
 
+import contextlib
 import json
 import re
 from collections.abc import Sequence
@@ -25,7 +26,7 @@ def described(rows: pa.Table) -> pa.Schema:
 def readers_metadata(schema: pa.Schema) -> dict[bytes, bytes]:
     """Leaves out what changes with each batch: a frame's index."""
     metadata = {key: value for key, value in (schema.metadata or {}).items() if _is_readers(key)}
-    if b"pandas" in metadata:
+    with contextlib.suppress(AttributeError, ValueError):  # It has none that pandas could read.
         metadata[b"pandas"] = json.dumps({"columns": schema.pandas_metadata.get("columns")}).encode()
     return metadata
 

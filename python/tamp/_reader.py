@@ -87,7 +87,7 @@ class Reader(ABC):
             and schema.field(name).type == pa.string()
         }
         if not lazy:
-            return polars.DataFrame(self._table(schema, chosen)).cast(enums)
+            return polars.DataFrame(self._table(schema, columns)).cast(enums)
         # pyarrow would take NaN and null otherwise in a filter.
         query = polars.scan_pyarrow_dataset(self._dataset(schema, for_view=True), allow_pyarrow_filter=False)
         return query.select(polars.nth(list(map(schema.names.index, chosen)))).cast(enums)

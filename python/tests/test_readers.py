@@ -2,6 +2,7 @@
 
 import decimal
 import pickle
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -128,3 +129,20 @@ def test_a_union_that_could_change_a_value_is_refused(client: tamp.Client, table
     a, b = (snapshot_of(client, f"{table}{i}", pa.table({"k": [1], "v": pa.nulls(1, kinds[i])})) for i in (0, 1))
     with a, b, pytest.raises(tamp.BadDataError, match="column 'v'"):
         tamp.union([a, b])
+
+
+def test_a_table_with_no_columns_yet_gives_empty_frames(
+    client: tamp.Client, command: Callable[..., str], table: str
+) -> None:
+    command("table", "create", table, "--format=parquet", '--format-options={"sort_by":["k"]}')
+    with client.snapshot(table) as snapshot:
+        assert (
+            snapshot.pandas().shape == snapshot.polars().shape == snapshot.polars(lazy=True).collect().shape == (0, 0)
+        )
+
+
+def test_a_union_of_columns_that_mean_different_things_is_refused(client: tamp.Client, table: str) -> None:
+    frames = [pd.DataFrame({"k": [1], "v": pd.period_range("2027", periods=1, freq=unit)}) for unit in "DM"]
+    days, months = (snapshot_of(client, f"{table}{i}", pa.table(frame)) for i, frame in enumerate(frames))
+    with days, months, pytest.raises(tamp.BadDataError, match="do not mean the same"):
+        tamp.union([days, months])

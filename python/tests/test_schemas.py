@@ -153,3 +153,13 @@ def test_the_elements_of_a_tensor_have_an_id(client: tamp.Client, table: str) ->
     file = pq.ParquetFile(pa.BufferReader(stored(client, table)[0]))
     assert file.read()["v"] == rows["v"]
     assert str(file.schema).count("field_id=-1") == 2  # The root, and the group that repeats.
+
+
+def test_nulls_fit_a_struct_that_has_required_fields(client: tamp.Client, table: str) -> None:
+    kind = pa.struct([pa.field("a", pa.int8(), nullable=False), pa.field("b", pa.list_(pa.string()), nullable=False)])
+    create(client, table)
+    client.append(
+        table, pa.table({"k": [1], "v": pa.array([{"a": 1, "b": []}], kind), "l": pa.array([[]], pa.list_(kind))})
+    )
+    client.append(table, pa.table({"k": [2], "v": [None], "l": [[None]]}))
+    assert read(client, table)[1] == {"k": 2, "v": None, "l": [None]}
