@@ -19,6 +19,7 @@ from ._schemas import Fit
 Partitions: TypeAlias = "str | Sequence[str] | pa.Array | pa.ChunkedArray"
 Windows: TypeAlias = "int | Sequence[int] | pa.Array | pa.ChunkedArray"
 
+_MAX_PARTITION_BYTES = 256
 _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
@@ -64,7 +65,12 @@ def tied(
         return found
 
     if name := fit.options.partition_by:
-        partition = agreed(name, "partition", values(name, "partition").cast(pa.string()), partition)
+        labels = values(name, "partition").cast(pa.string())
+        if (longest := pc.max(pc.binary_length(labels)).as_py()) > _MAX_PARTITION_BYTES:
+            raise BadDataError(
+                f'column "{name}" gives a partition of {longest} bytes, and the limit is {_MAX_PARTITION_BYTES}'
+            )
+        partition = agreed(name, "partition", labels, partition)
     if name := fit.options.window_by:
         times = values(name, "window")
         times = times if pa.types.is_timestamp(times.type) else times.cast(pa.timestamp("s"))

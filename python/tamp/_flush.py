@@ -18,6 +18,8 @@ from ._pool import Pool
 from ._replacing import Replacement
 from ._rows import as_table
 
+# A table takes no rows from a writer that lacks what it needs.
+_CAPABILITIES = ["parquet+cells"]
 _MAX_LEASES = 3
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
 _APPENDS_PER_ROUND = 1000
@@ -132,7 +134,9 @@ def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float 
 def _begin(nodes: Nodes, parts: Sequence[_Part], patient_until: float) -> tuple[list[tuple[_Part, Grant]], float]:
     """Returns the parts that got a lease, and how long the throttled ones should wait."""
     try:
-        answers = _batch(nodes, "begin_ingest", [{"table": part.append.table} for part in parts])
+        answers = _batch(
+            nodes, "begin_ingest", [{"table": part.append.table, "capabilities": _CAPABILITIES} for part in parts]
+        )
     except Error as error:
         for part in parts:
             part.outcome = Error(f"nothing was added: {error}") if isinstance(error, NoVerdictError) else error

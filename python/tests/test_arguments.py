@@ -43,10 +43,16 @@ def test_the_making_of_a_table_checks_its_arguments(client: tamp.Client, table: 
         "sort_by": ["k", {"k"}, [], ["k", "k"], [("k", "descending")], None],
         "newest_wins": ["false", None],
         "version": [1, "", "k"],
+        "partition_by": [5, ["k"], ""],
+        "window_by": ["k"],
+        "window_length": [dt.timedelta(hours=1)],
         "policy": [4, [("fan_in", 4)], {4: 4}],
     }
     good = {"table": table, "schema": ROWS.schema, "sort_by": ["k"]}
     refuses(client.create_table, good, bad)
+    tied = good | {"window_by": "k", "window_length": dt.timedelta(hours=1)}
+    refuses(client.create_table, tied, {"window_by": [5], "window_length": [3600, "1h", dt.timedelta(seconds=0.5)]})
+    refuses(client.drop_columns, {"table": table, "columns": ["v"]}, {"table": [None], "columns": ["v", [], [0]]})
     policy: Any
     for policy in {"fan_in": 2.5}, {"fan_in": None}, {"fan_in": True}, {"fanin": 4}:
         with pytest.raises((TypeError, tamp.RefusedError), match="(?i)fan_?in"):
