@@ -37,9 +37,20 @@ and the digests that are taken before the sort check it. Tying an existing table
 - arrow-go's half floats misread subnormal numbers: 6e-8 became 1e-41. The table of cases found it.
 - A decimal that widened past 38 digits read as a float in DuckDB and as 0 in polars, but only after the merge. It is refused.
 - All codes were first made 32 bits wide. polars then panicked on an `Enum` inside a struct, so an `Enum` keeps polars' own width.
+- The first generated pandas metadata left out zones. pandas takes an INT96 column's zone only from there, so it read other times. Stale indexes and fastparquet's labels also kept sound files from merging.
 - A file that did not fit its neighbours was reported as bad. With one worker the job was then halved, the file passed alone, and the same merge was planned again, without end.
   Such a file now has its own cause of release, and is set aside until an operator retries it.
 
 ## Cost
 
-COST
+Medians of five alternating runs of `format/parquet`'s benchmarks, on one core of a busy machine, whose runs differ by up to 40%:
+
+| Merge | Before | After |
+| --- | --- | --- |
+| 1,000 rows in ten files | 1.15 ms, 1,490 allocations | 1.16 ms, 1,531 |
+| Two million rows in two files | 289 ms | 266 ms |
+
+At first the small job made 1,660 allocations, and looked about 15% slower. A worker now keeps the last few schemas that it has parsed.
+An input that is widened, or has a dropped column, is read three times, once in its life. A tied table's merges read its two columns twice.
+
+A put of 5 million unsorted rows (66 MB) into 480 cells took 24 s and 480 MB, once, on three shared cores. Nothing has been done to make that quick.

@@ -88,10 +88,10 @@ func partitionSetter(leaf *node) func(*Cell, *column.Vector, int) error {
 func windowSetter(table columns.Ties, leaf *node) func(*Cell, *column.Vector, int) error {
 	perSecond := int64(time.Second / leaf.unit().Multiplier())
 	return func(cell *Cell, v *column.Vector, row int) error {
-		switch {
-		case leaf.Type.V == footer.Int96:
+		switch leaf.Type.V {
+		case footer.Int96:
 			cell.Window = table.Window(timeOfInt96(v.Texts[row].Data).Unix())
-		case leaf.Type.V == footer.Int32:
+		case footer.Int32:
 			cell.Window = table.Window(int64(v.Numbers[row]) * secondsPerDay)
 		default:
 			count := int64(v.Numbers[row])

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
