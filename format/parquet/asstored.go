@@ -50,6 +50,12 @@ func (j *job) outputSchema() (*schema, error) {
 			return nil, in.blame(unfitError{err})
 		}
 	}
+	for _, in := range j.inputs {
+		run := j.task.Job.GetInputs()[0]
+		if err := p.checkCell(table.Ties, in, Cell{run.GetPartition(), run.GetWindow()}); err != nil {
+			return nil, err
+		}
+	}
 	return targetOf(table, j.inputs, kept)
 }
 
@@ -77,7 +83,7 @@ func (p *pass) sharedFrame(inputs []*input) (*columns.Frame, error) {
 	layouts := map[string]bool{}
 	for i, in := range inputs {
 		if i == 0 || in.schema != inputs[i-1].schema {
-			frame = columns.FrameOf(in.allMetadata()[columns.PandasKey])
+			frame = in.frame()
 			layout = frame.Layout()
 		}
 		rounded, err := p.roundedColumns(in, frame.Index())

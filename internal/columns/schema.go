@@ -71,7 +71,7 @@ func (e *entry) UnmarshalJSON(text []byte) error {
 
 func (d *Details) isDefault() bool {
 	return !d.Large && !d.Dictionary && !d.Date64 && !d.Seconds && !d.Nanos && d.Zone == "" && d.Metadata == nil &&
-		d.Calendar == "" && d.Pandas == "" && d.Geo == nil && d.Spark == nil
+		d.Calendar == "" && d.Pandas == "" && d.PandasZone == "" && d.Geo == nil && d.Spark == nil
 }
 
 // Spec is what a table's spec has of its schema.
@@ -241,8 +241,8 @@ func (s *Schema) Drop(names []string) (*Schema, error) {
 			continue
 		case live[name] == nil:
 			return nil, fmt.Errorf("it has no column %q", name)
-		case s.isKey(name):
-			return nil, fmt.Errorf("column %q gives rows their order, so it cannot be dropped", name)
+		case s.isKey(name), s.ties(name):
+			return nil, fmt.Errorf("column %q gives rows their order or their cell, so it cannot be dropped", name)
 		}
 		gone[name], out.Dropped = true, append(out.Dropped, name)
 		live[name].Walk(func(path string, _ *Field) { delete(out.chosenIDs, path) })
