@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/chores/stamp"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
@@ -175,7 +175,7 @@ func (r *rig) awaitCollection(config *tampv1.Store) int {
 			}
 		}
 		for _, object := range objects {
-			if !stamp.IsRecord("tamp", object.Path) {
+			if !strings.HasPrefix(object.Path, chain.Prefix("tamp")) {
 				stored = append(stored, object.Path)
 			}
 		}
