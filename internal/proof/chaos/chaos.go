@@ -75,6 +75,8 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) error {
 		c.dir = c.judge
 	} else if c.dir, err = newFolder(c.dir); err != nil {
 		return err
+	} else if c.disasters > 0 {
+		return runDisasters(ctx, c, stdout, stderr)
 	} else if err := (&run{config: c, log: stderr}).record(ctx); err != nil {
 		return fmt.Errorf("%w; the logs are in %s", err, c.dir)
 	}

@@ -99,6 +99,20 @@ func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	}
 }
 
+func TestNoRowIsLostThroughOneDisasterAfterAnother(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --disasters 1 --dir "+t.TempDir())
+	must(t, err)
+	for _, kind := range []string{"image-wins", "move", "rollback", "rows", "exports", "heads adopted", "ingests salvaged", "uploads of lost rows"} {
+		if r.Checked[kind] == 0 {
+			t.Errorf("no %s were checked: %v", kind, r.Checked)
+		}
+	}
+}
+
 func TestACrowdNeedsNoStore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")

@@ -44,12 +44,13 @@ type config struct {
 	triesNextLevel bool
 	resizes        bool
 	movesStore     bool
+	disasters      int
 }
 
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "move-store", "tls"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "move-store", "tls", "disasters"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -79,6 +80,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.StringVar(&c.nextRelease, "next-release", "", "`file` of tamp, built with -tags nextlevel: roll the nodes to it and back, and then finish the upgrade")
 	f.BoolVar(&c.triesNextLevel, "try-next-level", false, "keep making the call that only that build knows, while a running cluster is upgraded from outside")
 	f.BoolVar(&c.movesStore, "move-store", false, "keep moving the store to new addresses")
+	f.IntVar(&c.disasters, "disasters", 0, "in the place of all else, run this many `rounds` of images, copies, takeovers, restores, moves and rollbacks")
 	f.BoolVar(&c.resizes, "resize", false, "keep adding and removing members, live and dead, and break nodes while their seats move")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")

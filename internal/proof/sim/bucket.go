@@ -180,7 +180,7 @@ func (b bucket) page(_ context.Context, prefix, after string, size int) (page []
 			}
 			return true
 		}
-		if !check.IsOwnRecord(root, prefix) || prefix == root+"/" {
+		if !check.IsOwnRecord(b.w.root(), prefix) || prefix == b.w.root()+"/" {
 			maps.Keys(b.objects)(add)
 		}
 		maps.Keys(b.own)(add)
@@ -227,7 +227,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 	}
 	var refusal error
 	err = b.change(func() {
-		if b.followsLostClaim(path) {
+		if b.w.checkWithinRoot(path); b.followsLostClaim(path) {
 			refusal = errStoreDown
 			return
 		}
@@ -253,15 +253,22 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 	paths = slices.Clone(paths)
 	err := b.change(func() {
 		for _, path := range paths {
+			if b.w.isClone() {
+				b.w.checkWithinRoot(path)
+				b.w.reach("a clone deletes")
+				delete(b.objects, path)
+				delete(b.own, path)
+				continue
+			}
 			if b.unseen().hidden[path] {
 				// The object comes back with the real store, but the request is judged like any other.
-				if !check.IsOwnRecord(root, path) {
+				if !check.IsOwnRecord(b.w.root(), path) {
 					b.w.reach("delete lost with the store")
 					b.w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
 				}
 				continue
 			}
-			if !check.IsOwnRecord(root, path) {
+			if !check.IsOwnRecord(b.w.root(), path) {
 				b.w.remove(b.store, path)
 				continue
 			}

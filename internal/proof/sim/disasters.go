@@ -23,10 +23,11 @@ const (
 // A story deals a run's disasters.
 type story struct {
 	*world
-	images    []*image
-	snapshots map[*store]storeSnapshot
-	restoring *task
-	over      bool
+	images             []*image
+	snapshots          map[*store]storeSnapshot
+	clones             []*world
+	restoring, cloning *task
+	over               bool
 }
 
 type disaster struct {
@@ -43,6 +44,8 @@ func disasters() []disaster {
 		{"a restore", (*story).restoreAny},
 		{"every disk is lost", (*story).loseEveryDisk},
 		{"a takeover", (*story).takeOverAny},
+		{"a salvage", (*story).salvageAny},
+		{"a clone", (*story).cloneAny},
 		{"a move", (*story).moveAny},
 		{"a takeover in a copy of the bucket", (*story).goOnInACopy},
 		{"a rollback of the store", (*story).rollBackStore},
@@ -77,8 +80,9 @@ func (w *world) playDisasters() {
 	s.finish()
 }
 
+// alive leaves out the clones, which no disaster strikes but those of their store.
 func (s *story) alive() []*world {
-	return slices.DeleteFunc(slices.Clone(s.worlds), func(w *world) bool { return w.ended })
+	return slices.DeleteFunc(slices.Clone(s.worlds), func(w *world) bool { return w.ended || w.isClone() })
 }
 
 func (s *story) hasRoom() bool { return len(s.alive()) < maxAlive && len(s.worlds) < maxHistories }
@@ -90,10 +94,13 @@ func (s *story) next() {
 	s.after(s.between(0, pick(s.world, 300*ms, 2*time.Second, 3*time.Second)), s.next)
 	alive := s.alive()
 	if len(alive) == 0 {
-		pick(s.world, (*story).startOldImage, (*story).overrideFromOneDisk, (*story).restoreAny)(s, s.worlds[len(s.worlds)-1])
+		pick(s.world, (*story).startOldImage, (*story).overrideFromOneDisk, (*story).restoreAny)(s, s.images[len(s.images)-1].of)
 		return
 	}
 	w := pick(s.world, alive...)
+	if len(s.images) == 0 {
+		s.images = append(s.images, w.takeImage())
+	}
 	if d := pick(s.world, s.plan.disasters...); d.strike(s, w) {
 		s.logf("disaster: %s, history %d", d.name, w.id)
 		s.reach("disaster: " + d.name)
@@ -207,7 +214,7 @@ func (s *story) restoreAny(w *world) bool {
 }
 
 func (s *story) loseEveryDisk(w *world) bool {
-	if len(s.worlds) == maxHistories || !s.hasChain(w.store) {
+	if len(s.worlds) >= maxHistories || !s.hasChain(w.store) {
 		return false
 	}
 	w.end()
@@ -232,6 +239,14 @@ func (s *story) takeOverAny(w *world) bool {
 		}
 	}
 	return true
+}
+
+func (s *story) salvageAny(w *world) bool {
+	if adopted := slices.DeleteFunc(s.alive(), func(w *world) bool { return w.adoptedAt == 0 }); len(adopted) > 0 {
+		return pick(s.world, adopted...).salvage(false) != nil
+	}
+	// A loser that takes over has the most to salvage.
+	return s.takeOverAny(w)
 }
 
 func (w *world) needsTakeover() bool {
@@ -289,7 +304,7 @@ func (s *story) finish() {
 		return
 	}
 	s.logf("history %d is to go on", w.id)
-	for _, other := range s.alive() {
+	for _, other := range slices.Concat(s.alive(), s.clones) {
 		if other != w {
 			other.end()
 		}
@@ -305,6 +320,7 @@ func (s *story) finish() {
 	for _, in := range s.stores {
 		in.mirror = nil
 	}
+	w.awaitSalvage()
 	w.weather.ingested = false
 	w.settle()
 	w.checkRowsAtTheEnd()
@@ -319,7 +335,7 @@ func (s *story) chooseSurvivor() *world {
 		}
 	}
 	for _, from := range slices.Backward(s.worlds) {
-		if len(s.alive()) == 0 {
+		if len(s.alive()) == 0 && !from.isClone() {
 			s.restoring = from.restore(from.store, &tampv1.CheckRestoreRequest{From: "latest"}, s.join)
 			s.await(recoverWithin, func() string { return map[bool]string{true: "a restore's check has not ended"}[s.restoring.underWay()] })
 		}

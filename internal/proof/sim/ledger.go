@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -39,6 +40,8 @@ type ledger struct {
 	// givenUp holds the tables whose rows an operator has asked to remove.
 	givenUp map[uint64]bool
 	rewinds []rewind
+	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
+	uploadsGivenUp bool
 
 	// tagStates holds those that have been loaded. begun holds the backups that any history has begun, but for those
 	// of epochs, and letGo those whose deletion has been asked for.
@@ -81,9 +84,12 @@ func (p promises) clone() promises {
 
 // An owedRow is one whose ingest was acknowledged.
 type owedRow struct {
-	table  uint64
-	upload string
-	by     *world
+	// Its table, and those into which it may have been salvaged.
+	tables []uint64
+	// sequenced says that it was part of a producer's sequence.
+	sequenced bool
+	upload    string
+	by        *world
 	// When it was acknowledged, and when it was first in a settled link, or 0.
 	at, settledAt time.Duration
 }
@@ -97,7 +103,7 @@ type rewind struct {
 // mayBeGone reports whether an operator has given a row up: with its table, or by going back to before it was settled.
 // Only the restored history's own rows are surely later than that.
 func (u *universe) mayBeGone(row *owedRow) bool {
-	return u.givenUp[row.table] || slices.ContainsFunc(u.rewinds, func(r rewind) bool {
+	return slices.ContainsFunc(row.tables, func(id uint64) bool { return u.givenUp[id] }) || slices.ContainsFunc(u.rewinds, func(r rewind) bool {
 		return row.by != r.by && (row.settledAt == 0 || row.settledAt > r.to-rewindSlack)
 	})
 }
@@ -125,7 +131,7 @@ func (s *store) noteUpload(path string, o *object) {
 	}
 	s.uploaded[path], s.had[path] = o, true
 	s.copyToMirror(path)
-	if s.followsRows {
+	if s.followsRows && strings.HasPrefix(path, root+"/") {
 		for _, row := range o.rows {
 			s.holders[row.GetValue()] = append(s.holders[row.GetValue()], path)
 		}
@@ -133,14 +139,14 @@ func (s *store) noteUpload(path string, o *object) {
 }
 
 // noteSaved follows the acknowledgement of an ingest.
-func (u *upload) noteSaved() {
-	if !u.followsRows {
+func (u *upload) noteSaved(sequenced bool) {
+	if !u.followsRows || u.isClone() {
 		return
 	}
 	for i, path := range u.paths {
 		name, _ := rules.ParsePath(root, path)
 		for _, row := range u.objects[i].rows {
-			u.owed[row.GetValue()] = &owedRow{table: uint64(name.Table), upload: path, by: u.world, at: u.now}
+			u.owed[row.GetValue()] = &owedRow{tables: []uint64{uint64(name.Table)}, sequenced: sequenced, upload: path, by: u.world, at: u.now}
 		}
 	}
 }
@@ -273,7 +279,7 @@ func (s *store) checkNotNeeded(path string, by *world) {
 // that has lost files by other means any object will do, but Tamp must not delete the last.
 func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	owed := s.owed[row.GetValue()]
-	if owed == nil {
+	if owed == nil || s.uploadsGivenUp {
 		return
 	}
 	onLoan := s.mayBeGone(owed)
@@ -282,7 +288,7 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 		return
 	}
 	s.reach("checked: rows beside a delete")
-	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.table))]
+	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.tables[0]))]
 	usable := func(path string) bool {
 		return path != going && s.objects[path] != nil && (onLoan || path == owed.upload || lossy || head != nil && s.stateAt(head).live[path] != 0)
 	}

@@ -85,7 +85,7 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 			u.put(func() {
 				h.commit(request, func(kind tampv1.VerdictKind) {
 					if w.note(name, request, kind); isCommitted(kind) {
-						u.noteSaved()
+						u.noteSaved(producer != "")
 					}
 				})
 			})

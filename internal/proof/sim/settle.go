@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -67,6 +68,7 @@ func (w *world) settle() {
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
 	w.awaitMerging(w.unfinished)
+	w.removeEarlierUploads()
 
 	var final *client
 	w.startClient("auditor", func(c *client) { final = c })
@@ -151,9 +153,9 @@ func (c *client) readToTheEnd(table string, done func()) {
 	})
 }
 
-// leftovers returns the objects that Tamp named and that are not live. It leaves out those of an earlier
-// epoch. The checker knows which of those are orphans, which the collector leaves to the operator.
-func (w *world) leftovers() []string {
+// leftovers returns the objects that Tamp named and that are not live. Those of other epochs are the
+// operator's to remove, and those of an incarnation that only another history had are beyond this one.
+func (w *world) leftovers(ofEarlierEpochs bool) []string {
 	wanted := map[string]bool{}
 	for _, spec := range w.plan.tables {
 		if t := w.peek(spec).Table(spec.GetName()); t != nil {
@@ -172,8 +174,14 @@ func (w *world) leftovers() []string {
 		if w.store.imported[path] != 0 {
 			return !w.store.released[path]
 		}
-		name, _ := rules.ParsePath(root, path)
+		name, ours := rules.ParsePath(root, path)
+		if !ours {
+			return strings.HasPrefix(path, "clone")
+		}
 		c := w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog()
+		if ofEarlierEpochs {
+			return !slices.Contains(c.Incarnations(), name.Incarnation)
+		}
 		return name.Incarnation != c.Incarnation() || name.Counter < c.Chain().GetEpoch().GetFirstCounter() ||
 			name.Counter > c.LastCounter() && len(w.worlds) > 1
 	})
@@ -262,7 +270,7 @@ func (w *world) unfinished() string {
 	if what := w.unrested(); what != "" {
 		return what
 	}
-	if left := w.leftovers(); len(left) > 0 {
+	if left := w.leftovers(false); len(left) > 0 {
 		return fmt.Sprintf("the store holds %d objects too many, such as %s", len(left), left[0])
 	}
 	waiting := 0

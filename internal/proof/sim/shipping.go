@@ -29,6 +29,10 @@ func (w *world) drawShipping() shipper.Config {
 
 // inspectChain follows each apply.
 func (h *host) inspectChain() {
+	if h.isClone() {
+		h.chain = h.shard.Catalog().Chain()
+		return
+	}
 	if tags := h.shard.Catalog().Backups(); tags != h.tags && h.group.id == catalog.BackupShard {
 		h.tags = tags
 		for _, hold := range tags.GetHolds() {

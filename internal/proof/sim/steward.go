@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -36,7 +35,7 @@ func (s *steward) rest() {
 			s.tend(s.untended())
 		case !s.weather.healed && s.oneIn(15):
 			s.drop(spec)
-		case !s.weather.healed && s.oneIn(4):
+		case !s.weather.healed && !s.isClone() && s.oneIn(4):
 			s.task = s.operate("a revocation", s.revoke)
 		}
 	})
@@ -113,7 +112,7 @@ func (s *steward) tend(spec *tampv1.TableSpec) {
 func (s *steward) drop(spec *tampv1.TableSpec) {
 	if t := s.peek(spec).Table(spec.GetName()); t != nil {
 		s.reach("table dropped among disasters")
-		s.givenUp[t.Info().GetId()] = true
+		s.givenUp[t.Info().GetId()] = s.givenUp[t.Info().GetId()] || !s.isClone()
 		s.log("dropping", spec, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: spec.GetName(), Id: t.Info().GetId()}}})
 	}
 }
@@ -151,28 +150,4 @@ func usableCredentials(c *catalog.Catalog) (names []string) {
 		}
 	}
 	return names
-}
-
-// checkRowsAtTheEnd demands that the last history has each of its own acknowledged rows, and no row twice.
-func (w *world) checkRowsAtTheEnd() {
-	if w.err != nil {
-		return
-	}
-	live := map[string]uint64{}
-	for _, g := range w.groups {
-		maps.Copy(live, liveFiles(w.leaderOf(g).shard.Catalog()))
-	}
-	counts := w.rowsOf(live)
-	for _, value := range slices.Sorted(maps.Keys(counts)) {
-		if counts[value] > 1 {
-			w.fail("Row: a row of %s is in its table %d times", w.holders[value][0], counts[value])
-		}
-	}
-	for _, value := range slices.Sorted(maps.Keys(w.owed)) {
-		if row := w.owed[value]; row.by == w && row.at > w.adoptedAt && !w.mayBeGone(row) {
-			if w.reach("checked: rows at the end"); counts[value] == 0 {
-				w.fail("Row: history %d acknowledged %s at %v, and lacks its rows", w.id, row.upload, row.at)
-			}
-		}
-	}
 }

@@ -92,7 +92,9 @@ func (w *world) startLoad() {
 		w.startClient(fmt.Sprint("worker", i), startWorker)
 	}
 	w.startClient("reader", startReader)
-	w.startClient("archivist", startArchivist)
+	if !w.isClone() {
+		w.startClient("archivist", startArchivist)
+	}
 }
 
 func (w *world) after(d time.Duration, do func()) {

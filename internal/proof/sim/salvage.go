@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/chores/salvage"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func (a agent) salvager() salvage.Salvager {
+	open := func(address *tampv1.Store) (salvage.Store, error) { return a.s.openBucket(address) }
+	return salvage.Salvager{Env: a, Shards: a.s.plan.genesis.GetShards(), Cluster: a, Open: open}
+}
+
+// Copy is a put of a data object. A salvage may bring its rows to another table of the same name.
+func (b bucket) Copy(_ context.Context, from, to string, size int64) error {
+	var refusal error
+	err := b.change(func() {
+		switch o := b.objects[from]; {
+		case o == nil:
+			refusal = fs.ErrNotExist
+		case !b.hasRoomFor(int(size)):
+			refusal = s3store.ErrFull
+		case b.uploaded[to] != o:
+			b.objects[to] = o
+			b.noteUpload(to, o)
+			name, _ := rules.ParsePath(root, to)
+			for _, row := range o.rows {
+				if owed := b.owed[row.GetValue()]; owed != nil {
+					owed.tables = append(owed.tables, uint64(name.Table))
+				}
+			}
+		}
+	})
+	return cmp.Or(err, refusal)
+}
+
+// salvage asks for one. If it gives up what cannot be committed, it leaves nothing.
+func (w *world) salvage(giveUp bool) *task {
+	w.judge()
+	return w.operate("a salvage", func(ctx context.Context, a agent) error {
+		report, err := a.salvager().Salvage(ctx, &tampv1.SalvageRequest{GiveUp: giveUp})
+		w.logf("history %d hears %v", w.id, report)
+		for _, table := range report.GetTables() {
+			w.reached["ingests salvaged"] += int(table.GetCommitted())
+		}
+		return err
+	})
+}
+
+// awaitSalvage has the operator salvage until status shows nothing left.
+func (w *world) awaitSalvage() {
+	var salvaging *task
+	w.await(recoverWithin, func() string {
+		for _, g := range w.groups {
+			if h := w.leaderOf(g); h == nil || h.shard.Status().GetUnsalvagedIngests() > 0 {
+				if !salvaging.underWay() && w.untended() == nil {
+					salvaging = w.salvage(true)
+				}
+				return fmt.Sprintf("shard %d has ingests to salvage", g.id)
+			}
+		}
+		return ""
+	})
+}
+
+// removeEarlierUploads is the operator's last step. The store must then hold no upload of any epoch that the history knows of.
+func (w *world) removeEarlierUploads() {
+	var removing *task
+	w.await(resumeWithin, func() string {
+		left := w.leftovers(true)
+		if len(left) == 0 {
+			return ""
+		}
+		if w.uploadsGivenUp = true; !removing.underWay() {
+			w.reach("uploads of earlier epochs removed")
+			removing = w.operate("a removal of earlier uploads", func(ctx context.Context, a agent) error {
+				_, err := a.salvager().EarlierUploads(ctx, true)
+				return err
+			})
+		}
+		return fmt.Sprintf("the store holds %d uploads of earlier epochs, such as %s", len(left), left[0])
+	})
+}
+
+// checkRowsAtTheEnd demands that the last history has each row that it has acknowledged itself, and no row twice.
+func (w *world) checkRowsAtTheEnd() {
+	if w.err != nil {
+		return
+	}
+	live := map[string]uint64{}
+	for _, g := range w.groups {
+		maps.Copy(live, liveFiles(w.leaderOf(g).shard.Catalog()))
+	}
+	counts := w.rowsOf(live)
+	for _, value := range slices.Sorted(maps.Keys(counts)) {
+		if counts[value] > 1 {
+			w.fail("Row: a row of %s is in its table %d times", w.holders[value][0], counts[value])
+		}
+	}
+	for _, value := range slices.Sorted(maps.Keys(w.owed)) {
+		row := w.owed[value]
+		// No salvage can bring back what a rollback or a fork has left behind, or a sequence that another history has used.
+		if row.by != w || w.mayBeGone(row) || row.at <= w.adoptedAt && (w.forked || row.sequenced) {
+			continue
+		}
+		if w.reach("checked: rows at the end"); counts[value] == 0 {
+			w.fail("Row: history %d acknowledged %s at %v, and lacks its rows", w.id, row.upload, row.at)
+		}
+	}
+}
