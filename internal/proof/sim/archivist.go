@@ -76,7 +76,7 @@ func (a *archivist) delete(id backup.ID) {
 	a.letGo[id] = true
 	a.endLoans()
 	a.operate("the deletion of "+id.String(), func(ctx context.Context, by agent) error {
-		_, err := backup.Log(ctx, by, backup.Delete(id, &tampv1.DeleteBackupRequest{Exported: true}))
+		_, err := backup.Log(ctx, by, backup.Delete(id, &tampv1.DeleteBackupRequest{Exported: true, Cloned: true}))
 		return err
 	})
 }
