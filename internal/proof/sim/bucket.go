@@ -70,7 +70,7 @@ func (b bucket) request(do func()) error {
 	if err := b.dawdle(); err != nil {
 		return err
 	}
-	if b.outages > 0 || b.unreachable || b.flaky > 0 && w.oneIn(6) {
+	if b.outages > 0 || w.cutOffs > 0 || b.flaky > 0 && w.oneIn(6) {
 		return errStoreDown
 	}
 	w.running = nil

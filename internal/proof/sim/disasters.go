@@ -58,6 +58,8 @@ func (w *world) planDisasters() {
 	w.followsRows = true
 	p.faultsFor, p.calmFor, p.writers, p.ingestGap = w.between(6*time.Second, 14*time.Second), 0, min(p.writers, 2), max(p.ingestGap, 200*ms)
 	p.idleOperator, p.overrides, p.moving, p.curated, p.replacing, p.losingOutputs, p.failingPartition = true, false, false, false, false, false, false
+	// With few links, a twin often finds the head its own, and the head lags far behind its history.
+	p.genesis.Settings.ShipEveryMs = pick[uint64](w, 5000, 60_000)
 	p.keyShape.maxRows, p.faultGap = min(p.keyShape.maxRows, 4), max(p.faultGap, time.Second)
 	for _, table := range p.tables {
 		table.MergeRule, table.Policy.PurgeMs, table.Policy.FanIn = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 0, min(table.GetPolicy().GetFanIn(), 10)
@@ -141,6 +143,10 @@ func (s *story) startFreshImage(w *world) bool {
 	twin := w.takeImage().start()
 	twin.copied = s.oneIn(4)
 	s.join(twin)
+	// Both then go on for a while without hearing of each other.
+	if s.oneIn(2) {
+		twin.inject(only("coordinators cut off")[0], twin.nodes[0])
+	}
 	if s.oneIn(2) {
 		w.redirectWriters(twin)
 	} else {

@@ -1,15 +1,65 @@
 package sim
 
-import "testing"
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
 
 func TestDisasters(t *testing.T) {
 	summary := runSeeds(t, "1-100", RunDisasters)
 	if summary == nil {
 		return
 	}
-	states := []string{}
+	states := []string{
+		"three histories are alive", "another history continues a chain", "takeover adopts the head", "takeover keeps its log", "takeover follows a seal",
+		"phase: CHAIN_PHASE_LOST", "phase: CHAIN_PHASE_HALTED", "phase: CHAIN_PHASE_COPY", "phase: CHAIN_PHASE_SEALED",
+		"restored", "restored to an earlier time", "store moved", "move refused", "files given up", "ingests salvaged", "uploads of earlier epochs removed",
+		"revocation acknowledged", "export confirmed", "epoch's backup complete", "a clone deletes",
+		"checked: seals", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
+	}
 	for _, d := range disasters() {
 		states = append(states, "disaster: "+d.name)
 	}
 	demandStates(t, summary, states)
+}
+
+// Some of the chain's rules can be broken only narrowly. Each of these has one or two kinds of disaster, and few links.
+func TestNarrowDisasters(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name   string
+		kinds  []string
+		narrow func(*plan)
+	}{
+		{"writers go to an image while the original sweeps", []string{"an image starts at once"}, func(p *plan) {
+			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers = 900, 50*ms, 5, 3
+		}},
+		{"rollbacks under an eager collector", []string{"a rollback"}, func(p *plan) { p.collectGap = 20 * ms }},
+		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
+			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
+		}},
+		{"links that are named and never written", []string{"an image starts at once", "a takeover"}, func(p *plan) {
+			p.faults, p.faultGap = slices.Concat(only("lost and late"), only("isolation"), only("process crash")), 300*ms
+			p.archiving, p.genesis.Settings.ShipEveryMs = true, 5000
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, "1-20", func(seed uint64, trace io.Writer) Result {
+				w := newWorld(seed, trace)
+				w.planDisasters()
+				p := w.plan
+				p.faults, p.faultsFor, p.archiving = nil, 6*time.Second, false
+				p.genesis.Settings.DeleteDelayMs, p.genesis.Settings.ShipEveryMs = 1, 60_000
+				p.disasters = slices.DeleteFunc(disasters(), func(d disaster) bool {
+					return !slices.ContainsFunc(test.kinds, func(kind string) bool { return strings.HasPrefix(d.name, kind) })
+				})
+				test.narrow(p)
+				return w.result(seed, t.Name())
+			})
+		})
+	}
 }

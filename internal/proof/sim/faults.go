@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -71,6 +72,7 @@ func faultKinds() []faultKind {
 		{"paused client", check.Effect_EFFECT_NONE, (*world).pauseClient},
 		{"half-dead stream", check.Effect_EFFECT_NONE, (*world).breakStream},
 		{"store outage", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.outages) }},
+		{"coordinators cut off from the store", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.cutOffs) }},
 		{"lost and late requests", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { return raise(&w.store.flaky) }},
 		{"stray object in a chain", check.Effect_EFFECT_NONE, (*world).plantStray},
 		{"full store", check.Effect_EFFECT_OVERLOAD, func(w *world, _ *node) func() { return w.store.fill() }},
@@ -79,6 +81,11 @@ func faultKinds() []faultKind {
 		{"damaged file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().damaged = true; return func() {} }},
 		{"poison file", check.Effect_EFFECT_NONE, func(w *world, _ *node) func() { w.newestObject().poison = true; return func() {} }},
 	}
+}
+
+// only returns the kinds whose names start so.
+func only(prefix string) []faultKind {
+	return slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return !strings.HasPrefix(kind.name, prefix) })
 }
 
 func (w *world) startFaults() {

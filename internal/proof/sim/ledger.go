@@ -72,14 +72,16 @@ type promises struct {
 	revoked map[string]bool
 	// excused holds the files that the store lacks through no fault of Tamp's.
 	excused map[string]bool
+	// condemned holds those that a settled link has given up for good.
+	condemned map[string]bool
 }
 
 func newPromises() promises {
-	return promises{map[uint32]*link{}, map[backup.ID]promisedTag{}, map[string]bool{}, map[string]bool{}}
+	return promises{map[uint32]*link{}, map[backup.ID]promisedTag{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 }
 
 func (p promises) clone() promises {
-	return promises{maps.Clone(p.settled), maps.Clone(p.tags), maps.Clone(p.revoked), maps.Clone(p.excused)}
+	return promises{maps.Clone(p.settled), maps.Clone(p.tags), maps.Clone(p.revoked), maps.Clone(p.excused), maps.Clone(p.condemned)}
 }
 
 // An owedRow is one whose ingest was acknowledged.
@@ -180,6 +182,8 @@ func (s *store) checkHead(shard uint32) {
 	for _, path := range slices.Sorted(maps.Keys(s.stateAt(head).live)) {
 		if s.objects[path] == nil && !s.mayLack(path) {
 			s.fail("File: the head in %v is %v, which needs the absent %s", s, head, path)
+		} else if s.condemned[path] {
+			s.fail("File: the head in %v is %v, which has taken back the condemned %s", s, head, path)
 		}
 	}
 }
@@ -210,6 +214,33 @@ func (u *universe) noteSettled(l *link) {
 		}
 		s.checkRowsKept(before, l)
 		s.checkRevocations(l)
+		s.checkSealed(l)
+		s.noteCondemned(before, l)
+	}
+}
+
+// checkSealed demands that a shard goes on in one store only, unless an operator has said otherwise.
+func (s *store) checkSealed(l *link) {
+	if len(s.stores) == 1 || s.forked || l.sealed || l != s.heads[l.shard] {
+		return
+	}
+	if other := s.otherStore(s); other.settled[l.shard] != nil {
+		if s.reach("checked: seals"); !other.heads[l.shard].sealed {
+			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])
+		}
+	}
+}
+
+// noteCondemned adds the files that a settled link no longer offers to any table. Their delete may land at any time.
+func (s *store) noteCondemned(before, after *link) {
+	if before == nil {
+		return
+	}
+	offered := s.stateAt(after).uncondemned()
+	for path := range s.stateAt(before).uncondemned() {
+		if !offered[path] {
+			s.condemned[path] = true
+		}
 	}
 }
 

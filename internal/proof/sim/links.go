@@ -33,7 +33,21 @@ type link struct {
 type linkState struct {
 	*catalog.Catalog
 	// live gives the table of each live file.
-	live map[string]uint64
+	live    map[string]uint64
+	offered map[string]bool
+}
+
+// uncondemned returns the files that the tables have, or could take back.
+func (s *linkState) uncondemned() map[string]bool {
+	if s.offered == nil {
+		s.offered = map[string]bool{}
+		for t := range s.TablesAfter(0) {
+			for path := range t.Uncondemned {
+				s.offered[path] = true
+			}
+		}
+	}
+	return s.offered
 }
 
 func (l *link) path() string { return l.folder + l.name }

@@ -54,7 +54,7 @@ func TestStatusShowsWithinTenSecondsThatTheStoreIsOutOfReach(t *testing.T) {
 		w.plan.genesis.Shards = 1
 		w.start()
 		w.runUntil(w.between(3*time.Second, 9*time.Second))
-		w.store.unreachable, w.weather.healed = true, true
+		w.cutOffs, w.weather.healed = 1, true
 		before := len(w.owed)
 		w.runUntil(w.now + lossBound)
 		status := w.leaderOf(w.groups[0]).shard.Status().GetChain()

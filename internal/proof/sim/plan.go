@@ -75,7 +75,7 @@ func (w *world) drawPlan() *plan {
 		ingestGap: pick(w, 100*ms, 300*ms, 300*ms, time.Second), collectGap: 250 * ms, mischief: pick(w, 5, 15, 50),
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
-	p.shipping, p.choreSpeed, p.genesis.Settings.ShipEveryMs = w.drawShipping(), 20, 5000
+	p.shipping, p.choreSpeed, p.genesis.Settings.ShipEveryMs = w.drawShipping(), 20, pick[uint64](w, 5000, 5000, 40_000)
 	p.overrides, p.archiving = w.oneIn(6), w.oneIn(2)
 	p.genesis.Settings.BackupsKept = pick[uint32](w, 1, 2)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.

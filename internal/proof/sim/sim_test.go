@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +64,11 @@ func TestSeeds(t *testing.T) {
 		"commit: VERDICT_KIND_ALREADY_COMMITTED", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_LATE",
 		"run quarantined", "job kills its worker", "garbage held for a missing output", "outputs damaged", "table dropped",
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
-		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup acknowledged", "checked: expiries", "export confirmed",
+		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup acknowledged", "checked: expiries",
+		"checked: heads", "checked: settled links", "checked: replays equal to a replica", "checked: deletes against the head", "checked: trims beside a backup",
+		"cold start", "epoch's backup complete", "takeover after an override", "uploads of earlier epochs removed",
+		"a failed request lands late", "a full store refuses a put", "a listing takes several pages",
+		"export confirmed",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
@@ -209,8 +212,4 @@ func TestStallsOfQuickDisksShortenNoDeleteDelay(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, w.err)
 		}
 	}
-}
-
-func only(prefix string) []faultKind {
-	return slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return !strings.HasPrefix(kind.name, prefix) })
 }

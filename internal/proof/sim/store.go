@@ -39,8 +39,6 @@ type store struct {
 	newest  string
 	// These count the faults that fail every request, and those that fail or delay some.
 	outages, flaky int
-	// unreachable fails only the coordinators' requests.
-	unreachable bool
 	// inFlight counts the failed requests that have yet to land.
 	inFlight int
 	// capacity is how many bytes it can hold, or 0 for any number.

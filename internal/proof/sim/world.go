@@ -34,6 +34,8 @@ type world struct {
 
 	// copied says that its data folders know that they are copies. takenOver is set once an operator has asked for a takeover.
 	copied, takenOver bool
+	// cutOffs counts the faults that keep its coordinators, and only those, from every store.
+	cutOffs int
 	// overriding is set while an operator tells its members to go on without the disks that it lacks.
 	overriding bool
 	// opened is set once every shard has been open.
