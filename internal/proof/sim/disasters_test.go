@@ -52,7 +52,7 @@ func TestNarrowDisasters(t *testing.T) {
 				w := newWorld(seed, trace)
 				w.planDisasters()
 				p := w.plan
-				p.faults, p.faultsFor, p.archiving = nil, 6*time.Second, false
+				p.faults, p.faultsFor, p.archiving, p.choreSpeed = nil, 6*time.Second, false, 5
 				p.genesis.Settings.DeleteDelayMs, p.genesis.Settings.ShipEveryMs = 1, 60_000
 				p.disasters = slices.DeleteFunc(disasters(), func(d disaster) bool {
 					return !slices.ContainsFunc(test.kinds, func(kind string) bool { return strings.HasPrefix(d.name, kind) })
