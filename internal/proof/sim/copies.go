@@ -35,6 +35,10 @@ type mirror struct {
 func (s *store) startMirror(m *mirror) {
 	s.logf("%v is copied to %v: %+v", s, m.to, *m)
 	s.mirror = m
+	for path := range s.excused {
+		m.to.excused[path] = m.to.excused[path] || m.to.objects[path] == nil
+	}
+	maps.DeleteFunc(m.to.excused, func(_ string, excused bool) bool { return !excused })
 	for _, path := range slices.Concat(s.paths(), slices.Sorted(maps.Keys(s.own))) {
 		s.copyToMirror(path)
 	}

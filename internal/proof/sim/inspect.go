@@ -30,6 +30,8 @@ type group struct {
 	slowSince time.Duration
 	// closedAt is when a leader last took no writes for the phase of its chain, and closedSince when that began, or 0.
 	closedAt, closedSince time.Duration
+	// fullSince is when it began to hold back leases for a full store, or 0.
+	fullSince time.Duration
 	// adoptedThrough is the index by which it last took a state from a store.
 	adoptedThrough uint64
 	// opened is set once a leader's chain has been open.
@@ -83,6 +85,7 @@ func (h *host) inspect() {
 	now := h.status
 	h.inspectMove(before)
 	h.inspectClosure()
+	h.inspectRoom()
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {

@@ -88,6 +88,21 @@ func (h *host) noteAdoption() {
 	}
 }
 
+// inspectRoom records the time in which a shard holds back leases, from a full store's refusal until it has seen room again.
+func (h *host) inspectRoom() {
+	switch g := h.group; {
+	case h != h.leaderOf(g):
+	case h.shard.Catalog().Chain().GetFull():
+		if !h.wasFull {
+			h.fail("%v takes its store for full, which none has been", h)
+		}
+		g.fullSince = cmp.Or(g.fullSince, h.now)
+	case g.fullSince != 0:
+		h.recordFault(&check.Fault{Kind: "no room", Effect: check.Effect_EFFECT_OVERLOAD, Shard: &g.id}, g.fullSince, 0)
+		g.fullSince = 0
+	}
+}
+
 // inspectClosure records the time from an override until its takeover is settled, in which a shard takes no write.
 func (h *host) inspectClosure() {
 	switch g := h.group; {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	root     = "tamp"
-	rowBytes = 100
+	root        = "tamp"
+	rowBytes    = 100
+	neverIssued = "99999999-never-issued"
 )
 
 // A store is one bucket, which several histories may share.
@@ -111,7 +112,7 @@ func (s *store) fill() (enlarge func()) {
 	if s.capacity != 0 {
 		return nil
 	}
-	s.capacity = s.usedBytes() + 1
+	s.capacity, s.wasFull = s.usedBytes()+1, true
 	return func() { s.capacity = 0 }
 }
 
@@ -123,7 +124,7 @@ func (w *world) startStore() {
 	own := w.plan.genesis.GetIncarnation()
 	s.foreign = []string{
 		fmt.Sprintf("tamp/%08x/%d/1-of-another-cluster", own+2*rules.MaxShards, table),
-		fmt.Sprintf("tamp/%08x/%d/99999999-never-issued", own, table),
+		fmt.Sprintf("tamp/%08x/%d/%s", own, table, neverIssued),
 		fmt.Sprintf("tamp/%08x/%d/01-not-as-tamp-writes-it", own, table),
 		fmt.Sprintf("tamp/%08x/%d/notes.txt", own, table),
 	}
@@ -177,6 +178,11 @@ func (w *world) recordAccess(by string, access check.Access, path string, rows [
 }
 
 func (w *world) remove(s *store, path string) {
+	// A token that this history never issued may be a twin's, so it goes if an operator removes those.
+	if s.uploadsGivenUp && strings.HasSuffix(path, neverIssued) {
+		delete(s.objects, path)
+		return
+	}
 	s.checkNotNeeded(path, w)
 	name, _ := rules.ParsePath(root, path)
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {

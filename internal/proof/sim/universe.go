@@ -27,6 +27,8 @@ type universe struct {
 
 	worlds []*world
 	stores []*store
+	// wasFull is set once any of them has been.
+	wasFull bool
 	ledger
 	// verdicts are the checker's, of the histories that broke a promise.
 	verdicts []error
