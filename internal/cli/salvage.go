@@ -46,6 +46,10 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	if report.Unlisted > 0 {
 		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", plural(report.Unlisted, "other ingest"))
 	}
+	if len(report.Tables) == 0 && len(c.Tables) > 0 {
+		fmt.Fprintln(out.stdout, `There is nothing to salvage in tables of those names. For the others, see "tamp salvage --dry-run".`)
+		return nil
+	}
 	if len(report.Tables) == 0 {
 		fmt.Fprintln(out.stdout, "There is nothing to salvage.")
 		return nil

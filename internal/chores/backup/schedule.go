@@ -82,7 +82,7 @@ func (s *scheduler) expire(ctx context.Context, v view) error {
 // the chain began. Each marks the backup and then looks for the chain, and this does the reverse.
 func (s *scheduler) heedOldMarks(ctx context.Context, v view) error {
 	unmarked := slices.DeleteFunc(catalog.BackupsIn(v.Backups, wire.BackupState_BACKUP_STATE_COMPLETE), func(h *wire.BackupHold) bool {
-		return !h.OldLayout || h.Uses.SizeVT() > 0
+		return !h.OldLayout || h.Uses.GetExported() || len(h.Uses.GetClones()) > 0
 	})
 	if len(unmarked) == 0 {
 		return nil

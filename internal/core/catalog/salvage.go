@@ -76,7 +76,8 @@ func (c *Catalog) pageOf(list *wire.LostIngests, offset uint64, answer *wire.Sal
 // A prospect is a table as it is, or as it would be part-way through a list.
 type prospect struct {
 	*Table
-	step *wire.SalvageStep
+	step    *wire.SalvageStep
+	missing []uint64 // Sorted.
 	// What has been ingested into it, or given up.
 	bytes uint64
 	// The producers that would have gone on.
@@ -84,7 +85,7 @@ type prospect struct {
 }
 
 func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
-	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, bytes: list.BytesGivenUp}
+	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, missing: slices.Sorted(slices.Values(step.Missing)), bytes: list.BytesGivenUp}
 	if p.Table != nil {
 		p.bytes += p.ingestedBytes
 	}
@@ -114,12 +115,12 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 			return true, ""
 		}
 	}
-	switch {
+	switch _, missing := slices.BinarySearch(p.missing, in.Id); {
 	case in.Replaced != nil:
 		return false, "it replaced cells, which may have changed since they were read: give it up, and have its writer repeat it"
 	case in.Sequence > last+1:
 		return false, fmt.Sprintf("producer %q is at sequence %d, and this is its %d: have it replay", in.Producer, last, in.Sequence)
-	case slices.Contains(p.step.Missing, in.Id):
+	case missing:
 		return false, "the store lacks its upload"
 	case !proto.Equal(p.step.Fits, p.spec):
 		return false, "the table's format, format options or merge rule are not those that its files were written for: repeat the change to the table that was lost"

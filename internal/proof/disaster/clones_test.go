@@ -403,59 +403,155 @@ func TestAClonesExportNeedsNoParentAndStopsNoneOfItsWriters(t *testing.T) {
 	r.store.wantFiles(exported)
 }
 
-func TestTheBackupsOfEarlierReleasesAreCloned(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"second", "third", "third-restored"} {
-		t.Run(name, func(t *testing.T) { cloneRecorded(t, name) })
-	}
+func TestAParentThatIsRolledBackToBeforeItsCloneGoesOnKeepingItsFiles(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	r.createCredential("app")
+	r.awaitShipped()
+	earlier, clone := r.store.contents("tamp/"), r.spare()
+	r.tamp(cloneOnto(clone)...)
+	clone.createCredential("app")
+	clone.tamp("credential", "revoke", "app")
+	exported := clone.export("t")
+	r.store.rollBack(earlier)
+	r.merge("t")
+	r.turnOver()
+	r.wantDeleting(r.store)
+
+	// A restore of the parent keeps them too, and takes over nothing that the clone did.
+	r.takeDisks()
+	r.boot(nil)
+	r.tamp(r.restore("latest", r.store, "--old-credentials", "keep")...)
+	r.wantCredential("app", "working")
+	r.write("t", 3, 3)
+	r.tamp("resume", "--all", "--deleting")
+	r.turnOver()
+	r.wantDeleting(r.store)
+	r.store.wantFiles(exported)
+	clone.wantRows("t", 2)
 }
 
-func cloneRecorded(t *testing.T, name string) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	recorded, err := zip.OpenReader("../compat/crashed/" + name + ".zip")
-	must(t, err)
-	defer recorded.Close()
-	s, objects := newStore(t), contents{}
-	for _, f := range recorded.File {
+func TestEndingACloneSparesABackupThatHasAnotherUse(t *testing.T) {
+	r := start(t, oneNode)
+	id := r.tamp("backup", "create")
+	r.tamp(cloneOnto(r.spare(), "--backup", "latest")...)
+	must(t, r.Client.KeepBackup(r.ctx, &tampv1.KeepBackupRequest{Id: id, Uses: &tampv1.BackupUses{Copies: []string{"t"}}}))
+	r.wantFailure("is being copied", "backup", "delete", id, "--cloned")
+	r.wantFailure("was cloned", "backup", "delete", id, "--copying")
+}
+
+func TestACloneWhoseBackupEndsBeforeItIsKeptNeverServes(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	id, clone := r.tamp("backup", "create"), r.spare()
+	var once sync.Once
+	r.store.watch(func(req *http.Request) bool {
+		// Init tries the store just before the node takes its genesis.
+		if req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/staging/") {
+			once.Do(func() { _, _ = r.run("", "backup", "delete", id) })
+		}
+		return false
+	})
+	r.wantFailure("start again", cloneOnto(clone, "--backup", id, "--clone-root", "staging")...)
+	clone.awaitPhase(chainstate.AwaitingTakeover)
+	clone.wantFailure("start again", takeover()...)
+}
+
+// A recordedBackup is one that an earlier release made, with the rows that it served.
+type recordedBackup struct {
+	ID     string
+	Tables map[string]struct{ Rows []any }
+}
+
+// recorded fills a store with that of a recorded cluster, and returns the objects and the backups.
+func (s *store) recorded(name string) (contents, map[string]recordedBackup) {
+	archive, err := zip.OpenReader("../compat/crashed/" + name + ".zip")
+	must(s.t, err)
+	defer archive.Close()
+	objects := contents{}
+	for _, f := range archive.File {
 		if path, stored := strings.CutPrefix(f.Name, "store/tamp/"); stored && strings.HasPrefix(path, "tamp/") && !strings.HasSuffix(path, "/") {
-			objects[path], err = fs.ReadFile(recorded, f.Name)
-			must(t, err)
+			objects[path], err = fs.ReadFile(archive, f.Name)
+			must(s.t, err)
 		}
 	}
 	s.put(objects)
-	var served struct {
-		Backups map[string]struct {
-			ID     string
-			Tables map[string]struct{ Rows []any }
-		}
-	}
-	text, err := fs.ReadFile(recorded, "served.json")
-	must(t, err)
-	must(t, json.Unmarshal(text, &served))
+	var served struct{ Backups map[string]recordedBackup }
+	text, err := fs.ReadFile(archive, "served.json")
+	must(s.t, err)
+	must(s.t, json.Unmarshal(text, &served))
 	if len(served.Backups) == 0 {
-		t.Fatal("the cluster has no backup")
+		s.t.Fatal("the cluster has no backup")
 	}
-	for _, backup := range served.Backups {
-		clone := operator{t, ctx, nil, nil}.spare()
-		clone.tamp(cloneOnto(clone, "--backup", backup.ID, "--store-endpoint", s.endpoint, "--bucket", storetest.Bucket)...)
-		for table, want := range backup.Tables {
-			rows := []any{}
-			for line := range strings.Lines(clone.tamp("scan", table, "--json")) {
-				rows = append(rows, nil)
-				must(t, json.Unmarshal([]byte(line), &rows[len(rows)-1]))
-			}
-			if !reflect.DeepEqual(rows, want.Rows) {
-				t.Errorf("table %s of %s has %v, and had %v", table, backup.ID, rows, want.Rows)
-			}
+	return objects, served.Backups
+}
+
+// cloneRecorded returns a clone that has every row of a backup.
+func (s *store) cloneRecorded(backup recordedBackup) operator {
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	s.t.Cleanup(cancel)
+	clone := operator{s.t, ctx, nil, nil}.spare()
+	clone.tamp(cloneOnto(clone, "--backup", backup.ID, "--store-endpoint", s.endpoint, "--bucket", storetest.Bucket)...)
+	clone.wantRecorded(backup)
+	return clone
+}
+
+func (o operator) wantRecorded(backup recordedBackup) {
+	o.t.Helper()
+	for table, want := range backup.Tables {
+		rows := []any{}
+		for line := range strings.Lines(o.tamp("scan", table, "--json")) {
+			rows = append(rows, nil)
+			must(o.t, json.Unmarshal([]byte(line), &rows[len(rows)-1]))
 		}
-		clone.tamp("config", "set", "--delete-delay", "1ms", "--ship-every", "200ms")
-		clone.dropAll(slices.Collect(maps.Keys(backup.Tables))...)
-		mark := "tamp/backups/" + backup.ID + "/restored-" + tampv1.FormatClusterID(clone.genesis().GetClusterId())
-		objects[mark] = []byte(backup.ID + "\n")
+		if !reflect.DeepEqual(rows, want.Rows) {
+			o.t.Errorf("table %s of %s has %v, and had %v", table, backup.ID, rows, want.Rows)
+		}
 	}
-	if now := s.contents("tamp/"); !maps.EqualFunc(now, objects, slices.Equal) {
-		t.Errorf("the parent's root has %v; want what it had, and the marks: %v", slices.Sorted(maps.Keys(now)), slices.Sorted(maps.Keys(objects)))
+}
+
+func TestTheBackupsOfEarlierReleasesAreCloned(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"second", "third", "third-restored"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStore(t)
+			objects, backups := s.recorded(name)
+			for _, backup := range backups {
+				clone := s.cloneRecorded(backup)
+				clone.tamp("config", "set", "--delete-delay", "1ms", "--ship-every", "200ms")
+				clone.dropAll(slices.Collect(maps.Keys(backup.Tables))...)
+				mark := "tamp/backups/" + backup.ID + "/restored-" + tampv1.FormatClusterID(clone.genesis().GetClusterId())
+				objects[mark] = []byte(backup.ID + "\n")
+			}
+			if now := s.contents("tamp/"); !maps.EqualFunc(now, objects, slices.Equal) {
+				t.Errorf("the parent's root has %v; want what it had, and the marks: %v", slices.Sorted(maps.Keys(now)), slices.Sorted(maps.Keys(objects)))
+			}
+		})
 	}
+}
+
+func TestAParentThatIsUpgradedKeepsTheFilesOfItsOldBackupsClone(t *testing.T) {
+	t.Parallel()
+	s := newStore(t)
+	_, backups := s.recorded("third")
+	plain, exported := backups["plain"], backups["exported"].ID
+	clone := s.cloneRecorded(plain)
+
+	parent := clone.spare()
+	parent.tamp(parent.restore(plain.ID, s, "--old-credentials", "revoke", "--delete-delay", "1ms", "--ship-every", "200ms")...)
+	parent.awaitPhase(chainstate.Open)
+	parent.tamp("backup", "delete", exported, "--exported")
+	parent.tamp("resume", "--all", "--deleting", "--exported")
+	for table := range plain.Tables {
+		parent.tamp("table", "drop", table, "--yes")
+	}
+	parent.turnOver()
+	time.Sleep(aWhile)
+	clone.wantRecorded(plain)
+	parent.wantFailure("was cloned", "backup", "delete", plain.ID)
+	parent.wantFailure("needs its parent running", cloneOnto(clone.spare(), "--backup", plain.ID, "--store-endpoint", s.endpoint, "--bucket", storetest.Bucket)...)
+	second := clone.spare()
+	parent.tamp(cloneOnto(second, "--backup", plain.ID)...)
+	second.wantRecorded(plain)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -263,6 +264,21 @@ func TestASalvageStopsATableAtWhatItCannotCommitSafely(t *testing.T) {
 	r.wantOutput("missing 1 1 0 1 0", "salvage", "--give-up")
 	r.wantValues("missing", "2", "1", "1")
 	r.wantOutput("nothing to salvage", "salvage")
+}
+
+func TestAnIngestThatReplacedCellsIsNeverSalvaged(t *testing.T) {
+	r := start(t, oneNode)
+	r.tamp("table", "create", "log", "--append-only")
+	r.add("log", "a", 1)
+	r.loseTo(func() {
+		guard := filepath.Join(t.TempDir(), "guard")
+		_, err := r.run(r.tamp("scan", "log", "--json", "--window", "0", "--guard", guard), "put", "log", "--replace", guard)
+		must(t, err)
+		r.add("log", "b", 2)
+	}, func() {})
+	r.wantFailure("2 ingests could not be committed", "salvage", "--as-newest")
+	r.wantOutput("it replaced cells", "salvage", "log", "--give-up")
+	r.wantValues("log", "1", "2")
 }
 
 func TestACopyThatOutlastsALeaseIsSalvaged(t *testing.T) {
