@@ -30,12 +30,6 @@ func init() {
 // Inheritance is nil unless the shard has yet to read an earlier release's records. It must not be changed.
 func (c *Catalog) Inheritance() *wire.Inheritance { return inheritance.get(c) }
 
-// Disinherit is for a state that starts a cluster under another root, where no earlier release has left anything.
-func (c *Catalog) Disinherit() {
-	inheritance.set(c, nil)
-	oldClaims.set(c, nil)
-}
-
 func (c *Catalog) setForgetful(forgetful bool) {
 	if had := c.Inheritance(); had != nil {
 		inheritance.set(c, &wire.Inheritance{Packed: had.GetPacked(), Forgetful: forgetful})

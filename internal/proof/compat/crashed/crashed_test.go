@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -55,6 +56,13 @@ func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 				return !strings.Contains(path, fmt.Sprint("/", uint64(math.MaxUint64), "-"))
 			}); len(last) != 4 {
 				t.Errorf("the last stamps are %v", last)
+			}
+
+			clone := r.cloneOf(r.Backups["plain"].ID)
+			for name, want := range r.Backups["plain"].Tables { // A clone numbers its runs anew.
+				if got := clone.contents(name); !slices.Equal(got.paths(), want.paths()) || !reflect.DeepEqual(got.Rows, want.Rows) {
+					t.Errorf("the clone's %s has %v, and had %v", name, got, want)
+				}
 			}
 
 			// The chain alone now has the cluster.
@@ -184,7 +192,7 @@ func TestOldFoldersThatStartAfterTheUpgradeHaveLost(t *testing.T) {
 	r.awaitChain()
 	must(t, r.put("unsure"))
 	r.tamp("backup", "create")
-	written := contents{lines[run](r, "files", "unsure"), lines[any](r, "scan", "unsure")}
+	written := r.contents("unsure")
 	r.kill()
 	r.start("old")
 	r.awaitShards("the loss", func(s *tampv1.ShardStatus) bool {

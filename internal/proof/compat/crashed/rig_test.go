@@ -165,6 +165,15 @@ func (r *rig) startOriginals() {
 	r.start("n")
 }
 
+// cloneOf returns a rig whose commands go to a clone of one node.
+func (r *rig) cloneOf(backup string) *rig {
+	clone := *r
+	clone.Addresses = []string{strings.Replace(r.Addresses[0], ":19400", ":19405", 1)}
+	clone.start("clone")
+	r.tamp("clone", clone.Addresses[0], "--backup", backup)
+	return &clone
+}
+
 func (r *rig) kill() {
 	for _, p := range r.nodes {
 		p.Kill()
@@ -235,10 +244,15 @@ func (r *rig) awaitWarning(words string) {
 	})
 }
 
+func (r *rig) contents(table string, flags ...string) contents {
+	r.t.Helper()
+	return contents{lines[run](r, append([]string{"files", table}, flags...)...), lines[any](r, append([]string{"scan", table}, flags...)...)}
+}
+
 func (r *rig) wantTables(tables map[string]contents, flags ...string) {
 	r.t.Helper()
 	for name, want := range tables {
-		got := contents{lines[run](r, append([]string{"files", name}, flags...)...), lines[any](r, append([]string{"scan", name}, flags...)...)}
+		got := r.contents(name, flags...)
 		if len(want.Rows) == 0 || !reflect.DeepEqual(got, want) {
 			r.t.Errorf("%s %v has\n%v\nand had\n%v", name, flags, got, want)
 		}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func migrating(t *testing.T) *Catalog {
+	return upgraded(t, &tampv1.Settings{Store: &tampv1.Store{Endpoint: "https://s3.invalid", Bucket: "b"}}, entryOf(t,
+		`create_table {spec {name: "t" format: "f"}}`,
+		`begin_ingest {table: "t"}`, `release {#1}`,
+		`begin_ingest {table: "t"}`, `release {#2}`))
+}
+
+// A store that was rolled back can bring back a backup whose files the catalog no longer knows.
+func TestNoOrphanIsSweptThatAnOldClaimMayName(t *testing.T) {
+	t.Parallel()
+	paths := []string{"tamp/00000001/64/1-a", "tamp/00000001/64/2-a"}
+	c := migrating(t)
+	for _, step := range []struct {
+		command string
+		orphans []string
+	}{
+		{`migration {tenure: 9 last: true}`, nil},
+		{`migration {last: true records {claims {table: 64 through: 1}}}`, paths[1:]},
+		{`migration {tenure: 1 last: true records {claims {table: 64 through: 2}}}`, paths[1:]},
+		{`alter_table {table: "t" deleting_paused: false}`, paths[1:]},
+		{`alter_table {table: "t" exported: false}`, paths},
+	} {
+		applyLines(t, c, step.command)
+		c = reloaded(t, c)
+		if got := c.Sweep([]TableID{64}).Orphans(paths); !slices.Equal(got, step.orphans) {
+			t.Errorf("after %s the orphans are %v", step.command, got)
+		}
+	}
+}
+
+func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheExports(t *testing.T) {
+	t.Parallel()
+	c := migrating(t)
+	applyLines(t, c, `reincarnate {incarnation: 2}`)
+	c.enterPhase(chainstate.Migrating) // As a takeover does.
+	if c = reloaded(t, c); c.RefuseWrite() == nil {
+		t.Error("it takes writes")
+	}
+	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d records {exported_tables: 64}}`, c.Chain().GetTenure()))
+	if c.RefuseWrite() != nil || c.Table("t").Phase() != PhaseExported || c.Chain().Phase() != chainstate.Migrating {
+		t.Errorf("it refuses with %v, has the table %v, and the chain %v", c.RefuseWrite(), c.Table("t").Info(), c.Chain())
+	}
+}
