@@ -2,10 +2,12 @@ package backup_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -20,20 +22,34 @@ func (w world) epochs() (ids []backup.ID) {
 }
 
 func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
-	for _, store := range []string{"up", "down at first"} {
+	for _, store := range []string{"up", "down at first", "behind a snapshot", "behind a snapshot, and loses links at first"} {
 		t.Run("the store is "+store, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, original world) {
 				original.backUp()
 				// These are in no link yet, and in no backup.
 				files := original.Ingest(2)
+				if strings.HasPrefix(store, "behind") {
+					// No log leads from the store's head to the state in which the rehearsal starts.
+					original.On(1, original.Shard, func(s *shard.Shard) { s.Replica().SaveSnapshotSoon() })
+					files = append(files, original.Ingest(1)...)
+				}
 				original.Stop()
-				if store != "up" {
+				if store == "down at first" {
 					original.Store.Before(func(onebox.Request) error { return onebox.ErrDown })
+				} else if strings.HasSuffix(store, "loses links at first") {
+					// Each try names another link.
+					original.Store.After(func(r onebox.Request) error {
+						if r.Verb == "PUT" && strings.HasSuffix(r.Path, "-00000001") {
+							original.take(func(path string) bool { return path == r.Path })
+						}
+						return nil
+					})
 				}
 				rehearsal := original.in(original.Image().Start(original.T))
 				rehearsal.Drop()
 				time.Sleep(time.Minute)
 				original.Store.Before(nil)
+				original.Store.After(nil)
 				time.Sleep(aWhile)
 				rehearsal.moveOn()
 				rehearsal.Stop()

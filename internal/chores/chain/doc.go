@@ -10,6 +10,9 @@
 // or none. Each later one's parent is the link before it. A link is whole if it has a checkpoint or its parent is
 // whole, and the head is the highest whole link. A checkpoint lies beside its link, so links go on while it is written.
 //
+// A link with no parent usually has no entries either. One that begins an epoch may: its checkpoint is then of the state
+// before them, which the epoch's tag needs.
+//
 // # Listings of several pages
 //
 // A listing is not taken at one moment, and need not be. It goes up the names, and trimming only removes what lies

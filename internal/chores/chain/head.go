@@ -53,24 +53,22 @@ func (s *search) setAside(err error) bool {
 	return damaged
 }
 
-// A goal is a link to find a path to. If below is set, only the checkpoint of a link below that will do.
+// A goal is a link to find a path to. If below is set, only a checkpoint from before that link will do.
 type goal struct{ end, below Name }
 
 func (g goal) mayStartAt(name Name) bool { return g.below == "" || name < g.below }
 
 // pathTo returns the shortest path to a goal, or the zero Path if there is none.
 // It reads one manifest, and the header of each turn's first link on the way.
-func (s *search) pathTo(ctx context.Context, g goal) (_ Path, err error) {
+func (s *search) pathTo(ctx context.Context, g goal) (Path, error) {
 	var links []listed
 	for name := g.end; s.has(string(name)) && !s.broken[name]; {
 		links = append(links, listed{name, s.sizes[string(name)]})
-		var c Checkpoint
-		if g.mayStartAt(name) {
-			if c, err = s.checkpointOf(ctx, name); err != nil {
-				return Path{}, err
-			}
+		c, err := s.checkpointOf(ctx, name)
+		if err != nil {
+			return Path{}, err
 		}
-		if c.Manifest != nil {
+		if c.Manifest != nil && (g.mayStartAt(name) || c.CheckpointFirst) {
 			slices.Reverse(links)
 			return Path{c, links}, nil
 		}

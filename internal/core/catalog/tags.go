@@ -107,6 +107,12 @@ func (c *Catalog) tagsAtEpoch() {
 	}
 }
 
+// EpochTagAwaitsLink reports whether the newest tag is of an epoch's first state, and no link has been named since.
+func (c *Catalog) EpochTagAwaitsLink() bool {
+	holds := c.backups.Holds
+	return len(holds) > 0 && holds[len(holds)-1].At.GetNumber() != 0 && holds[len(holds)-1].At.GetLink() == ""
+}
+
 // tagsAtEnd ends each entry. An epoch's tag is of the state then.
 func (c *Catalog) tagsAtEnd() {
 	if c.backups.newEpoch {
@@ -142,10 +148,10 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 		case !unwritten(h):
 		case at.GetFirst() != "" && at.GetFirst() <= head:
 			at.Link = head // An earlier link has landed late.
-		case at.GetNumber() != 0 && cut.GetParent() != "":
+		case at.GetNumber() != 0 && (cut.GetParent() != "" || cut.GetFromEpoch()):
 			at.Link, at.First = cut.GetName(), cmp.Or(at.First, cut.GetName())
 		default:
-			// A link with no parent has no log, so it cannot give an epoch's first state either.
+			// A link that has no log cannot give an epoch's first state either.
 			h.At = &wire.TagLink{Link: cut.GetName()}
 		}
 	}
