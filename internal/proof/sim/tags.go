@@ -109,8 +109,8 @@ func (s *store) checkExpiry(tag promisedTag, head *link) {
 func (s *store) hasLinksOf(tag promisedTag) bool {
 	for shard, at := range tag.GetParts() {
 		l := s.links[s.chainFolder(uint32(shard))+at.GetLink()]
-		// An epoch's state lies inside a link, so it takes all from before that.
-		for ; l != nil && at.GetFirst() != "" && l.name >= at.GetFirst(); l = l.parent {
+		// An epoch's state lies inside a link, so it takes all from before that, back to a checkpoint of an earlier state.
+		for ; l != nil && at.GetFirst() != "" && l.name >= at.GetFirst() && !l.checkpointFirst; l = l.parent {
 			if len(s.own[l.path()]) == 0 {
 				return false
 			}
