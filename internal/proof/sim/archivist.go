@@ -30,8 +30,10 @@ func (a *archivist) rest() {
 		if h == nil || !a.plan.archiving && !a.weather.tidying {
 			return
 		}
-		for _, hold := range catalog.BackupsIn(h.shard.Catalog().Backups(), wire.BackupState_BACKUP_STATE_COMPLETE) {
+		for _, hold := range catalog.Register(h.shard.Catalog().Backups()) {
 			switch id := backup.IDOf(hold); {
+			// After a fork, one that is running may take its whole hour to fail.
+			case hold.GetState() != wire.BackupState_BACKUP_STATE_COMPLETE && (hold.GetEpoch() || !a.forked || !a.weather.tidying):
 			case a.weather.tidying || a.oneIn(20):
 				a.delete(id)
 			case a.oneIn(10) && !a.weather.healed:

@@ -117,7 +117,8 @@ func (w *world) overrideAll() {
 				if h == nil || h.recovered {
 					continue
 				}
-				if waiting = true; !h.disk.forgetful && s.pauses == 0 && h.shard.Replica().Override(s.clock(), 0) == nil {
+				// An empty member that has heard from all has heard from the survivor.
+				if waiting = true; (!h.disk.forgetful || len(h.status.WaitingFor) == 0 && h.status.Syncs > 0) && s.pauses == 0 && h.shard.Replica().Override(s.clock(), 0) == nil {
 					s.wake(&h.loop)
 				}
 			}

@@ -16,6 +16,7 @@ const (
 	resumeWithin = 20 * time.Second
 	// All work must then be done within this time, which covers the longest backoff.
 	settleWithin   = time.Minute
+	catchUpWithin  = 5 * time.Second
 	quarantineWait = 10 * time.Minute
 )
 
@@ -86,6 +87,9 @@ func (w *world) settle() {
 		return
 	}
 	w.record(&check.Event{SentNs: int64(w.now), What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: w.store.paths(), Settled: true, Cutting: w.plan.cutting}}})
+	// Shard 0's log rests only while it can write no link.
+	w.cutOffs++
+	w.await(catchUpWithin, w.lagging)
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
 			h.inspectCatalog()
@@ -256,6 +260,9 @@ func (w *world) unfinished() string {
 		if b := leader.shard.Catalog().Backups(); len(b.GetHolds()) > 0 || b.GetReleaseFrom() != 0 {
 			return fmt.Sprintf("shard %d still holds files for backups: %v", g.id, b)
 		}
+		if i := slices.IndexFunc(hosts, func(h *host) bool { return !h.recovered }); i >= 0 {
+			return fmt.Sprintf("%v has not recovered", hosts[i])
+		}
 		if what := w.unshipped(leader); what != "" {
 			return what
 		}
@@ -287,12 +294,15 @@ func (w *world) unfinished() string {
 			return c.name + " has a call without an answer"
 		}
 	}
-	return w.lagging()
+	return ""
 }
 
-// lagging comes last, since shard 0 never rests for long, and so would hide whatever else is unfinished.
+// lagging names a replica that lacks an entry of its leader's, or keeps a spare snapshot.
 func (w *world) lagging() string {
 	for _, g := range w.groups {
+		if w.leaderOf(g) == nil {
+			return fmt.Sprintf("shard %d lacks a leader", g.id)
+		}
 		for _, h := range w.hostsOf(g) {
 			if !h.recovered || h.status.Applied != w.leaderOf(g).status.Last {
 				return fmt.Sprintf("%v has not caught up", h)

@@ -66,6 +66,9 @@ func (h *host) inspectChain() {
 		h.logf("%v is in %v", h, phase)
 		h.reach("phase: " + phase.String())
 	}
+	if state.Phase() == chainstate.AwaitingTakeover && h.plan.disasters != nil {
+		h.judge()
+	}
 	if phase := state.Phase(); phase == chainstate.Lost || phase == chainstate.Halted {
 		if h.judge(); len(h.worlds) == 1 {
 			h.fail("%v has lost its store, and there is no other history: %v", h, state)
