@@ -45,11 +45,16 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 	proto.Merge(req.Settings, genesis.GetSettings())
 	req.Settings.Root = cmp.Or(req.Settings.Root, req.Parent.Root+"-clone-"+tampv1.FormatClusterID(genesis.GetClusterId()))
 	plan, err := direct(ctx, c, c.config.Addresses[0], tampv1.TampClient.CheckClone, req)
-	if err == nil && o.Parent == nil && !plan.GetMarks() {
+	switch {
+	case err != nil:
+		return err
+	case o.Parent == nil && !plan.GetMarks():
 		return errNoParent
+	case o.Parent != nil && plan.GetMarks():
+		return conflict("the parent runs an earlier release, or has yet to begin its history in the store: name the backup %s and the store in its place", plan.GetParent().GetBackup())
 	}
 	genesis.ClonedFrom, genesis.Shards, genesis.Settings = plan.GetParent(), plan.GetShards(), plan.GetSettings()
-	return err
+	return nil
 }
 
 // finishClone comes after the nodes have their genesis, so that no backup is kept for a clone that a repeat would not find.

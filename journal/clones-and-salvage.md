@@ -42,4 +42,5 @@ An ingest that replaced cells is never salvaged. Adding its rows would count the
 ## Uploads of earlier epochs
 
 A standing permission to sweep them would also take what a twin acknowledges later, so an operator's entry allows one pass, in one epoch.
-The pass lists only incarnations in which a link was named. Older ones can hold the files of an earlier release's related clusters and their backups, of which this catalog knows nothing.
+The pass lists only the incarnations since the chain could begin. Older ones can hold the files of an earlier release's related clusters and their backups, of which this catalog knows nothing.
+At first it listed only those in which this log had named a link. The simulator overrode from a disk that was older than the first link, and found uploads left for ever.

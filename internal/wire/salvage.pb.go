@@ -803,7 +803,7 @@ func (x *SalvageAnswer) GetDid() *v1.TableSalvage {
 // What a shard knows of the uploads of earlier epochs.
 type Earlier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The incarnations in which any history of the shard has named a link. Older ones may have files of an earlier release's relatives.
+	// The incarnations that any history of the shard has had since its chain could begin. Older ones may have files of an earlier release's relatives.
 	Incarnations []uint32 `protobuf:"fixed32,1,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The latest pass that an operator has asked for, and the latest that has ended.
 	Asked uint64 `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`

@@ -163,6 +163,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	}
 	c.closeAllBlocks()
 	c.epoch++
+	c.leaveIncarnation()
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
 	for t := range c.TablesAfter(0) {
 		c.touch(t)

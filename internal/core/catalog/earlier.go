@@ -29,6 +29,13 @@ func (c *Catalog) noteIncarnations(more ...uint32) {
 	}
 }
 
+// leaveIncarnation precedes the end of one. This disk may be from before the first link, and others have gone on from there.
+func (c *Catalog) leaveIncarnation() {
+	if c.HasStore() && c.Inheritance() == nil {
+		c.noteIncarnations(c.Incarnation())
+	}
+}
+
 func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
 	next := clone(earlier.get(c))
 	switch {
