@@ -122,7 +122,34 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 			}
 		}
 	}
-	return s, p.refuseLeftStore(ctx, v.shard, head)
+	return s, cmp.Or(p.refuseLeftStore(ctx, v.shard, head), p.refuseFork(ctx, s))
+}
+
+// refuseFork keeps a shard whose move never sealed the old store out of the new one, if another history has gone on in the old.
+func (p *plan) refuseFork(ctx context.Context, s *shardPlan) error {
+	if s.old == nil || p.req.GetMovedTo() != "" || p.req.GetOldStoreGone() {
+		return nil
+	}
+	old, err := p.open(s.old, p.target.Root, p.target.ID)
+	if err != nil {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	var to string
+	head, err := old.OfShard(s.shard).Head(brief)
+	if err == nil {
+		to, err = old.OfShard(s.shard).LeftFor(brief, head)
+	}
+	switch {
+	case err != nil && s.chain.GetRival() != nil:
+		return refusef("shard %d lost %s to another copy of the cluster while it was moving, and cannot look there: %v. Bring that store back, or add --old-store-gone",
+			s.shard, s.old.GetEndpoint(), err)
+	case err != nil || to != "" || s.owns(head):
+		return nil
+	}
+	return refusef("another copy of the cluster has gone on in %[1]s, which shard %[2]d was leaving and has not sealed. To go on from its state, add --moved-to %[1]s, and then repeat the move. "+
+		"To leave its changes behind, with its exports and revocations, add --old-store-gone", s.old.GetEndpoint(), s.shard)
 }
 
 // wouldGiveUpFiles finds a shard whose leader may be waiting for files, if the operator allows them to be missing.

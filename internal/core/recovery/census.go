@@ -164,7 +164,7 @@ func (c *Census) Explain(name func(member uint64) string) string {
 			"Bring the right disks back, or override to go on with what is left",
 			len(c.members)-c.count(wire.Origin_ORIGIN_RECOVERED), len(c.members))
 	default:
-		return "every member's disk is empty or damaged. Bring a disk back, or make a new cluster"
+		return "every member's disk is empty or damaged. Bring a disk back, or restore the cluster from its store"
 	}
 }
 

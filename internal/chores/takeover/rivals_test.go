@@ -1,0 +1,65 @@
+package takeover_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// deciding calls before as a move is about to name its new store.
+type deciding struct {
+	chores.Logger
+	before func()
+}
+
+func (d deciding) Log(ctx context.Context, id uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	if commands[0].GetConfigure().GetSettings().GetStore() != nil {
+		d.before()
+	}
+	return d.Logger.Log(ctx, id, commands...)
+}
+
+// Going on in the new store would leave two stores with no seal between them, and each would forget the other's revocations.
+func TestAMoverThatLostTheOldStoreBeforeItsSealDoesNotTakeOverTheNew(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(aWhile)
+		other.Mount(old.Copy())
+		var image onebox.Image
+		o := operatorOf(c.Cluster)
+		o.Cluster = deciding{c.Cluster, func() {
+			image = c.Image()
+			old.Before(func(onebox.Request) error { return onebox.ErrDown })
+		}}
+		_, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}})
+		if !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			t.Fatalf("the move gave %v", err)
+		}
+		mover := c.Image()
+		c.Stop()
+		old.Before(nil)
+		rival := image.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+		rival.Stop()
+		c = mover.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+		if phase := c.Status(c.Shard).GetChain().GetPhase(); phase != chainstate.Lost {
+			t.Fatalf("the mover is in %v", phase)
+		}
+
+		if _, err := operatorOf(c.Cluster).Takeover(c.T.Context(), consent); !strings.Contains(fmt.Sprint(err), "--moved-to "+onebox.Endpoint) {
+			t.Fatalf("the takeover gave %v", err)
+		}
+		c.TakeOver(&tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: onebox.Endpoint})
+		wantLive(c, files...)
+	})
+}
