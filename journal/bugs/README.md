@@ -123,7 +123,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A merge rounded integers for pandas, or made floats unreadable](parquet-pandas-types.md)
 - [A merge rounded the pandas index of files with one schema](merge-rounded-an-index-of-one-schema.md)
 - [A merge spelled out a dictionary of long texts](parquet-long-texts-swell.md)
-- [A merge spoilt pandas' indexes and labels (partly open)](merge-spoilt-pandas-indexes.md)
+- [A merge spoilt pandas' indexes and labels](merge-spoilt-pandas-indexes.md)
 - [A merge wrote a Bloom filter that hid rows from Pebble](sstable-filter-hides-rows.md)
 - [A merge wrote a row group that pyarrow cannot hold](parquet-row-group-too-heavy.md)
 - [A migrated cluster moved into the bucket that its rehearsal had used](migration-into-its-rehearsals-bucket.md)
@@ -147,7 +147,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A partly copied cluster deleted the original's files](partly-copied-cluster.md)
 - [A plain move of the store gave up every missing backup](move-gave-up-missing-backups.md)
 - [A process never ended while a daemon thread kept reading](python-daemon-reader-stops-the-exit.md)
-- [A process that was forked during a read hung (partly open)](python-fork-during-a-read.md)
+- [A process that was forked during a read hung](python-fork-during-a-read.md)
 - [A proxy's 404 made sound objects count as missing](proxys-404.md)
 - [A purge that was cancelled waited for a whole period](a-cancelled-sinking-waited-a-period.md)
 - [A purge with long keys stalled its shard](a-purge-with-long-keys-stalled-its-shard.md)
@@ -327,7 +327,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Python's count of a newest-wins table was too high](python-count-of-overwritten-rows.md)
 - [Python's relay and its program disturbed each other](python-relay-and-its-program.md)
 - [Python's relay did not start, and polars hung (partly open)](python-relay-did-not-start.md)
-- [Python's relay read with other keys than its program, and kept old connections (partly open)](python-relay-read-with-other-keys.md)
+- [Python's relay read with other keys than its program, and kept old connections](python-relay-read-with-other-keys.md)
 - [Python's scans ignore a filesystem's retry strategy (open)](python-relay-drops-a-retry-strategy.md)
 - [Quick failovers kept a dead worker's lease alive](quick-failovers-keep-a-dead-lease.md)
 - [Raising `--lease` made healthy ingests late](a-longer-lease-makes-ingests-late.md)

@@ -10,5 +10,7 @@
 
 **Test.** `test_a_process_that_gives_its_filesystem_is_the_first_user_of_s3`.
 
-**Still open.** A model that tried the fix found that a fork still hangs if only the filesystem was made in its parent, and the `Client` in the fork. pyarrow alone hangs there too. No fix was tried.
+**Open at the third release.** A model that tried the fix found that a fork still hangs if only the filesystem was made in its parent, and the `Client` in the fork. pyarrow alone hangs there too. No fix was tried.
 `test_a_fork_knows_that_its_parent_made_a_filesystem` shows the cause.
+
+**Since then** such a fork [is refused](../python-client.md#forks-are-refused).

@@ -1,4 +1,4 @@
-# A merge spoilt pandas' indexes and labels (partly open)
+# A merge spoilt pandas' indexes and labels
 
 **Found by** a model that merged pairs of real writers' files on real processes.
 
@@ -8,6 +8,8 @@
 
 **Fix.** An index that all inputs have stays one, even if its types differ. Any other becomes a column under its stored name, and labels are then text. So does one that would be rounded. Integers of two Arrow types are declared as they are stored.
 
-**Still open.** Such a merge keeps every value, but not the frame's shape: integers and tuples as labels become text, and the index is a column. The other way is to keep the index, with nulls for the rows that had none, which is the rounding above.
+**Open at the third release.** Such a merge keeps every value, but not the frame's shape: integers and tuples as labels become text, and the index is a column. The other way is to keep the index, with nulls for the rows that had none, which is the rounding above.
 
 **Test.** `python/tests/test_pandas_merges.py`.
+
+**Since then** a table has one schema, with no index, and older files that differ in theirs stay unmerged.

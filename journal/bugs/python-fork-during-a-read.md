@@ -1,4 +1,4 @@
-# A process that was forked during a read hung (partly open)
+# A process that was forked during a read hung
 
 **Found** by a model, in a test of the real programs. pyarrow reads ahead, so `head(1)` before the fork is enough.
 
@@ -18,4 +18,6 @@ A fork now waits for the package's own requests, and holds back new ones. That c
 **A fourth try.** With s3fs, 6 of 6 children hung. Such a filesystem's relay is a thread, so each child started its own, and made an S3 client for that. A fork's thread now hands pyarrow its checked ranges directly
 (`test_a_process_that_is_forked_during_a_read_through_a_filesystem_of_pythons_reads`).
 
-**Still open.** A `Client` that first uses the store in the child must make an S3 client (`test_a_process_that_is_forked_during_a_read_makes_a_new_client`), and so must a grandchild (`test_a_grandchild_that_is_forked_during_a_read_uses_the_first_client`), or a child with other keys. Python cannot hold back a scan's requests for a fork, and more spares would only move the limit down a generation.
+**Open at the third release.** A `Client` that first uses the store in the child must make an S3 client (`test_a_process_that_is_forked_during_a_read_makes_a_new_client`), and so must a grandchild (`test_a_grandchild_that_is_forked_during_a_read_uses_the_first_client`), or a child with other keys. Python cannot hold back a scan's requests for a fork, and more spares would only move the limit down a generation.
+
+**Since then** such a fork [is refused](../python-client.md#forks-are-refused).

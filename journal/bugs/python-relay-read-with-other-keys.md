@@ -1,4 +1,4 @@
-# Python's relay read with other keys than its program, and kept old connections (partly open)
+# Python's relay read with other keys than its program, and kept old connections
 
 **Found** by a model, in tests of the real programs. An open dataset went on with keys that had been renewed in `os.environ`. A client that was made under one `AWS_PROFILE` was read under a later one.
 And each renewal left sockets open, so that the 85th failed, or the 38th with a new filesystem each time.
@@ -14,4 +14,6 @@ The other variables are those under which each filesystem was made. The relay ke
 
 **Wrong guess.** That a new client needs a new filesystem in the relay to see a changed credentials file. Its test passed without that, so it was left out.
 
-**Still open.** A fork shares its parent's relay, and so its keys, until its next `dataset()` (`test_a_forks_open_dataset_reads_with_keys_that_it_renews`). A relay for each fork would need a new S3 client there, [which can hang](python-fork-during-a-read.md).
+**Open at the third release.** A fork shares its parent's relay, and so its keys, until its next `dataset()` (`test_a_forks_open_dataset_reads_with_keys_that_it_renews`). A relay for each fork would need a new S3 client there, [which can hang](python-fork-during-a-read.md).
+
+**Since then** such a fork [is refused](../python-client.md#forks-are-refused).

@@ -79,18 +79,17 @@ class Reader(ABC):
         schema = pa.schema(retyped(field, _for_polars) for field in self.schema)
         instance("lazy", lazy, bool, "True or False")
         chosen = self._chosen(columns)
-        enums = {
-            name: polars.Enum(categories.to_pylist())
-            for name, field in self._marked().items()
-            if name in chosen
-            and (categories := categories_of(field)) is not None
-            and schema.field(name).type == pa.string()
-        }
+        marked, enums = self._marked(), []
+        # polars takes some names for patterns, so the columns go by their places.
+        for place, name in enumerate(chosen):
+            categories = categories_of(marked[name]) if name in marked else None
+            if categories is not None and schema.field(name).type == pa.string():
+                enums.append(polars.nth(place).cast(polars.Enum(categories.to_pylist())))
         if not lazy:
-            return polars.DataFrame(self._table(schema, columns)).cast(enums)
+            return polars.DataFrame(self._table(schema, columns)).with_columns(enums)
         # pyarrow would take NaN and null otherwise in a filter.
         query = polars.scan_pyarrow_dataset(self._dataset(schema, for_view=True), allow_pyarrow_filter=False)
-        return query.select(polars.nth(list(map(schema.names.index, chosen)))).cast(enums)
+        return query.select(polars.nth(list(map(schema.get_field_index, chosen)))).with_columns(enums)
 
     def _table(self, schema: pa.Schema, columns: Sequence[str] | None) -> pa.Table:
         chosen = self._chosen(columns)

@@ -19,7 +19,11 @@ class Union(Reader):
         self.snapshots, self.table, self.schema = list(snapshots), table, _schema_of(snapshots)
 
     def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
-        parts = [snapshot._dataset(snapshot.schema, for_view=True) for snapshot in self.snapshots]
+        parts = []
+        for snapshot in self.snapshots:
+            part = snapshot._dataset(snapshot.schema, for_view=True)
+            # Its files may still have a column that it has dropped, and another has not.
+            parts.append(ds.dataset(part.to_table()) if snapshot._options.dropped & set(schema.names) else part)
         return joined(parts, schema, for_view=for_view)
 
     def _marked(self) -> dict[str, pa.Field]:

@@ -25,7 +25,7 @@ from test_readable import stored
 from test_types import merged
 
 import tamp
-from tamp._columns import holds, parts_of
+from tamp._columns import holds, parts_of, plain, retyped
 
 Command = Callable[..., str]
 # Each row's values that are not null, by its id.
@@ -47,7 +47,7 @@ def comparable(value: Any, *, nan_is_null: bool) -> Any:
         if math.isnan(value):
             return None if nan_is_null else "NaN"
         return "-0" if value == 0 and math.copysign(1, value) < 0 else float(value)
-    if isinstance(value, np.integer):
+    if isinstance(value, np.integer) and not isinstance(value, np.timedelta64):
         return int(value)
     if isinstance(value, dt.datetime) and value.tzinfo:
         return value.astimezone(dt.UTC)
@@ -124,7 +124,9 @@ def write_with_polars(rows: pa.Table, path: Path, pick: random.Random) -> None:
 
 
 def write_with_duckdb(rows: pa.Table, path: Path, pick: random.Random) -> None:
-    duckdb.from_arrow(rows).write_parquet(str(path))
+    # It crashes at some nested categories.
+    schema = pa.schema(retyped(field, plain) for field in rows.schema)
+    duckdb.from_arrow(pa.Table.from_pylist(rows.to_pylist(), schema)).write_parquet(str(path))
 
 
 def wrote(library: Callable[..., None], rows: pa.Table, path: Path, pick: random.Random) -> bool:
@@ -156,6 +158,12 @@ def test_a_merge_changes_no_value(client: tamp.Client, command: Command, seed: i
     before = read_every_way(client, table, tmp_path)
     for reader in "dataset()", "pandas()", "pyarrow":
         assert_same(before[reader], by_id(written), reader)
+    keys = [row["key"] for row in written if row["key"] is not None and row["key"] == row["key"]]
+    for least in pick.sample(keys, min(len(keys), 1)):
+        # Nulls and NaN come last.
+        later = [row for row in written if row["key"] is None or not row["key"] < least]
+        with tamp.union([client.snapshot(table, min_key=least)]) as some:
+            assert_same(by_id(some.dataset().to_table().to_pylist()), by_id(later), "a range of keys")
     command("table", "merge", table)
     merged(client, table)
     after = read_every_way(client, table, tmp_path)

@@ -146,3 +146,10 @@ def test_a_union_of_columns_that_mean_different_things_is_refused(client: tamp.C
     days, months = (snapshot_of(client, f"{table}{i}", pa.table(frame)) for i, frame in enumerate(frames))
     with days, months, pytest.raises(tamp.BadDataError, match="do not mean the same"):
         tamp.union([days, months])
+
+
+def test_a_union_shows_no_value_that_was_dropped(client: tamp.Client, table: str) -> None:
+    earlier = snapshot_of(client, table, pa.table({"k": [1], "secret": ["a"]}))
+    client.drop_columns(table, ["secret"])
+    with tamp.union([earlier, client.snapshot(table)]) as both:
+        assert both.dataset().to_table()["secret"].to_pylist() == ["a", None]
