@@ -122,7 +122,9 @@ def members_of(field: pa.Field, chunks: Sequence[pa.Array]) -> list[tuple[pa.Fie
     if pa.types.is_map(kind):
         return [(kind.key_field, [c.keys for c in chunks]), (kind.item_field, [c.items for c in chunks])]
     if pa.types.is_struct(kind):
-        return [(member, [c.field(i) for c in chunks]) for i, member in enumerate(kind)]
+        # What lies under a null may be anything, such as the code of no category.
+        flat = [chunk.flatten() for chunk in chunks]
+        return [(member, [arrays[i] for arrays in flat]) for i, member in enumerate(kind)]
     return [(kind.value_field, [c.values for c in chunks])] if kind.num_fields else []
 
 

@@ -68,7 +68,10 @@ def _struct(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
         # pyarrow's writer wants a value in a required field even so, and its builder makes one up.
         required = pa.struct(retyped(member, _stored) for member in kind if not member.nullable)
         values = pa.array([None] * len(values), required)
-    own = {member.name: values.field(i) for i, member in enumerate(values.type)}
+    # What lies under a null need not convert, so it is made null too where that is allowed.
+    own, nullable = {}, {member.name for member in kind if member.nullable}
+    for i, (member, masked) in enumerate(zip(values.type, values.flatten(), strict=True)):
+        own[member.name] = masked if member.name in nullable else values.field(i)
     members = [_as(own.get(f.name, pa.nulls(len(values))), f, f"{path}.{f.name}") for f in kind]
     return pa.StructArray.from_arrays(members, fields=list(kind), mask=values.is_null() if values.null_count else None)
 

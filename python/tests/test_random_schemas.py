@@ -151,8 +151,9 @@ def test_a_merge_changes_no_value(client: tamp.Client, command: Command, seed: i
         print(writer, library.__name__, rows.schema, sep="\n")
         if writer == "append" or not wrote(library, rows, path, pick):
             client.append(table, rows)
-        else:
-            assert (outcome := command(writer, table, str(path))).startswith("Committed"), outcome
+        elif not (outcome := command(writer, table, str(path))).startswith("Committed"):
+            assert "null array of fixed size as DuckDB writes it" in outcome
+            client.append(table, rows)
         written += rows.to_pylist()
 
     before = read_every_way(client, table, tmp_path)

@@ -163,3 +163,15 @@ def test_nulls_fit_a_struct_that_has_required_fields(client: tamp.Client, table:
     )
     client.append(table, pa.table({"k": [2], "v": [None], "l": [[None]]}))
     assert read(client, table)[1] == {"k": 2, "v": None, "l": [None]}
+
+
+def test_what_lies_under_a_null_is_passed_over(client: tamp.Client, table: str) -> None:
+    create(client, table)
+    client.append(
+        table, pa.table({"k": [1], "v": pa.array([None], pa.struct({"a": pa.string(), "at": pa.timestamp("ms")}))})
+    )
+    no_category = pa.array([None], pa.struct({"a": pa.dictionary(pa.int8(), pa.string())}))
+    finer_time = pa.StructArray.from_arrays([pa.array([1], pa.timestamp("ns"))], ["at"], mask=pa.array([True]))
+    for hidden in no_category, finer_time:
+        client.append(table, pa.table({"k": [1], "v": hidden}))
+    assert read(client, table) == 3 * [{"k": 1, "v": None}]
