@@ -124,18 +124,21 @@ func (p *pass) roundedColumns(in *input, index []string) (names string, _ error)
 	return names, nil
 }
 
-// sharedRawJSON blames an input whose JSON no Arrow schema describes as text, if another's is so described.
+// isRawJSON reports whether a leaf has JSON that no Arrow schema describes as text.
+func (n *node) isRawJSON() bool {
+	t, ok := n.part.arrowType().(arrow.BinaryDataType)
+	return n.kind.Logical == "JSON" && (!ok || !t.IsUtf8())
+}
+
+// sharedRawJSON blames an input that has such JSON, if another's is described.
 func sharedRawJSON(inputs []*input) (map[string]bool, error) {
 	raw, described := map[string]*input{}, map[string]bool{}
 	for _, in := range slices.Backward(inputs) {
 		for _, leaf := range in.leaves {
-			if leaf.kind.Logical != "JSON" {
-				continue
-			}
-			if t, ok := leaf.part.arrowType().(arrow.BinaryDataType); ok && t.IsUtf8() {
-				described[leaf.part.path()] = true
-			} else {
+			if leaf.isRawJSON() {
 				raw[leaf.part.path()] = in
+			} else if leaf.kind.Logical == "JSON" {
+				described[leaf.part.path()] = true
 			}
 		}
 	}

@@ -64,6 +64,7 @@ func (in *input) describe() (*columns.Schema, error) {
 	if err != nil {
 		return nil, unfitError{err}
 	}
+	described.HasHabits = described.HasHabits || slices.ContainsFunc(in.leaves, (*node).isRawJSON)
 	return described, nil
 }
 

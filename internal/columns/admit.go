@@ -51,7 +51,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if err := cmp.Or(s.checkKeys(rows), s.CheckColumns(rows)); err != nil {
 		return nil, err
 	}
-	a := &admission{table: s, mode: mode}
+	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted}
 	out := *s
 	out.Columns = make([]*Field, len(s.Columns))
 	unmatched := byName(rows.Columns)
@@ -73,7 +73,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if c := out.Column(rows.Geometry); s.Geometry == "" && c != nil && c.Geo != nil {
 		out.GeoVersion, out.Geometry = rows.GeoVersion, rows.Geometry
 	}
-	if slices.Equal(out.Columns, s.Columns) && out.SparkVersion == s.SparkVersion && out.Geometry == s.Geometry {
+	if slices.Equal(out.Columns, s.Columns) && out.Evolved == s.Evolved && out.SparkVersion == s.SparkVersion && out.Geometry == s.Geometry {
 		return s, nil
 	}
 	if _, err := out.calendarKeys(); err != nil {

@@ -41,7 +41,9 @@ func Describe(fields []*Field, metadata map[string]string) (*Schema, error) {
 			return nil, err
 		}
 	}
-	if len(byName(fields)) < len(fields) {
+	named := byName(fields)
+	s.HasHabits = FrameOf(metadata[PandasKey], func(name string) bool { return named[name] != nil }).Layout() != ""
+	if len(named) < len(fields) {
 		return nil, fmt.Errorf("two columns are named %q; rename one", repeatedName(fields))
 	}
 	return s, nil

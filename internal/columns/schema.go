@@ -17,14 +17,17 @@ type Schema struct {
 	Keys
 	Columns []*Field
 	Traits
+	// HasHabits is set for rows that pandas or polars reads otherwise once they are converted. Their writer's older files
+	// then differ from them, and a worker of an earlier release would merge the two all the same.
+	HasHabits bool
 	// chosenIDs is Options.FieldIDs.
 	chosenIDs map[string]int32
 }
 
 // Traits are what a schema says of no one column.
 type Traits struct {
-	// Evolved is set once the table has had a change that workers of earlier releases would take for damage. The catalog
-	// looks for it at the start of the text.
+	// Evolved is set once the table has had a change that workers of earlier releases would take for damage, or merge wrongly.
+	// The catalog looks for it at the start of the text.
 	Evolved bool `json:"evolved,omitempty"`
 	// Dropped names cannot be used again, since files may still have them. Nor can an id up to RetiredID.
 	Dropped   []string `json:"dropped,omitempty"`

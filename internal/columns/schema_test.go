@@ -102,3 +102,26 @@ func TestATypeThatParquetCannotStoreIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATableIsKeptFromOlderWorkersOnceTheyWouldChangeOrBlameItsFiles(t *testing.T) {
+	t.Parallel()
+	rows := func(text, pandas string) *Schema {
+		return must(Describe([]*Field{must(ParseColumn("k", "INT64")), must(ParseColumn("v", text))}, map[string]string{PandasKey: pandas}))
+	}
+	empty := &Schema{Keys: Keys{SortBy: []string{"k"}}}
+	plain, indexed := must(empty.Admit(rows("INT32", ""), Converted)), rows("INT32", `{"index_columns":["v"]}`)
+	imported := must(must(empty.Admit(rows("INT32", ""), Stored)).Admit(rows("INT64", ""), Stored))
+	for name, c := range map[string]struct {
+		table *Schema
+		want  bool
+	}{
+		"plain":                   {plain, false},
+		"an index that is kept":   {must(plain.Admit(indexed, Stored)), false},
+		"an index that is undone": {must(plain.Admit(indexed, Converted)), true},
+		"widened by one import":   {must(empty.Admit(must(LoadDeclaration(specOf(imported))), Stored)), true},
+	} {
+		if c.table.Evolved != c.want {
+			t.Errorf("%s: got %v", name, c.table.Evolved)
+		}
+	}
+}

@@ -14,8 +14,8 @@ import (
 
 const parquetFormat = "parquet"
 
-// needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged: those that
-// have had a column widened or dropped, and those that declare a list in a layout that merges no longer write.
+// needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged, or merge wrongly: those
+// whose schema says so, as after a column was widened or dropped, and those that declare a list in a layout that merges no longer write.
 // Tied cells need writers and workers that know of them.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
 	if tiesOf(spec) != (ties{}) {
