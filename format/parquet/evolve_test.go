@@ -138,10 +138,13 @@ type listedTags struct {
 }
 
 // twoLevels is as Spark writes a list in its legacy format, if the elements cannot be null.
-func twoLevels(t *testing.T, rows ...repeatedTags) []byte {
-	return withFooter(t, fileOf(t, rows...), func(m *footer.FileMetaData) {
+func twoLevels(t *testing.T, rows ...repeatedTags) []byte { return inTwoLevels(t, fileOf(t, rows...)) }
+
+// inTwoLevels takes a file whose second column is repeated.
+func inTwoLevels(t *testing.T, file []byte) []byte {
+	return withFooter(t, file, func(m *footer.FileMetaData) {
 		list := footer.SchemaElement{
-			Name: "tags", RepetitionType: thrift.New(footer.Required), NumChildren: thrift.New[int32](1), ConvertedType: thrift.New(deprecated.List),
+			Name: m.Schema[2].Name, RepetitionType: thrift.New(footer.Required), NumChildren: thrift.New[int32](1), ConvertedType: thrift.New(deprecated.List),
 		}
 		m.Schema[2].Name = "array"
 		m.Schema = slices.Insert(m.Schema, 2, list)
@@ -194,5 +197,25 @@ func TestAMergeWritesTheColumnsThatItsInputsLackUnlessTheyAreMany(t *testing.T) 
 		if err := tb.put(fileOfColumns(t, 20_000, 1)); (err != nil) != (others > 100) || err != nil && !strings.Contains(err.Error(), "10001 columns") {
 			t.Errorf("one more column than %d gave %v", others+3, err)
 		}
+	}
+}
+
+// Spark's legacy format has a "bag" for a list whose elements may be null, and otherwise repeats the element itself.
+func TestSparksListsOfStructsKeepTheirFields(t *testing.T) {
+	t.Parallel()
+	type repeatedPoints struct {
+		K      int64   `parquet:"k"`
+		Points []point `parquet:"points"`
+	}
+	type listedPoints struct {
+		K      int64   `parquet:"k"`
+		Points []point `parquet:"points,list"`
+	}
+	want := []listedPoints{{1, []point{{new(int32(7)), []string{"a", "b"}}, {nil, []string{}}}}, {2, []point{}}, {3, []point{{nil, []string{"c"}}}}}
+	bag := withFooter(t, fileOf(t, want[2]), func(m *footer.FileMetaData) { m.Schema[3].Name, m.Schema[4].Name = "bag", "array" })
+	tb := newTable("k")
+	tb.mustPut(t, inTwoLevels(t, fileOf(t, repeatedPoints(want[0]), repeatedPoints(want[1]))), bag)
+	if got := rowsOf[listedPoints](t, tb.merge(t, 2)...); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
 	}
 }

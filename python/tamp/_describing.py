@@ -24,10 +24,12 @@ def described(rows: pa.Table) -> pa.Schema:
 
 
 def readers_metadata(schema: pa.Schema) -> dict[bytes, bytes]:
-    """Leaves out what changes with each batch: a frame's index."""
+    """Leaves out what changes with each batch: the range that numbers a frame's rows."""
     metadata = {key: value for key, value in (schema.metadata or {}).items() if _is_readers(key)}
-    with contextlib.suppress(AttributeError, ValueError):  # It has none that pandas could read.
-        metadata[b"pandas"] = json.dumps({"columns": schema.pandas_metadata.get("columns")}).encode()
+    with contextlib.suppress(AttributeError, TypeError, ValueError):  # It has none that pandas could read.
+        frame = {key: schema.pandas_metadata.get(key) or [] for key in ("columns", "column_indexes", "index_columns")}
+        frame["index_columns"] = [index for index in frame["index_columns"] if isinstance(index, str)]
+        metadata[b"pandas"] = json.dumps(frame).encode()
     return metadata
 
 
