@@ -133,7 +133,7 @@ def wrote(library: Callable[..., None], rows: pa.Table, path: Path, pick: random
     """Each library fails at a few nested types, or writes other values."""
     try:
         library(rows, path, pick)
-    except (pa.ArrowNotImplementedError, pl.exceptions.PanicException):
+    except (pa.ArrowException, pl.exceptions.PanicException):
         return False
     return library == write_with_pyarrow or FILE_READERS["DuckDB" if library == write_with_duckdb else "polars"](
         path
