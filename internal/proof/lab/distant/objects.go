@@ -148,7 +148,7 @@ func (s *Store) list(c *call) error {
 		EncodingType          string
 		Contents              []entry
 	}
-	if c.query.Has("delimiter") || c.query.Get("encoding-type") != "url" {
+	if c.query.Has("delimiter") {
 		return errNotImplemented
 	}
 	most, err := strconv.Atoi(c.query.Get("max-keys"))
