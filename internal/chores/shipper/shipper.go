@@ -33,6 +33,8 @@ const (
 	failurePatience = 3 * time.Second
 	// Shard 0 writes a link at least this often, even when idle, so that a copy of the cluster soon finds itself out.
 	beat = 5 * time.Second
+	// Longer than a beat, and short enough that the first commits after a cold start are saved within 10 s too.
+	watch = beat + 2*time.Second
 )
 
 // Config has what a simulation varies, and what a takeover adds. No rule relies on a duration.
@@ -57,7 +59,7 @@ type Config struct {
 
 // DefaultConfig returns the durations of a real node.
 func DefaultConfig() Config {
-	return Config{IdleLook: 30 * time.Second, Watch: 2 * beat, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
+	return Config{IdleLook: 30 * time.Second, Watch: watch, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
 }
 
 // A Shard is a replica whose log can be shipped.

@@ -249,3 +249,15 @@ func TestAFullStoreIsEmptiedByDeletingAndThenTakesLeasesAgain(t *testing.T) {
 		c.Ingest(1)
 	})
 }
+
+func TestACommitJustAfterAColdStartIsSavedWithinTenSeconds(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		image := c.Image()
+		c.Stop()
+		c = image.Start(c.T).Table(c.Name)
+		files := c.Ingest(1)
+		time.Sleep(9 * time.Second)
+		wantRestorable(c, files...)
+	})
+}

@@ -259,7 +259,7 @@ func TestAShardWithNoTableHasAChainAndWritesNothingWhileItWatchesForATwin(t *tes
 		c.Stop()
 		before := c.Store.Paths("")
 		c.Image().Start(c.T)
-		if time.Sleep(9 * time.Second); !slices.Equal(c.Store.Paths(""), before) {
+		if time.Sleep(6500 * time.Millisecond); !slices.Equal(c.Store.Paths(""), before) {
 			t.Errorf("the store had %v, and has %v", before, c.Store.Paths(""))
 		}
 		if time.Sleep(5 * time.Second); slices.Equal(c.Store.Paths(""), before) {
