@@ -39,6 +39,9 @@ A copy has its original's id, and a shard remembers the ids that have left its l
 In a newest-wins table, salvaged rows would hide later ones. Each ingest notes how many bytes its table had ingested before it, and goes in unasked only if the table is at that figure again. That covers the winner's writes, later ones, and ingests that there was no room to remember.
 An ingest that replaced cells is never salvaged. Adding its rows would count them twice, and replacing could drop the winner's.
 
+At first a Parquet table had to have the lost spec, or one that extended its options. A test with real files found that nearly any change of the schema then blocked a salvage for good.
+The lost schema is now admitted as an import's is. Two histories can give one field id to different columns, and only rewriting the file mends that. A coordinator decodes no file, so those are left to `tamp put`.
+
 ## Uploads of earlier epochs
 
 A standing permission to sweep them would also take what a twin acknowledges later, so an operator's entry allows one pass, in one epoch.

@@ -629,9 +629,11 @@ type SalvageStep struct {
 	Token    *v1.Token `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	AsNewest bool      `protobuf:"varint,6,opt,name=as_newest,json=asNewest,proto3" json:"as_newest,omitempty"`
 	GiveUp   bool      `protobuf:"varint,7,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
-	// What a catalog cannot judge: the ids of ingests whose uploads are gone, and the spec of the table, if the files fit that.
-	Missing       []uint64      `protobuf:"fixed64,8,rep,packed,name=missing,proto3" json:"missing,omitempty"`
-	Fits          *v1.TableSpec `protobuf:"bytes,9,opt,name=fits,proto3" json:"fits,omitempty"`
+	// What a catalog cannot judge: the ids of ingests whose uploads are gone, and why the files do not fit the table, if they do not.
+	Missing []uint64 `protobuf:"fixed64,8,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	Misfit  string   `protobuf:"bytes,9,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	// As ASK gave them. If they have changed, the step is refused.
+	Terms         uint64 `protobuf:"fixed64,10,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,20 +724,28 @@ func (x *SalvageStep) GetMissing() []uint64 {
 	return nil
 }
 
-func (x *SalvageStep) GetFits() *v1.TableSpec {
+func (x *SalvageStep) GetMisfit() string {
 	if x != nil {
-		return x.Fits
+		return x.Misfit
 	}
-	return nil
+	return ""
+}
+
+func (x *SalvageStep) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
 }
 
 type SalvageAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For ASK. It is unset if there is no such list.
 	Page *LostIngests `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	// For ASK: that of the table which has the name now.
-	Spec     *v1.TableSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Unlisted uint64        `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// For ASK: the table that has the name now, and a hash of all that decides which files fit it.
+	Table    *v1.Table `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Terms    uint64    `protobuf:"fixed64,5,opt,name=terms,proto3" json:"terms,omitempty"`
+	Unlisted uint64    `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// What the step has done, or for FORECAST, would do. For ASK, only left is set.
 	Did           *v1.TableSalvage `protobuf:"bytes,4,opt,name=did,proto3" json:"did,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -779,11 +789,18 @@ func (x *SalvageAnswer) GetPage() *LostIngests {
 	return nil
 }
 
-func (x *SalvageAnswer) GetSpec() *v1.TableSpec {
+func (x *SalvageAnswer) GetTable() *v1.Table {
 	if x != nil {
-		return x.Spec
+		return x.Table
 	}
 	return nil
+}
+
+func (x *SalvageAnswer) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
 }
 
 func (x *SalvageAnswer) GetUnlisted() uint64 {
@@ -1002,7 +1019,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
 	"\aingests\x18\x03 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12$\n" +
-	"\x0ebytes_given_up\x18\x04 \x01(\x04R\fbytesGivenUp\"\xe2\x02\n" +
+	"\x0ebytes_given_up\x18\x04 \x01(\x04R\fbytesGivenUp\"\xe8\x02\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +
@@ -1011,17 +1028,20 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1b\n" +
 	"\tas_newest\x18\x06 \x01(\bR\basNewest\x12\x17\n" +
 	"\agive_up\x18\a \x01(\bR\x06giveUp\x12\x18\n" +
-	"\amissing\x18\b \x03(\x06R\amissing\x12&\n" +
-	"\x04fits\x18\t \x01(\v2\x12.tamp.v1.TableSpecR\x04fits\"H\n" +
+	"\amissing\x18\b \x03(\x06R\amissing\x12\x16\n" +
+	"\x06misfit\x18\t \x01(\tR\x06misfit\x12\x14\n" +
+	"\x05terms\x18\n" +
+	" \x01(\x06R\x05terms\"H\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_ASK\x10\x00\x12\x11\n" +
 	"\rKIND_FORECAST\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_BEGIN\x10\x02\x12\x0f\n" +
-	"\vKIND_COMMIT\x10\x03\"\xa8\x01\n" +
+	"\vKIND_COMMIT\x10\x03\"\xbc\x01\n" +
 	"\rSalvageAnswer\x12*\n" +
-	"\x04page\x18\x01 \x01(\v2\x16.tamp.wire.LostIngestsR\x04page\x12&\n" +
-	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x1a\n" +
+	"\x04page\x18\x01 \x01(\v2\x16.tamp.wire.LostIngestsR\x04page\x12$\n" +
+	"\x05table\x18\x02 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x14\n" +
+	"\x05terms\x18\x05 \x01(\x06R\x05terms\x12\x1a\n" +
 	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12'\n" +
 	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\"\xce\x01\n" +
 	"\aEarlier\x12\"\n" +
@@ -1074,8 +1094,9 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*v1.Cells)(nil),          // 12: tamp.v1.Cells
 	(*v1.TableSpec)(nil),      // 13: tamp.v1.TableSpec
 	(*v1.Token)(nil),          // 14: tamp.v1.Token
-	(*v1.TableSalvage)(nil),   // 15: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 16: tamp.v1.EarlierUploads
+	(*v1.Table)(nil),          // 15: tamp.v1.Table
+	(*v1.TableSalvage)(nil),   // 16: tamp.v1.TableSalvage
+	(*v1.EarlierUploads)(nil), // 17: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
 	12, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
@@ -1087,18 +1108,17 @@ var file_internal_wire_salvage_proto_depIdxs = []int32{
 	2,  // 6: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
 	0,  // 7: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
 	14, // 8: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
-	13, // 9: tamp.wire.SalvageStep.fits:type_name -> tamp.v1.TableSpec
-	7,  // 10: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	13, // 11: tamp.wire.SalvageAnswer.spec:type_name -> tamp.v1.TableSpec
-	15, // 12: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	16, // 13: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	1,  // 14: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	16, // 15: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 9: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
+	15, // 10: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	16, // 11: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	17, // 12: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	1,  // 13: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	17, // 14: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }

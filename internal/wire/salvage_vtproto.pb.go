@@ -486,25 +486,16 @@ func (m *SalvageStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Fits != nil {
-		if vtmsg, ok := interface{}(m.Fits).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Fits)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
+	if m.Terms != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Terms))
+		i--
+		dAtA[i] = 0x51
+	}
+	if len(m.Misfit) > 0 {
+		i -= len(m.Misfit)
+		copy(dAtA[i:], m.Misfit)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Misfit)))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -613,6 +604,12 @@ func (m *SalvageAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Terms != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Terms))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.Did != nil {
 		if vtmsg, ok := interface{}(m.Did).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -640,8 +637,8 @@ func (m *SalvageAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Spec != nil {
-		if vtmsg, ok := interface{}(m.Spec).(interface {
+	if m.Table != nil {
+		if vtmsg, ok := interface{}(m.Table).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -651,7 +648,7 @@ func (m *SalvageAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Spec)
+			encoded, err := proto.Marshal(m.Table)
 			if err != nil {
 				return 0, err
 			}
@@ -1050,15 +1047,12 @@ func (m *SalvageStep) SizeVT() (n int) {
 	if len(m.Missing) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Missing)*8)) + len(m.Missing)*8
 	}
-	if m.Fits != nil {
-		if size, ok := interface{}(m.Fits).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Fits)
-		}
+	l = len(m.Misfit)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Terms != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1074,13 +1068,13 @@ func (m *SalvageAnswer) SizeVT() (n int) {
 		l = m.Page.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Spec != nil {
-		if size, ok := interface{}(m.Spec).(interface {
+	if m.Table != nil {
+		if size, ok := interface{}(m.Table).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Spec)
+			l = proto.Size(m.Table)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1096,6 +1090,9 @@ func (m *SalvageAnswer) SizeVT() (n int) {
 			l = proto.Size(m.Did)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Terms != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2435,9 +2432,9 @@ func (m *SalvageStep) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fits", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Misfit", wireType)
 			}
-			var msglen int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2447,36 +2444,34 @@ func (m *SalvageStep) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + intStringLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Fits == nil {
-				m.Fits = &v1.TableSpec{}
-			}
-			if unmarshal, ok := interface{}(m.Fits).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fits); err != nil {
-					return err
-				}
-			}
+			m.Misfit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+			m.Terms = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Terms = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2566,7 +2561,7 @@ func (m *SalvageAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Spec", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2593,17 +2588,17 @@ func (m *SalvageAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Spec == nil {
-				m.Spec = &v1.TableSpec{}
+			if m.Table == nil {
+				m.Table = &v1.Table{}
 			}
-			if unmarshal, ok := interface{}(m.Spec).(interface {
+			if unmarshal, ok := interface{}(m.Table).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Spec); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Table); err != nil {
 					return err
 				}
 			}
@@ -2671,6 +2666,16 @@ func (m *SalvageAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+			m.Terms = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Terms = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,11 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
-	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -134,12 +132,16 @@ type list struct {
 	number uint64
 	did    *tampv1.TableSalvage
 	// As of the latest page.
-	fits    *tampv1.TableSpec
+	misfit  string
+	terms   uint64
 	missing []uint64
 }
 
 func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, token *tampv1.Token) (*wire.Outcome, error) {
-	step := &wire.SalvageStep{Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(), Fits: l.fits, Missing: l.missing}
+	step := &wire.SalvageStep{
+		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(),
+		Misfit: l.misfit, Terms: l.terms, Missing: l.missing,
+	}
 	if kind != wire.SalvageStep_KIND_FORECAST {
 		step.Missing = slices.DeleteFunc(slices.Clone(l.missing), func(other uint64) bool { return other != id })
 	}
@@ -184,9 +186,16 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 	if err != nil || page.GetNumber() != l.number {
 		return nil, err
 	}
-	if l.fits = asked.GetSalvage().GetSpec(); !fits(page.GetSpec(), l.fits) {
-		l.fits = nil
+	table := asked.GetSalvage().GetTable()
+	declare, misfit := fit(page.GetSpec(), table)
+	// Before the rows, so that no reader sees a file whose columns the table lacks.
+	if declare != nil && !l.req.GetDryRun() && catalog.PhaseOf(table) == catalog.PhaseOpen {
+		if _, err := l.Cluster.Log(ctx, l.shard, declare); err != nil {
+			return nil, err
+		}
+		return l.page(ctx, offset)
 	}
+	l.misfit, l.terms = misfit, asked.GetSalvage().GetTerms()
 	sizes, ids := map[string]uint64{}, map[string]uint64{}
 	for _, in := range page.GetIngests() {
 		for name, bytes := range catalog.EachUpload(in) {
@@ -204,19 +213,6 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 	}
 	l.missing = slices.Compact(l.missing)
 	return page.GetIngests(), err
-}
-
-// fits reports whether a table takes files that were written for another spec.
-func fits(then, now *tampv1.TableSpec) bool {
-	if now == nil {
-		return false
-	}
-	then = proto.CloneOf(then)
-	if now.GetFormat() == "parquet" && columns.Extends(then.GetFormatOptions(), now.GetFormatOptions()) {
-		then.FormatOptions = now.GetFormatOptions()
-	}
-	then.Policy, then.Restoring = now.GetPolicy(), now.GetRestoring()
-	return proto.Equal(then, now)
 }
 
 func (l *list) salvage(ctx context.Context, in *wire.Ingest) error {

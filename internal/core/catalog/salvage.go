@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -51,6 +51,8 @@ func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.O
 	switch {
 	case step.Kind == wire.SalvageStep_KIND_ASK && index < len(lists):
 		c.pageOf(lists[index], step.Offset, answer)
+	case found && step.Terms != c.termsOf(lists[index]):
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was changed during its salvage: repeat that", lists[index].Spec.GetName())
 	case found && step.Kind == wire.SalvageStep_KIND_FORECAST:
 		c.forecast(lists[index], step, answer.Did)
 	case found && lists[index].Ingests[0].Id == step.Id:
@@ -69,8 +71,16 @@ func (c *Catalog) pageOf(list *wire.LostIngests, offset uint64, answer *wire.Sal
 	}
 	answer.Page, answer.Did.Left = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: rest[:n:n]}, uint64(len(list.Ingests))
 	if t := c.byName[list.Spec.GetName()]; t != nil {
-		answer.Spec = t.spec
+		answer.Table, answer.Terms = t.Info(), c.termsOf(list)
 	}
+}
+
+func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
+	t := c.byName[list.Spec.GetName()]
+	if t == nil {
+		return 0
+	}
+	return mix(uint64(t.table), xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()))
 }
 
 // A prospect is a table as it is, or as it would be part-way through a list.
@@ -122,8 +132,8 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, fmt.Sprintf("producer %q is at sequence %d, and this is its %d: have it replay", in.Producer, last, in.Sequence)
 	case missing:
 		return false, "the store lacks its upload"
-	case !proto.Equal(p.step.Fits, p.spec):
-		return false, "the table's format, format options or merge rule are not those that its files were written for: repeat the change to the table that was lost"
+	case p.step.Misfit != "":
+		return false, p.step.Misfit
 	case p.Phase() != PhaseOpen:
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
 	case p.anyExpired(string(in.Runs)):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -251,7 +254,7 @@ func TestASalvageStopsATableAtWhatItCannotCommitSafely(t *testing.T) {
 	r.wantRows("missing", 1)
 
 	r.tamp("table", "create", "new", "--append-only")
-	r.wantOutput("merge rule are not those", "salvage", "new", "--dry-run")
+	r.wantOutput("merge rule is not the one", "salvage", "new", "--dry-run")
 	r.tamp("table", "drop", "new", "--yes")
 	r.createTable("new")
 	epochs := epochBackup.FindAllStringSubmatch(r.tamp("backup", "list"), -1)
@@ -264,6 +267,69 @@ func TestASalvageStopsATableAtWhatItCannotCommitSafely(t *testing.T) {
 	r.wantOutput("missing 1 1 0 1 0", "salvage", "--give-up")
 	r.wantValues("missing", "2", "1", "1")
 	r.wantOutput("nothing to salvage", "salvage")
+}
+
+// putParquet commits one row, of a struct's fields.
+func putParquet[Row any](o operator, table string, row Row, flags ...string) {
+	o.t.Helper()
+	path := filepath.Join(o.t.TempDir(), "rows.parquet")
+	must(o.t, parquet.WriteFile(path, []Row{row}))
+	o.tamp(append([]string{"put", table, path}, flags...)...)
+}
+
+func TestParquetRowsAreSalvagedAcrossChangesOfTheSchema(t *testing.T) {
+	type (
+		plain  struct{ K, V int32 }
+		mine   struct{ K, V, Mine int32 }
+		theirs struct{ K, V, Theirs int32 }
+		wide   struct {
+			K int32
+			V int64
+		}
+	)
+	r := start(t, oneNode)
+	tables := []string{"winner-adds", "winner-widens", "winner-drops", "loser-adds", "loser-widens", "both-add", "loser-first"}
+	for _, table := range tables {
+		r.tamp("table", "create", table, "--format", "parquet", "--format-options", `{"sort_by": ["K"]}`, "--fan-in", "2", "--quiet-after", "200ms")
+	}
+	for _, table := range tables[:6] {
+		putParquet(r.operator, table, plain{1, 1})
+	}
+	sequenced := []string{"--producer", "p", "--sequence", "1"}
+	var clashing string
+	r.loseTo(func() {
+		for _, table := range []string{"winner-adds", "winner-widens", "winner-drops", "loser-first"} {
+			putParquet(r.operator, table, plain{2, 2})
+		}
+		putParquet(r.operator, "loser-adds", mine{2, 2, 7})
+		putParquet(r.operator, "loser-widens", wide{2, 1 << 40})
+		putParquet(r.operator, "both-add", mine{2, 2, 7}, sequenced...)
+		clashing = r.liveFiles("both-add")[1]
+	}, func() {
+		putParquet(r.operator, "winner-adds", theirs{3, 3, 9})
+		putParquet(r.operator, "both-add", theirs{3, 3, 9})
+		putParquet(r.operator, "winner-widens", wide{3, 1 << 40})
+		r.tamp("table", "drop-columns", "winner-drops", "V", "--yes")
+	})
+	r.wantOutput("has field id", "salvage", "--dry-run")
+	if schema := r.tamp("table", "schema", "loser-adds"); strings.Contains(schema, "Mine") {
+		t.Errorf("after a dry run the schema is:\n%s", schema)
+	}
+	r.wantFailure("1 ingest could not be committed", "salvage")
+
+	fetched := filepath.Join(t.TempDir(), "fetched.parquet")
+	must(t, os.WriteFile(fetched, r.store.contents(clashing)[clashing], 0o600))
+	r.tamp(append([]string{"put", "both-add", fetched}, sequenced...)...)
+	r.tamp("salvage", "both-add", "--give-up")
+	r.merge(tables...)
+	for table, row := range map[string]string{
+		"winner-adds": `{"K":2,"V":2}`, "winner-widens": `{"K":2,"V":2}`, "winner-drops": `{"K":2}`, "loser-first": `{"K":2,"V":2}`,
+		"loser-adds": `{"K":2,"Mine":7,"V":2}`, "loser-widens": `{"K":2,"V":1099511627776}`, "both-add": `{"K":2,"Mine":7,"V":2}`,
+	} {
+		if rows := r.tamp("scan", table, "--json"); !strings.Contains(rows, row) || strings.Count(rows, `"K":2`) != 1 {
+			t.Errorf("%s has:\n%s\nwant %s once", table, rows, row)
+		}
+	}
 }
 
 func TestAnIngestThatReplacedCellsIsNeverSalvaged(t *testing.T) {
