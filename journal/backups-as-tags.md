@@ -34,6 +34,8 @@ Epochs' backups do not count towards those that are kept. If they did, a day of 
 - A shard took no backup whose id was at or below the last that it had heard of, against late messages. After a rollback the register went back and the shard did not, so an epoch's backup ran for ever. The simulator found it.
   The registrar now asks again, and a tag is matched by its request too, since an id can recur.
 - The registrar skipped a register that it had seen with no backup running, but a later read had replaced what it had seen. A backup that began in between was never finished. The simulator found that too.
+- A cold start during a move settled its tag in the store that was being left, after the last look at the new one. The simulator found the backup missing there. A tag now waits for the arrival.
+- After two epochs with no link between, the first link may have only the later one's state. The earlier tag then named files that only the later one held, and the simulator deleted that one. Each epoch now takes every unsettled hold again.
 - A command with no cluster refused a sealed store, and not one with only the note of a move. Its link would have hidden the note.
 - Mending the first made shard 0 take its own unregistered tag for a running backup. Every scenario passed, because their table was in another shard. A test of the catalog alone caught it.
 

@@ -94,7 +94,9 @@ const (
 	// Undo a KEEP. With no id, it does so in every backup.
 	BackupStep_KIND_UNKEEP BackupStep_Kind = 11
 	BackupStep_KIND_DELETE BackupStep_Kind = 12
-	// To any: follow a settled register. The outcome has the shard's tags of running backups.
+	// A shard has no tag of a complete backup, which is then missing for good.
+	BackupStep_KIND_DISOWN BackupStep_Kind = 13
+	// To any: follow a settled register. The outcome has the shard's tags of running backups, and the complete ones that it has no tag of.
 	BackupStep_KIND_FOLLOW BackupStep_Kind = 7
 	// To any: make garbage of some files that no hold names any more.
 	BackupStep_KIND_RELEASE BackupStep_Kind = 8
@@ -114,6 +116,7 @@ var (
 		10: "KIND_KEEP",
 		11: "KIND_UNKEEP",
 		12: "KIND_DELETE",
+		13: "KIND_DISOWN",
 		7:  "KIND_FOLLOW",
 		8:  "KIND_RELEASE",
 	}
@@ -129,6 +132,7 @@ var (
 		"KIND_KEEP":           10,
 		"KIND_UNKEEP":         11,
 		"KIND_DELETE":         12,
+		"KIND_DISOWN":         13,
 		"KIND_FOLLOW":         7,
 		"KIND_RELEASE":        8,
 	}
@@ -823,7 +827,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x88\x05\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x99\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
@@ -838,7 +842,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05parts\x18\t \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
 	"\x04uses\x18\n" +
 	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +
-	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\"\xf2\x01\n" +
+	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\"\x83\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +
@@ -853,6 +857,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x12\x0f\n" +
 	"\vKIND_UNKEEP\x10\v\x12\x0f\n" +
 	"\vKIND_DELETE\x10\f\x12\x0f\n" +
+	"\vKIND_DISOWN\x10\r\x12\x0f\n" +
 	"\vKIND_FOLLOW\x10\a\x12\x10\n" +
 	"\fKIND_RELEASE\x10\b\"L\n" +
 	"\bKeptRuns\x12\x14\n" +

@@ -518,7 +518,7 @@ type Outcome struct {
 	TotalsLag bool `protobuf:"varint,170,opt,name=totals_lag,json=totalsLag,proto3" json:"totals_lag,omitempty"`
 	// Without its counters.
 	Backup *BackupHold `protobuf:"bytes,50,opt,name=backup,proto3" json:"backup,omitempty"`
-	// A shard's tags of running backups, without their counters.
+	// A shard's tags of running backups, without their counters, and the register's complete ones that it has no tag of.
 	Tags []*BackupHold `protobuf:"bytes,220,rep,name=tags,proto3" json:"tags,omitempty"`
 	// Set by a door: this is a refusal of a command that it sent more than once, so another copy may have been applied.
 	Doubtful bool `protobuf:"varint,90,opt,name=doubtful,proto3" json:"doubtful,omitempty"`

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -81,5 +82,34 @@ func TestTheStateThatARestoreGoesBackFromIsABackup(t *testing.T) {
 		if latest, err := w.alone().Latest(t.Context()); latest.ID != id {
 			t.Errorf("the latest is %v, %v", latest.ID, err)
 		}
+	})
+}
+
+func TestAColdStartInAMoveHasItsBackupInTheNewStore(t *testing.T) {
+	const next = "http://next.invalid"
+	stores := map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), next: onebox.NewStore()}
+	inWorldOf(t, onebox.Options{Stores: stores}, func(t *testing.T, w world) {
+		files := w.Ingest(2)
+		time.Sleep(time.Minute)
+		stores[next].Mount(w.Store.Copy())
+		// The move is decided, and the power goes before the table's shard has sealed the old store.
+		w.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && w.Status(w.Shard).GetChain().GetPhase() == tampv1.ChainPhase_CHAIN_PHASE_SEALED {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, _ = w.Operator().Move(ctx, &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: &tampv1.Store{Endpoint: next}}})
+		if phase := w.Status(w.Shard).GetChain().GetPhase(); phase != tampv1.ChainPhase_CHAIN_PHASE_SEALED {
+			t.Fatalf("the shard is in phase %v", phase)
+		}
+		w.Stop()
+		w.Store.Before(nil)
+		w = w.in(w.Image().Start(t))
+		time.Sleep(3 * time.Minute)
+		w.Cluster.Store = stores[next]
+		w.wantBackup(w.epochs()[0], files...)
 	})
 }

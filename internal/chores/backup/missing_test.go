@@ -247,3 +247,28 @@ func TestAMoveBringsBackNoExportThatHasEnded(t *testing.T) {
 		}
 	})
 }
+
+// A bucket was put together from two copies. The register is from before a deletion, and the table's shard from after it.
+func TestABackupThatAShardHasLetGoIsNotOffered(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.Ingest(2)
+		id := w.backUp()
+		w.Merge()
+		before := w.Store.Copy()
+		w.deleteBackup(id)
+		time.Sleep(time.Minute)
+		w.Stop()
+		w.take(func(path string) bool { return strings.HasPrefix(path, w.folder().OfShard(0).Prefix()) })
+		maps.DeleteFunc(before, func(path string, _ []byte) bool { return !strings.HasPrefix(path, "tamp/chain/") })
+		w.putBack(before)
+		w.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "DELETE" {
+				return onebox.ErrDown // No trim may settle the matter.
+			}
+			return nil
+		})
+		w = w.restoreLatest()
+		time.Sleep(time.Minute)
+		w.wantMissing(id)
+	})
+}

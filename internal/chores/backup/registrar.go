@@ -129,7 +129,8 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	}
 	// The first shard follows nobody, so it is only asked for its parts.
 	if shard != r.id {
-		if _, err := r.Log(ctx, shard, commandOf(r.settled)); err != nil {
+		outcome, err := r.Log(ctx, shard, commandOf(r.settled))
+		if err = cmp.Or(err, r.disown(ctx, outcome.GetTags())); err != nil {
 			return err
 		}
 	}
@@ -146,6 +147,19 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	for _, tag := range outcome.GetTags() {
 		if p := r.running[tag.Id]; p != nil && p.request == tag.Request && tag.Settled {
 			p.parts[shard] = tag.At
+		}
+	}
+	return err
+}
+
+// disown withdraws the complete backups among a shard's answer. Nothing holds their files there.
+func (r *registrar) disown(ctx context.Context, tags []*wire.BackupHold) (err error) {
+	for _, h := range tags {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
+			step := stepOn(IDOf(h), wire.BackupStep_KIND_DISOWN)
+			step.Request = h.Request
+			_, logErr := Log(ctx, r, step)
+			err = cmp.Or(err, logErr)
 		}
 	}
 	return err

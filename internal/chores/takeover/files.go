@@ -88,19 +88,26 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 	check.Checked, check.MissingFiles, check.Missing = versions, uint64(len(check.Missing)), firstFew(check.Missing)
 	for _, tag := range o.withoutLost(ctx, &h, at, absent) {
 		if slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
-			check.MissingBackups = append(check.MissingBackups, backup.IDOf(tag).String())
+			check.MissingBackups = append(check.MissingBackups, nameOfTag(tag))
 		}
 	}
 	return check, nil
+}
+
+func nameOfTag(h *wire.BackupHold) string {
+	if h.Id == 0 {
+		return "of the last cold start or takeover"
+	}
+	return backup.IDOf(h).String()
 }
 
 func isRunning(h *wire.BackupHold) bool {
 	return h.Id != 0 && h.State == wire.BackupState_BACKUP_STATE_RUNNING
 }
 
-// isKept reports whether a tag is part of a backup that the store was known to have.
+// isKept reports whether a tag is one that the store was known to have. That of an epoch may be in no backup yet.
 func isKept(h *wire.BackupHold) bool {
-	return h.Id != 0 && (h.Settled || h.OldLayout) && h.State <= wire.BackupState_BACKUP_STATE_COMPLETE
+	return (h.Settled || h.OldLayout) && h.State <= wire.BackupState_BACKUP_STATE_COMPLETE
 }
 
 // absentBackups returns those of a shard's tags whose states the store lacks.

@@ -50,7 +50,7 @@ func BackupsIn(b *wire.Backups, state wire.BackupState) []*wire.BackupHold {
 func FollowStep(b *wire.Backups) *wire.BackupStep {
 	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Id: b.GetLastId()}
 	for _, h := range Register(b) {
-		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, Request: h.Request, State: h.State, Epoch: h.Epoch})
+		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, Request: h.Request, State: h.State, Epoch: h.Epoch, OldLayout: h.OldLayout})
 	}
 	return step
 }
@@ -161,6 +161,10 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 	case kind == wire.BackupStep_KIND_FAIL && running:
 		b.Failure, b.FailedRequest = step.Reason, h.Request
 		c.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
+	case kind == wire.BackupStep_KIND_DISOWN && complete && h.Request == step.Request:
+		for i := range h.Parts {
+			h.Parts[i] = &wire.TagLink{}
+		}
 	case kind == wire.BackupStep_KIND_FORGET && !running && !complete:
 		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
 	case kind == wire.BackupStep_KIND_KEEP && !complete:
@@ -232,6 +236,16 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 	outcome := &wire.Outcome{}
 	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
 		outcome.Tags = append(outcome.Tags, WithoutCounters(h))
+	}
+	// A takeover in a bucket that two histories were copied into may give the shards different ones.
+	tagged := map[[2]uint64]bool{}
+	for _, h := range b.Holds {
+		tagged[[2]uint64{h.Id, h.Request}] = true
+	}
+	for _, h := range step.Holds {
+		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && !tagged[[2]uint64{h.Id, h.Request}] {
+			outcome.Tags = append(outcome.Tags, h)
+		}
 	}
 	return outcome
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -64,6 +65,13 @@ func (c *Catalog) takeHolds(from uint64) {
 	b.WaitingFrom = 0
 }
 
+// takeUnsettled follows a change, at the start of an epoch. The store may get this state in place of an earlier epoch's.
+func (c *Catalog) takeUnsettled() {
+	if i := slices.IndexFunc(c.backups.Holds, func(h *wire.BackupHold) bool { return !h.Settled && !h.OldLayout }); i >= 0 {
+		c.takeHolds(c.backups.Holds[i].Number)
+	}
+}
+
 // endHolds follows a change.
 func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	b, before := c.backups.Backups, len(c.backups.Holds)
@@ -102,7 +110,7 @@ func (c *Catalog) tagsAtEpoch() {
 	case c.HasStore() && c.HasFiles():
 		b := c.backups.change()
 		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
-		c.takeHolds(b.Last)
+		c.takeUnsettled()
 		c.backups.newEpoch = true
 	}
 }
@@ -116,7 +124,8 @@ func (c *Catalog) EpochTagAwaitsLink() bool {
 // tagsAtEnd ends each entry. An epoch's tag is of the state then.
 func (c *Catalog) tagsAtEnd() {
 	if c.backups.newEpoch {
-		c.takeHolds(c.backups.change().Last)
+		c.backups.change()
+		c.takeUnsettled()
 		c.backups.newEpoch = false
 	}
 }
@@ -146,6 +155,9 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 	for _, h := range b.Holds[first:] {
 		switch at := h.At; {
 		case !unwritten(h):
+		case c.chain.GetStage() == chainstate.Sealed:
+			// This link is for a store that the shard is leaving. No table changes until its first in the next.
+			h.At = &wire.TagLink{Number: at.GetNumber()}
 		case at.GetFirst() != "" && at.GetFirst() <= head:
 			at.Link = head // An earlier link has landed late.
 		case at.GetNumber() != 0 && (cut.GetParent() != "" || cut.GetFromEpoch()):
@@ -157,7 +169,11 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 	}
 }
 
+// tagsAtSettle waits out a move, whose last look may be past. The new store's head then says whether it has the link.
 func (c *Catalog) tagsAtSettle(link string) {
+	if c.Fenced() || c.chain.GetStage() == chainstate.Sealed {
+		return
+	}
 	settles := func(h *wire.BackupHold) bool { return !h.Settled && h.At.GetLink() != "" && h.At.GetLink() <= link }
 	if slices.ContainsFunc(c.backups.Holds, settles) {
 		for _, h := range c.backups.change().Holds {

@@ -195,3 +195,22 @@ func TestAShardTagsTheBackupsOfARegisterThatHasGoneBack(t *testing.T) {
 		t.Errorf("the shard's tags of running backups are %v", tags)
 	}
 }
+
+// The first link may be written with only the later epoch's state, which the earlier one's tag then stands for too.
+func TestAnEpochsTagThatHasNoLinkHoldsTheNextEpochsFilesToo(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp()
+	c.do(c.beginIngest(1))
+	c.do(c.coldStart(1))
+	c.do(c.beginIngest(1))
+	c.do(c.coldStart(2))
+	c.dropAll()
+	for id := uint64(1); id <= 2; id++ {
+		begin := stepOf(wire.BackupStep_KIND_BEGIN, id)
+		begin.GetBackup().Epoch = true
+		c.do(begin, stepOf(wire.BackupStep_KIND_COMPLETE, id))
+	}
+	if c.end(2); c.gauges.kept != 2 {
+		t.Errorf("%d files are kept", c.gauges.kept)
+	}
+}
