@@ -288,6 +288,21 @@ func TestAnObjectOfANewerReleaseIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestAChainThatRisesToALaterLevelIsRefused(t *testing.T) {
+	w, record := newWriter(t), &wire.ClusterRecord{Level: wire.Level + 1}
+	parent := w.last
+	for _, rise := range []*wire.Command{
+		{Op: &wire.Command_CopyCluster{CopyCluster: record}},
+		{Op: &wire.Command_Recovery{Recovery: &wire.RecoveryStep{Step: &wire.RecoveryStep_Take{Take: &wire.Takeover{Record: record}}}}},
+	} {
+		w.claim()
+		w.put(parent, &wire.LinkHeader{}, [][]byte{wire.EncodeEntry(&wire.Entry{Commands: []*wire.Command{rise}})})
+		if _, _, err := w.LoadHead(t.Context(), catalog.Load); !errors.Is(err, catalog.ErrNewerFormat) {
+			t.Errorf("%v: %v", rise, err)
+		}
+	}
+}
+
 // interrupted runs a function before one step: a listed object, or a read.
 type interrupted struct {
 	Store

@@ -46,6 +46,9 @@ func (c *Catalog) Replay(e *wire.EntryReader) (commands int, err error) {
 		}
 		steps := c.prefetch(&b)
 		for i := range steps {
+			if err := checkRise(steps[i].Other); err != nil {
+				return commands, err
+			}
 			c.applyStep(&steps[i])
 		}
 		commands += len(steps)

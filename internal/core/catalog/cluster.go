@@ -50,6 +50,17 @@ func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
 	return c.setCluster(next)
 }
 
+// checkRise refuses a logged command that leads beyond this release. Anyone may come upon one in the store.
+func checkRise(cmd *wire.Command) error {
+	if cmd == nil {
+		return nil
+	}
+	if level := max(cmd.GetCopyCluster().GetLevel(), cmd.GetRecovery().GetTake().GetRecord().GetLevel()); level > wire.Level {
+		return fmt.Errorf("%w (the log rises to level %d, and this release knows only level %d)", ErrNewerFormat, level, wire.Level)
+	}
+	return nil
+}
+
 func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 	if next.Level > wire.Level {
 		// Going on would apply later entries by the wrong rules. Peers refuse such a node, so this is a last defence.

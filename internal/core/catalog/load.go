@@ -18,8 +18,8 @@ import (
 // No item of a snapshot comes near this size.
 const maxSnapshotItemBytes = 1 << 30
 
-// ErrNewerFormat means that a later release wrote the snapshot. It is not damage.
-var ErrNewerFormat = errors.New("the snapshot was written by a newer release: upgrade this node")
+// ErrNewerFormat means that a later release wrote the snapshot or the log. It is not damage.
+var ErrNewerFormat = errors.New("the state was written by a newer release: upgrade this node")
 
 // Load reads what a frozen catalog wrote, to its end, and checks it. For what an earlier level may have written, use legacy.Load.
 func Load(from io.Reader) (*Catalog, error) {

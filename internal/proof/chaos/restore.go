@@ -86,11 +86,7 @@ func setExported(ctx context.Context, restored *local.Cluster, name string, expo
 func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 	// Long enough for a retention that wrongly went on to drop something.
 	sleep(ctx, 1500*time.Millisecond)
-	reader, vault := reader{run: r, client: restored.Client}, backup.NewVault(chores.Machine{}, r.store, &tampv1.Settings{Root: r.root})
-	in, err := vault.Find(ctx, r.backup.id)
-	if err != nil {
-		return found(11, "backup lost", "%v", err)
-	}
+	reader := reader{run: r, client: restored.Client}
 	tables, err := restored.Client.ListTables(ctx, r.plan.Name)
 	if err != nil {
 		return err
@@ -109,11 +105,12 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 			return found(11, "backup not readable", "%s, as restored: %v", request.GetTable(), err)
 		}
 		// Going back raises a table's version, so the one to judge its runs by is the backup's own.
-		saved, err := vault.LoadTable(ctx, in, request.GetTable())
+		// The first cluster reads it, since after an upgrade the store is beyond the lab's own level.
+		saved, err := r.operator.List(ctx, &tampv1.ListFilesRequest{Table: request.GetTable(), Backup: r.backup.id})
 		if err != nil {
 			return found(11, "table not backed up", "%s is restored, and: %v", request.GetTable(), err)
 		}
-		read := &check.Read{Request: &check.Read_List{List: request}, Table: saved.Info(), Runs: listing.GetRuns(), Scanned: true}
+		read := &check.Read{Request: &check.Read_List{List: request}, Table: saved.GetTable(), Runs: listing.GetRuns(), Scanned: true}
 		r.history.add(&check.Event{SentNs: r.backup.sent, ReceivedNs: r.backup.received, What: &check.Event_Read{Read: read}})
 	}
 	r.facts.RestoredTables = len(tables)
