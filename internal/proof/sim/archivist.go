@@ -15,7 +15,8 @@ import (
 // Once its work is done it deletes them all, so that the store can end with just the live files.
 type archivist struct {
 	*client
-	making *task
+	making   *task
+	madeLast bool
 }
 
 func startArchivist(c *client) { (&archivist{client: c}).rest() }
@@ -25,6 +26,14 @@ func (a *archivist) rest() {
 		a.rest()
 		if a.plan.archiving && !a.weather.healed && a.oneIn(2) && (!a.making.underWay() || a.oneIn(4)) {
 			a.making = a.operate("a backup", a.create)
+		}
+		// After a fork a shard may have another register's tags, which end with the next backup.
+		if a.forked && a.weather.tidying && !a.madeLast && !a.making.underWay() {
+			a.making = a.operate("a last backup", func(ctx context.Context, by agent) error {
+				err := a.create(ctx, by)
+				a.madeLast = err == nil
+				return err
+			})
 		}
 		h := a.leaderOf(a.groups[catalog.BackupShard])
 		if h == nil || !a.plan.archiving && !a.weather.tidying {

@@ -52,7 +52,7 @@ func (s *store) copyToMirror(path string) {
 	if o := s.objects[path]; o != nil {
 		m.to.objects[path], m.to.had[path] = o, true
 	} else if shard, _, found := s.shardOfChainObject(path); found && m.withChain && !m.to.isInUse(shard) {
-		m.to.own[path] = s.own[path]
+		m.to.own[path], m.to.mixed = s.own[path], m.to.mixed || s.forked && len(m.to.written) > 0
 		m.to.reviewChain(shard)
 	}
 }

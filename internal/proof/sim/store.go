@@ -33,6 +33,8 @@ type store struct {
 	incomplete bool
 	// takenInto says that a takeover has come here from the other store. It asks for the files, and not for the backups' links.
 	takenInto bool
+	// mixed says that one shard's chain was copied in beside another's, which may be of a rival. No design makes one backup of those.
+	mixed bool
 	// lapsed holds the backups that had ended, and that a rollback has brought back.
 	lapsed  map[backup.ID]bool
 	mirror  *mirror

@@ -39,6 +39,10 @@ func (u *universe) stateOfTag(shard uint32, at *wire.TagLink) *catalog.Catalog {
 
 // reviewTags follows a change of shard 0's head, or of its settled link.
 func (s *store) reviewTags() {
+	if s.mixed {
+		clear(s.tags)
+		return
+	}
 	head := s.heads[catalog.BackupShard]
 	register := catalog.BackupsIn(s.stateAt(head).Backups(), wire.BackupState_BACKUP_STATE_COMPLETE)
 	before := s.tags
