@@ -256,5 +256,9 @@ func (m *move) vetFiles(ctx context.Context, fenced bool) error {
 		if !m.Env.Sleep(ctx, pollEvery) {
 			return ctx.Err()
 		}
+		// No backup ends in a cluster that has lost meanwhile.
+		if v, err := m.ask(ctx, catalog.BackupShard); err == nil && !v.chain.MayDelete() {
+			return refusef(`the cluster lost its store while the move waited for a backup: see "tamp status"`)
+		}
 	}
 }

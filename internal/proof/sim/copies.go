@@ -93,6 +93,10 @@ func (s *store) snapshot() storeSnapshot {
 	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.promises.clone()}
 }
 
+func (u *universe) anyRolledBack() bool {
+	return slices.ContainsFunc(u.stores, func(s *store) bool { return s.rolledBackAt != 0 })
+}
+
 // followsLostClaim reports whether a path is of a turn's first link, and a rollback has taken that turn's claim. The
 // claim, the reading of the head and that link count as one request, which must not span a rollback.
 func (s *store) followsLostClaim(path string) bool {

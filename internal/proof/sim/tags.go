@@ -82,7 +82,7 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 	for shard, at := range hold.GetParts() {
 		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
 	}
-	if tag.whole = s.hasLinksOf(tag); !tag.whole && s.rolledBackAt == 0 && !s.incomplete && !s.takenInto && !s.beganElsewhere(hold) {
+	if tag.whole = s.hasLinksOf(tag); !tag.whole && !s.anyRolledBack() && !s.incomplete && !s.takenInto && !s.beganElsewhere(hold) {
 		s.fail("Export: backup %v is complete in %v, which lacks some of its links", id, s)
 	}
 	for _, path := range slices.Sorted(maps.Keys(tag.files)) {
