@@ -25,6 +25,7 @@ The plain way is to take the state at the entry that names the next link. That l
 
 That is wrong for an epoch's tag. An image can drop a table in the 10 s before its first link, and the tag would be empty. So that one holds files from its own entry, and is loaded by replaying up to there.
 If a Raft snapshot has cut that log off from the store's head, each replica freezes the state at the epoch's entry, and the first link is that checkpoint followed by its log. Without this the dropped table's files were held, but no state listed them.
+One case is open: if that state is lost too before any link, by a further restart, the tag has a later one. Refusing drops until the tag is settled would narrow it, but they would then fail whenever the store is down after a start.
 Using this for all tags was considered. It makes a link's own checkpoint useless to its tag, and fails whenever a link has no parent, so ordinary backups keep the simpler way.
 
 Epochs' backups do not count towards those that are kept. If they did, a day of restarts would take every good backup.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -109,7 +110,28 @@ func TestAColdStartInAMoveHasItsBackupInTheNewStore(t *testing.T) {
 		w.Store.Before(nil)
 		w = w.in(w.Image().Start(t))
 		time.Sleep(3 * time.Minute)
-		w.Cluster.Store = stores[next]
+		w.Store = stores[next]
 		w.wantBackup(w.epochs()[0], files...)
+	})
+}
+
+// The epoch's first state is then neither in a log nor in memory. Its files are held all the same.
+func TestKnownBugARehearsalThatRestartsBeforeItReachesTheStoreHasNoBackupOfWhatItDropped(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.backUp() // No other is due for a day.
+		files := w.Ingest(2)
+		time.Sleep(time.Minute)
+		w.Stop()
+		w.Store.Before(func(onebox.Request) error { return onebox.ErrDown })
+		w = w.in(w.Image().Start(t))
+		w.Drop()
+		w.On(1, w.Shard, func(s *shard.Shard) { s.Replica().SaveSnapshotSoon() })
+		time.Sleep(time.Minute)
+		w.Stop()
+		w.Store.Before(nil)
+		w = w.in(w.Image().Start(t))
+		w.wantAfterAWhile(kept, files...)
+		_, err := w.alone().LoadTable(t.Context(), w.find(w.epochs()[0]), w.Name)
+		known.Bug(t, err)
 	})
 }
