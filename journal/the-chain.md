@@ -54,6 +54,9 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 | A test of a copied replica | The wrong leader then handed over to its own copy, which nobody had named yet | It hands over only to a member that had the right digest |
 | A review of the collector | Inputs of a missing output went once their table was dropped, though the drop was not yet in the store | A round that rests on what became of its outputs settles a link first |
 | A review of ingests | A writer could read its sequence, and so resume, while the ingest's own answer was still withheld | The reading waits too |
+| A model's comparison with the old tests | A rehearsal in a copy of the bucket could move back beside a stopped original, whose head it owned. Its epoch's backup was in the other bucket, so a table that it had dropped was gone. Beginning an epoch at each move would have tagged only the state after the drop. | A takeover in another store records its last link, and no move enters an unsealed store whose head is no later |
+| The same | An old backup that was missing at the upgrade expired, though only its lost mark could have said that it was exported | It counts as exported |
+| The same | A move did not look for the files of an old backup that the catalog had never held | It reads such backups |
 
 ## What it costs
 

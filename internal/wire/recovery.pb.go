@@ -86,7 +86,9 @@ type Recovery struct {
 	Pieces    uint32 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	PiecesSum uint64 `protobuf:"fixed64,7,opt,name=pieces_sum,json=piecesSum,proto3" json:"pieces_sum,omitempty"`
 	// The number of the epoch that the last takeover began.
-	TakenEpoch    uint64 `protobuf:"varint,6,opt,name=taken_epoch,json=takenEpoch,proto3" json:"taken_epoch,omitempty"`
+	TakenEpoch uint64 `protobuf:"varint,6,opt,name=taken_epoch,json=takenEpoch,proto3" json:"taken_epoch,omitempty"`
+	// The last link that was named before a takeover went on in another store, as in a copy of the bucket.
+	ForkedAt      string `protobuf:"bytes,8,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *Recovery) GetTakenEpoch() uint64 {
 		return x.TakenEpoch
 	}
 	return 0
+}
+
+func (x *Recovery) GetForkedAt() string {
+	if x != nil {
+		return x.ForkedAt
+	}
+	return ""
 }
 
 type LeftStore struct {
@@ -511,7 +520,7 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xef\x01\n" +
+	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x8c\x02\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\trestoring\x18\x01 \x01(\bR\trestoring\x12'\n" +
 	"\x0fmissing_allowed\x18\x02 \x01(\bR\x0emissingAllowed\x12(\n" +
@@ -521,7 +530,8 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
 	"pieces_sum\x18\a \x01(\x06R\tpiecesSum\x12\x1f\n" +
 	"\vtaken_epoch\x18\x06 \x01(\x04R\n" +
-	"takenEpoch\"E\n" +
+	"takenEpoch\x12\x1b\n" +
+	"\tforked_at\x18\b \x01(\tR\bforkedAt\"E\n" +
 	"\tLeftStore\x12$\n" +
 	"\x05store\x18\x01 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\"\xd2\x01\n" +

@@ -5,7 +5,7 @@
 **The proof.** Let F be a merge's input that is due. Promise 11 says that it goes, so some request R removes it. Let S be the store as it was while F was live. Compare two runs that are the same until R has been sent.
 In one, R reaches the present store. In the other, the store is first rolled back to S, whose backup names F. R must work in the first and fail in the second, so it needs a condition that tells the two stores apart.
 S3 takes conditions only on the object that is deleted: its ETag, size, time or version (`ObjectIdentifier` and `DeleteObjectInput` in the AWS SDK for Go). F is never rewritten, so all four are the same in S.
-An override is the same case with no change in the store at all: R is delayed, and the new history lists F as live.
+An override used to be the same case. It no longer is, since it goes on from a chain that has condemned F.
 
 **Ways round that were weighed.**
 
@@ -16,7 +16,7 @@ An override is the same case with no change in the store at all: R is delayed, a
 | Copy F aside first | The copy is in the store that is swapped away. |
 | Hold F's bytes, check after R, and put them back | It reads all garbage, a crash still loses F, and readers miss it meanwhile. |
 | Sign R so that it expires soon | A swap needs no least time. |
-| Rewrite F in place with the same bytes, then delete that version or time | This would tell S apart. But it copies all garbage, needs versioning or a directory bucket, and does nothing for an override. |
+| Rewrite F in place with the same bytes, then delete that version or time | This would tell S apart. But it copies all garbage, and needs versioning or a directory bucket. |
 
 The last row is why the proof says that F is never rewritten: in an ordinary bucket only the ETag is a condition, and other bytes would already destroy F.
 

@@ -272,3 +272,25 @@ func TestABackupThatAShardHasLetGoIsNotOffered(t *testing.T) {
 		w.wantMissing(id)
 	})
 }
+
+func TestFilesThatARollbackBringsBackWithTheirBackupOutlastTheirTable(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		inputs := w.Ingest(2)
+		w.backUp()
+		old := w.Store.Copy()
+		w.Merge()
+		w.backUp()
+		w.wantAfterAWhile(deleted, inputs...)
+		w.Store.Mount(old)
+		w.wantAfterAWhile(kept, inputs...)
+
+		// They are the only copy of their rows, even once the output and the table are given up.
+		w.TakeOver(&tampv1.TakeoverRequest{AllowMissing: true})
+		w.PauseDeleting(false)
+		fresh := w.Ingest(1)
+		w.Drop()
+		w.deleteAllBut()
+		w.wantAfterAWhile(deleted, fresh...)
+		w.WantFiles(kept, inputs...)
+	})
+}

@@ -146,7 +146,9 @@ func (m *migrator) withWatched(v view, r *records) []backup.Old {
 	}
 	for _, h := range v.holds {
 		if h.GetOldLayout() {
-			find(backup.IDOf(h))
+			// The mark of an export may have gone with whatever else is missing, and nothing else records it.
+			b := find(backup.IDOf(h))
+			b.Exported = b.Exported || h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE && !b.Complete()
 		}
 	}
 	return all

@@ -95,7 +95,9 @@ func TestWhatOldRecordsBecome(t *testing.T) {
 		"a backup's marks": {
 			store: []string{ofA + whole, ofA + "complete", ofA + "exported", ofA + "restored-" + b}, holds: held(0xa, complete), want: "a's COMPLETE true [b]",
 		},
-		"a backup that the store has lost":        {holds: held(0xa, complete), want: "a's COMPLETE false []"},
+		"a backup that the store has lost":        {holds: held(0xa, complete), want: "a's COMPLETE true []"},
+		"one that has lost its mark and a part":   {store: []string{ofA + "complete"}, holds: held(0xa, complete), want: "a's COMPLETE true []"},
+		"a sibling's export, just after restore":  {store: []string{parent, "stamps/000000000000000c/0/origin-00000007-40-1", exportBy("000000000000000c", "t")}, restored: true, forgetful: true, want: "claim of table 64 or 0's through 100"},
 		"an exported one that the store has lost": {store: []string{"stamps/" + a + "/0/watched-" + a + noon}, holds: held(0xa, complete), want: "a's COMPLETE true []"},
 		"one that was deleted with no cluster":    {store: []string{ofA + "deleted"}, holds: held(0xa, complete), want: "a's EXPIRED false []"},
 		"one that was expiring":                   {store: []string{ofA + whole, ofA + "complete"}, holds: held(0xa, expired)},

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 func TestAStoreThatIsEmptyForAWhileIsNotTakenForTheClustersOwn(t *testing.T) {
@@ -187,5 +188,28 @@ func TestInputsOfAMissingOutputStayUntilTheDropOfTheirRowsIsSettled(t *testing.T
 		c.Store.Before(nil)
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, inputs...)
+	})
+}
+
+func TestAStrangerUnderTheSameRootHoldsNothingAndLosesNothing(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		stranger := onebox.New(c.T, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: c.Store}}).Create("t")
+		theirs := stranger.Ingest(2)
+		stranger.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", DeletingPaused: new(true), Exported: new(true)}}})
+		if _, err := backup.Create(c.T.Context(), chores.Machine{}, stranger, backup.Begin(stranger.Genesis.ClusterId, 1, time.Now())); err != nil {
+			c.T.Fatal(err)
+		}
+		stranger.Stop()
+		links := c.Store.Paths(folderOf(stranger).Prefix())
+		c.Store.Edit(func(d onebox.Disk) {
+			for _, path := range links {
+				d[path] = []byte("rot")
+			}
+		})
+		inputs := c.Ingest(2)
+		c.Merge()
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+		c.WantFiles(kept, slices.Concat(theirs, links)...)
 	})
 }

@@ -314,3 +314,58 @@ func TestAStaleImageDoesNotGoOnFromAHeadThatHasOnlyFallenBackToIt(t *testing.T) 
 		}
 	})
 }
+
+func TestAnOrphanIsJudgedByAFreshLookAtTheChain(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		// Shard 0 would find out by its own links.
+		for i := 0; c.Shard == 0; i++ {
+			c = c.Create(fmt.Sprint("t", i))
+		}
+		// This leaves a look that the next sweep could go by.
+		swept := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Do(swept.Release)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, swept.Path)
+
+		// A rival claims once the release is settled and the sweep has found the orphan.
+		orphan, claimed := c.Upload(c.Do(c.BeginIngest()), 1), make(chan struct{})
+		c.Do(orphan.Release)
+		if err := chores.Settle(c.T.Context(), c, c.Shard); err != nil {
+			c.T.Fatal(err)
+		}
+		c.Store.After(func(r onebox.Request) error {
+			if r.Verb == "LIST" && strings.HasPrefix(orphan.Path, r.Path) {
+				c.Store.After(nil)
+				c.Store.Edit(func(d onebox.Disk) { d[folderOf(c).Prefix()+string(chain.Claim(9000, 1))] = nil })
+				c.Store.Before(noWrites)
+				close(claimed)
+			}
+			return nil
+		})
+		<-claimed
+		time.Sleep(aWhile)
+		c.WantFiles(kept, orphan.Path)
+	})
+}
+
+func TestAnImageFromTheMiddleOfATakeoverDoesNotTakeItsRunningOriginalsStore(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		files, stale := c.Ingest(2), c.Image()
+		time.Sleep(time.Minute)
+		c.Stop()
+		c = stale.Start(c.T).Table("t")
+		time.Sleep(time.Minute)
+		c.Store.Before(noWrites)
+		c.TakeOver(&tampv1.TakeoverRequest{})
+		wantPhase(c, chainstate.Arriving)
+		image := c.Image()
+		c.Store.Before(nil)
+		time.Sleep(time.Minute)
+
+		twin := image.Start(c.T).Table("t")
+		time.Sleep(aWhile)
+		wantPhase(c, chainstate.Open)
+		wantPhase(twin, chainstate.Lost)
+		wantRestorable(c, files...)
+	})
+}

@@ -85,6 +85,13 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		still := neededBy(images)
 		check.Missing = slices.DeleteFunc(check.Missing, func(path string) bool { _, needed := still[path]; return !needed })
 	}
+	if !h.store.SameObjects(at.location) && len(req.GetChecked()) == 0 {
+		missing, err := o.missingOfFoundBackups(ctx, &h, at)
+		if err != nil {
+			return nil, at.cannotRead(err)
+		}
+		check.Missing = slices.Compact(slices.Sorted(slices.Values(append(check.Missing, missing...))))
+	}
 	check.Checked, check.MissingFiles, check.Missing = versions, uint64(len(check.Missing)), firstFew(check.Missing)
 	for _, tag := range o.withoutLost(ctx, &h, at, absent) {
 		if slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
@@ -99,6 +106,37 @@ func nameOfTag(h *wire.BackupHold) string {
 		return "of the last cold start or takeover"
 	}
 	return backup.IDOf(h).String()
+}
+
+// missingOfFoundBackups looks for the files of the backups that an upgrade found in the store. The catalog may never have had them.
+func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) (missing []string, err error) {
+	found := slices.DeleteFunc(slices.Clone(h.tags.GetHolds()), func(tag *wire.BackupHold) bool {
+		return !tag.OldLayout || !isKept(tag) || tag.Number >= catalog.OldHoldsFrom
+	})
+	if len(found) == 0 {
+		return nil, nil
+	}
+	vault := backup.NewVault(o.Env, at.store, &tampv1.Settings{Root: at.Root})
+	stored, err := vault.ListOld(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]uint64{}
+	for _, b := range stored {
+		if !b.Complete() || !slices.ContainsFunc(found, func(tag *wire.BackupHold) bool { return backup.IDOf(tag) == b.ID }) {
+			continue
+		}
+		state, err := vault.Load(ctx, backup.Info{ID: b.ID, OldLayout: true, Shards: b.Shards}, h.shard)
+		if err != nil {
+			return nil, err
+		}
+		for _, image := range imagesOf(state) {
+			for f := range image.LiveFiles {
+				sizes[f.GetPath()] = f.GetBytes()
+			}
+		}
+	}
+	return collector.Missing(ctx, o.Env, at.store, sizes)
 }
 
 func isRunning(h *wire.BackupHold) bool {

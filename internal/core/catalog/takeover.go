@@ -127,6 +127,10 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 		}
 	}
 
+	forkedAt := c.Recovery().GetForkedAt()
+	if !cmp.Or(c.chain.GetStore(), c.Settings().GetStore()).SameObjects(req.GetRecord().GetSettings().GetStore()) {
+		forkedAt = c.chain.LastNamed()
+	}
 	record := c.cluster.Merge(req.GetRecord(), c.shard)
 	record.Settings = overlay(record.Settings, overlay(req.GetSettings(), &tampv1.Settings{Store: req.GetRecord().GetSettings().GetStore()}))
 	record.Settings.StoreMove = nil
@@ -136,7 +140,9 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	c.beginEpoch(id)
 	c.pieces = nil
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
-	recovery.set(c, &wire.Recovery{Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber()})
+	recovery.set(c, &wire.Recovery{
+		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
+	})
 	if migrating {
 		c.enterPhase(chainstate.Migrating)
 	} else {
@@ -193,7 +199,7 @@ func (c *Catalog) inherit(local *Catalog) {
 func (c *Catalog) recovered() {
 	if c.Recovery().GetRestoring() || c.Recovery().GetMissingAllowed() || c.Recovery().GetTakeover() != 0 {
 		c.pieces = nil
-		recovery.set(c, &wire.Recovery{Left: c.Recovery().GetLeft(), TakenEpoch: c.Recovery().GetTakenEpoch()})
+		recovery.set(c, &wire.Recovery{Left: c.Recovery().GetLeft(), TakenEpoch: c.Recovery().GetTakenEpoch(), ForkedAt: c.Recovery().GetForkedAt()})
 	}
 	if c.chain.GetStage() == chainstate.Sealed {
 		c.arrive()

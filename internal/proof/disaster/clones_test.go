@@ -555,3 +555,18 @@ func TestAParentThatIsUpgradedKeepsTheFilesOfItsOldBackupsClone(t *testing.T) {
 	parent.tamp(cloneOnto(second, "--backup", plain.ID)...)
 	second.wantRecorded(plain)
 }
+
+func TestACloneDeletesNothingThatItsParentHasPinned(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	files := r.store.files()
+	pinned, err := r.client().Snapshot(r.ctx, &tampv1.ListFilesRequest{Table: "t"})
+	must(t, err)
+	defer pinned.Close()
+	r.tamp("table", "drop", "t", "--yes")
+	clone := r.spare()
+	r.tamp(cloneOnto(clone)...)
+	clone.dropAll()
+	time.Sleep(aWhile)
+	r.store.wantFiles(files)
+}

@@ -312,7 +312,7 @@ func TestARehearsalInItsOwnBucketNeverGetsBackToItsOriginals(t *testing.T) {
 	r := start(t, oneNode)
 	r.write(r.createTable("t"), 1, 2)
 	originals := r.rehearse()
-	own, third, unchanged := r.store.copy(), r.store.copy(), r.store.unchanged()
+	own, third, unchanged := r.store.copy(), newStore(t), r.store.unchanged()
 	r.tamp(takeover("--moved-to", own.endpoint)...)
 	r.merge("t")
 	r.wantDeleting(own)
@@ -357,19 +357,66 @@ func TestARehearsalInItsOwnBucketNeverGetsBackToItsOriginals(t *testing.T) {
 	r.wantDeleting(moved)
 }
 
-func TestARehearsalThatGetsBackBeforeItsOriginalWritesALinkDeletesNoneOfItsFiles(t *testing.T) {
+// Rule 1 cannot tell that the original lives, and the rehearsal has no backup left that has the original's tables.
+func TestARehearsalDoesNotGetBackThoughItsOriginalHasWrittenNoLink(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"takeover", "override", "restore"} {
+		t.Run(how, func(t *testing.T) {
+			r := start(t, threeNodes)
+			r.write(r.createTable("t"), 1, 2)
+			r.awaitShipped()
+			originals := r.takeDisks()
+			own, unchanged := r.store.copy(), r.store.unchanged()
+			switch how {
+			case "takeover":
+				r.boot(r.copyOf(originals))
+				r.awaitPhase(chainstate.Copy)
+				r.tamp(takeover("--moved-to", own.endpoint)...)
+			case "override":
+				r.boot(r.copyOf(originals[:1]))
+				must(t, r.override("--moved-to", own.endpoint))
+			default:
+				r.boot(nil)
+				r.tamp(r.restore("latest", own)...)
+			}
+			r.tamp("resume", "--all", "--deleting")
+			r.tamp("table", "drop", "t", "--yes")
+			r.turnOver()
+			wantToStayOut := func() {
+				t.Helper()
+				for _, to := range []*store{r.store, r.store.alias()} {
+					r.wantFailure("a copy of this cluster", to.move("--allow-missing")...)
+					r.wantFailure("a copy of this cluster", to.move("--allow-missing", "--old-store-gone")...)
+				}
+			}
+			wantToStayOut()
+
+			// Neither a third store nor another takeover makes it forget.
+			third := own.copy()
+			r.tamp(third.move()...)
+			r.returnTo(nil)
+			r.tamp(r.restore("latest", third)...)
+			wantToStayOut()
+			unchanged()
+			r.returnTo(originals)
+			r.wantRows("t", 2)
+			r.wantDeleting(r.store)
+		})
+	}
+}
+
+func TestAClusterThatWentOnInACopyOfItsBucketMovesBackOnceThatIsCopied(t *testing.T) {
 	r := start(t, oneNode)
-	r.write(r.createTable("t"), 1, 2)
-	originals := r.rehearse()
-	own, files := r.store.copy(), r.store.files()
-	r.tamp(takeover("--moved-to", own.endpoint)...)
-	r.tamp("resume", "--all", "--deleting")
-	r.tamp("table", "drop", "t", "--yes")
-	r.tamp(r.store.move("--allow-missing")...)
-	r.wantDeleting(r.store)
-	r.store.wantFiles(files)
-	r.returnTo(originals)
-	r.awaitPhase(chainstate.Lost)
+	r.write(r.createTable("t"), 1, 1)
+	r.rehearse()
+	other := r.store.copy()
+	r.tamp(takeover("--moved-to", other.endpoint)...)
+	r.write("t", 2, 2)
+	r.tamp("backup", "create")
+	r.store.put(other.contents("tamp/"))
+	r.tamp(r.store.move()...)
+	other.down.Store(true)
+	r.wantRows("t", 2)
 }
 
 func TestAStaleCopyDoesNotFollowItsOriginalToAnotherStore(t *testing.T) {

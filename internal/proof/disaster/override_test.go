@@ -1,6 +1,7 @@
 package disaster
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -322,4 +324,24 @@ func TestADeleteThatLandsAfterAnOverrideLosesNothing(t *testing.T) {
 	must(t, r.override())
 	r.store.remove(inputs...)
 	r.wantRows("t", 2)
+}
+
+func TestKnownBugAnOverrideGoesBackToAStoreThatReturnsAfterTheLoss(t *testing.T) {
+	r := start(t, threeNodes)
+	r.createCredential("leaked")
+	r.leaveBehind(0)
+	other := r.store.copy()
+	r.store.down.Store(true)
+	r.tamp(other.move("--old-store-gone")...)
+	r.tamp("credential", "revoke", "leaked")
+	r.loseMembers(0)
+	r.store.down.Store(false)
+	var wrong error
+	if err := r.override(); err == nil {
+		r.wantCredential("leaked", "suspended")
+		wrong = errors.New("the override went on from before the move, and so without the new store's revocations")
+	} else if !strings.Contains(err.Error(), "has moved") {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
 }

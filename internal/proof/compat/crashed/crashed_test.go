@@ -73,6 +73,9 @@ func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 			r.wantTables(r.Tables)
 			r.wantCredentials()
 			must(t, r.put("events", "--producer", "p", "--sequence", "16"))
+			if err := r.put("exported"); err == nil || !strings.Contains(err.Error(), "was exported") {
+				t.Errorf("after the restore, a write to the exported table gave %v", err)
+			}
 		})
 	}
 }
