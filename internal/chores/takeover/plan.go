@@ -127,7 +127,9 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 
 // refuseFork keeps a shard whose move never sealed the old store out of the new one, if another history has gone on in the old.
 func (p *plan) refuseFork(ctx context.Context, s *shardPlan) error {
-	if s.old == nil || p.req.GetMovedTo() != "" || p.req.GetOldStoreGone() {
+	// A stale disk does not own the cluster's own last links there either, and the move has already given that store up.
+	givenUp := p.record.GetSettings().GetStoreMove().GetOldStoreGone() && s.chain.GetRival() == nil
+	if s.old == nil || givenUp || p.req.GetMovedTo() != "" || p.req.GetOldStoreGone() {
 		return nil
 	}
 	old, err := p.open(s.old, p.target.Root, p.target.ID)

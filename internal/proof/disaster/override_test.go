@@ -139,6 +139,7 @@ func TestAnOverriddenShardLearnsOfAMoveThatLeftNoSealFromAnother(t *testing.T) {
 	r := start(t, sixNodes)
 	table := r.createTable(tableIn(0))
 	r.leaveBehind(0)
+	r.tamp("backup", "create") // The old store's head is now beyond the survivor.
 	other := r.store.copy()
 	r.store.down.Store(true)
 	r.tamp(other.move("--old-store-gone")...)
