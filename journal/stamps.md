@@ -1,6 +1,6 @@
 # Knowing the store for the cluster's own
 
-**Decision, which stands.** Each shard writes a logged, empty stamp to the store every 30 s, and lists its stamps before it deletes anything.
+**Decision, since replaced by [the chain](the-chain.md).** Each shard writes a logged, empty stamp to the store every 30 s, and lists its stamps before it deletes anything.
 Exports and revocations are objects too. A backup in the store holds its files whether or not the catalog knows it.
 
 ## The problem
