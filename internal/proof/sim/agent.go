@@ -24,12 +24,16 @@ type agent struct{ s *server }
 func (a agent) Now() time.Time { return a.s.storeClock().Add(a.s.node.wallSkew) }
 
 // storeClock is the chores' clock, which no node's skew moves.
-func (w *world) storeClock() time.Time { return choreEpoch.Add(w.now * w.plan.choreSpeed) }
+func (w *world) storeClock() time.Time { return w.storeClockAt(w.now) }
+
+func (w *world) storeClockAt(at time.Duration) time.Time {
+	return choreEpoch.Add(time.Duration(int64(at) * w.plan.choreSpeed))
+}
 
 // Sleep implements chores.Env. It leaves short rests as they are, or a run would do little else.
 func (a agent) Sleep(_ context.Context, d time.Duration) bool {
 	s := a.s
-	d = max(d/s.plan.choreSpeed, min(d, s.plan.collectGap), 100*us)
+	d = max(d/time.Duration(s.plan.choreSpeed), min(d, s.plan.collectGap), 100*us)
 	if s.sleep(s.between(d, d+min(d/2, time.Second))) != nil {
 		return false
 	}

@@ -90,7 +90,7 @@ type storeSnapshot struct {
 }
 
 func (s *store) snapshot() storeSnapshot {
-	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.promises.clone()}
+	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.clone()}
 }
 
 func (u *universe) anyRolledBack() bool {
@@ -112,7 +112,7 @@ func (s *store) rollBack(to storeSnapshot) {
 		w.judge()
 	}
 	excused, tags := s.excused, s.tags
-	s.objects, s.own, s.written, s.promises = maps.Clone(to.objects), maps.Clone(to.own), maps.Clone(to.written), to.promises.clone()
+	s.objects, s.own, s.written, s.promises = maps.Clone(to.objects), maps.Clone(to.own), maps.Clone(to.written), to.clone()
 	maps.Copy(s.excused, excused)
 	for path := range s.uploaded {
 		if s.objects[path] == nil {

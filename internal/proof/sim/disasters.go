@@ -203,7 +203,7 @@ func (s *story) restoreAny(w *world) bool {
 	req, back := &tampv1.CheckRestoreRequest{From: "latest"}, rewind{}
 	if s.oneIn(3) && !s.over {
 		back.to = max(0, s.now-s.between(0, 1500*ms))
-		req.AtUnixMs = choreEpoch.Add(back.to * s.plan.choreSpeed).UnixMilli()
+		req.AtUnixMs = s.storeClockAt(back.to).UnixMilli()
 	}
 	s.restoring = w.restore(w.store, req, func(restored *world) {
 		if s.reach("restored"); req.GetAtUnixMs() != 0 {

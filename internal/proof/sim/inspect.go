@@ -51,7 +51,7 @@ func newGroup(id uint32, members []uint64) *group {
 }
 
 func (h *host) String() string {
-	return fmt.Sprintf("history %d, node %d, shard %d,", h.world.id, h.node.id, h.group.id)
+	return fmt.Sprintf("history %d, node %d, shard %d,", h.id, h.node.id, h.group.id)
 }
 
 func (h *host) leads() bool { return h.status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER }

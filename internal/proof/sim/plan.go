@@ -17,7 +17,7 @@ type plan struct {
 	snapshotFloor           uint64
 	shipping                shipper.Config
 	// choreSpeed says how many times as fast as the world's the chores' clock runs. They rest for longer than most runs last.
-	choreSpeed time.Duration
+	choreSpeed int64
 	// pageSize is that of the listings whose code leaves it to the store.
 	pageSize int
 	// ballast crowds every door, and lag slows what the first node sends.

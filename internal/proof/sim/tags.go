@@ -82,7 +82,7 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 	for shard, at := range hold.GetParts() {
 		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
 	}
-	if tag.whole = s.hasLinksOf(tag); !tag.whole && !s.anyRolledBack() && !s.incomplete && !s.takenInto && !s.beganElsewhere(hold) {
+	if tag.whole = s.hasLinksOf(tag); !tag.whole && !s.anyRolledBack() && !s.incomplete && !s.takenInto {
 		s.fail("Export: backup %v is complete in %v, which lacks some of its links", id, s)
 	}
 	for _, path := range slices.Sorted(maps.Keys(tag.files)) {
@@ -91,16 +91,6 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 		}
 	}
 	return tag
-}
-
-// beganElsewhere reports whether a backup is of an epoch that began in a store which the cluster was leaving.
-func (s *store) beganElsewhere(hold *wire.BackupHold) bool {
-	for shard, at := range hold.GetParts() {
-		if l := s.links[s.chainFolder(uint32(shard))+at.GetLink()]; hold.GetEpoch() && l.sealed && !s.written[l] {
-			return true
-		}
-	}
-	return false
 }
 
 // checkExpiry lets a backup that nobody has deleted go only by the count.
