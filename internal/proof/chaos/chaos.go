@@ -156,6 +156,7 @@ func (r *run) drive(ctx context.Context) (err error) {
 	}
 	if f, ok := errors.AsType[finding](err); ok {
 		r.note(f.Violation)
+		r.allowLastCutoffs()
 		return nil
 	}
 	return err

@@ -148,10 +148,7 @@ func (t *sideTable) getRetained(ctx context.Context) (*tampv1.Table, error) {
 		return nil, err
 	}
 	now := t.history.now()
-	for t.retainedUntil = max(t.retainedUntil, t.facts.EpochUnixNs/1e9); t.retainedUntil < time.Now().Add(clockSlack).Unix(); {
-		t.retainedUntil++
-		t.history.add(t.cutoffEvent(t.retainedUntil - retentionSeconds))
-	}
+	t.allowCutoffs()
 	if r := table.GetRetention(); r != nil {
 		if r.GetCutoff() > t.retainedUntil-retentionSeconds {
 			return nil, found(11, "retention ran ahead", "the cutoff of %s is %d at Unix time %d", t.spec.GetName(), r.GetCutoff(), t.retainedUntil)
@@ -161,6 +158,22 @@ func (t *sideTable) getRetained(ctx context.Context) (*tampv1.Table, error) {
 		t.history.add(seen)
 	}
 	return table, nil
+}
+
+func (t *sideTable) allowCutoffs() {
+	for t.retainedUntil = max(t.retainedUntil, t.facts.EpochUnixNs/1e9); t.retainedUntil < time.Now().Add(clockSlack).Unix(); {
+		t.retainedUntil++
+		t.history.add(t.cutoffEvent(t.retainedUntil - retentionSeconds))
+	}
+}
+
+// allowLastCutoffs is for a run that ends early, whose retention has gone on with nobody to record it.
+func (r *run) allowLastCutoffs() {
+	for _, t := range r.sideTables {
+		if t.kind == retainedTable {
+			t.allowCutoffs()
+		}
+	}
 }
 
 func (t *sideTable) cutoffEvent(cutoff int64) *check.Event {

@@ -75,6 +75,9 @@ func (w *world) awaitSalvage() {
 func (w *world) removeEarlierUploads() {
 	var removing *task
 	w.await(resumeWithin, func() string {
+		if slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
+			return "a shard lacks a leader"
+		}
 		left := w.leftovers(true)
 		if len(left) == 0 {
 			return ""
