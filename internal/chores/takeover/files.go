@@ -76,7 +76,6 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 	if err != nil {
 		return nil, at.cannotRead(err)
 	}
-	check.BackupRunning = h.shard == catalog.BackupShard && slices.ContainsFunc(h.tags.GetHolds(), isRunning)
 	if check.MissingFiles > 0 || len(absent) > 0 {
 		// The store may be the one in use, from which garbage and old backups go.
 		if err := shard.Read(ctx, take); err != nil {
@@ -137,10 +136,6 @@ func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) 
 		}
 	}
 	return collector.Missing(ctx, o.Env, at.store, sizes)
-}
-
-func isRunning(h *wire.BackupHold) bool {
-	return h.Id != 0 && h.State == wire.BackupState_BACKUP_STATE_RUNNING
 }
 
 // isKept reports whether a tag is one that the store was known to have. That of an epoch may be in no backup yet.

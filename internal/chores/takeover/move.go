@@ -133,12 +133,12 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if m.req.GetAllowMissing() {
 		return 0, nil
 	}
-	if err := m.vetFiles(ctx, false); err != nil {
+	if err := m.vetFiles(ctx); err != nil {
 		return 0, err
 	}
 	fence = cluster.RaisedFence(m.settings)
 	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
-		err = m.vetFiles(ctx, true)
+		err = m.vetFiles(ctx)
 	}
 	if err != nil {
 		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
@@ -239,10 +239,9 @@ func (p place) links(ctx context.Context, shard uint32) (links []chain.Name, err
 	return links, err
 }
 
-// vetFiles refuses a store that lacks a file or a backup. Behind the fence no backup begins, and it waits for those that have.
-func (m *move) vetFiles(ctx context.Context, fenced bool) error {
+// vetFiles refuses a store that lacks a file or a backup. Behind the fence no tag settles, so one that is running ends in the new store.
+func (m *move) vetFiles(ctx context.Context) error {
 	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
-	var running bool
 	look := func(i int) error {
 		check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(i), Store: m.to.location, Checked: m.checked[i]})
 		switch {
@@ -252,26 +251,13 @@ func (m *move) vetFiles(ctx context.Context, fenced bool) error {
 			return refusef(advice, m.to.lack(check))
 		case len(check.GetMissingBackups()) > 0:
 			return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
-		case i == catalog.BackupShard:
-			running = check.GetBackupRunning()
 		}
 		m.checked[i] = check.GetChecked()
 		return nil
 	}
 	// The register comes first, so that the other shards have their parts of every backup that it has finished.
-	for {
-		if err := look(catalog.BackupShard); err != nil {
-			return err
-		}
-		if !running || !fenced || m.req.GetOldStoreGone() {
-			return m.each(len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
-		}
-		if !m.Env.Sleep(ctx, pollEvery) {
-			return ctx.Err()
-		}
-		// No backup ends in a cluster that has lost meanwhile.
-		if v, err := m.ask(ctx, catalog.BackupShard); err == nil && !v.chain.MayDelete() {
-			return refusef(`the cluster lost its store while the move waited for a backup: see "tamp status"`)
-		}
+	if err := look(catalog.BackupShard); err != nil {
+		return err
 	}
+	return m.each(len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
 }

@@ -475,10 +475,8 @@ type StoreCheck struct {
 	Checked map[uint64]uint64 `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The backups whose state the store lacks.
 	MissingBackups []string `protobuf:"bytes,5,rep,name=missing_backups,json=missingBackups,proto3" json:"missing_backups,omitempty"`
-	// A backup is being made, so it is too early to look for that.
-	BackupRunning bool `protobuf:"varint,6,opt,name=backup_running,json=backupRunning,proto3" json:"backup_running,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreCheck) Reset() {
@@ -546,13 +544,6 @@ func (x *StoreCheck) GetMissingBackups() []string {
 	return nil
 }
 
-func (x *StoreCheck) GetBackupRunning() bool {
-	if x != nil {
-		return x.BackupRunning
-	}
-	return false
-}
-
 var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
@@ -595,15 +586,14 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\achecked\x18\x03 \x03(\v2'.tamp.v1.CheckStoreRequest.CheckedEntryR\achecked\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x02\n" +
 	"\n" +
 	"StoreCheck\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12#\n" +
 	"\rmissing_files\x18\x02 \x01(\x04R\fmissingFiles\x12\x18\n" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12:\n" +
 	"\achecked\x18\x04 \x03(\v2 .tamp.v1.StoreCheck.CheckedEntryR\achecked\x12'\n" +
-	"\x0fmissing_backups\x18\x05 \x03(\tR\x0emissingBackups\x12%\n" +
-	"\x0ebackup_running\x18\x06 \x01(\bR\rbackupRunning\x1a:\n" +
+	"\x0fmissing_backups\x18\x05 \x03(\tR\x0emissingBackups\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"

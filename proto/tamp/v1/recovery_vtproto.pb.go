@@ -482,16 +482,6 @@ func (m *StoreCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BackupRunning {
-		i--
-		if m.BackupRunning {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.MissingBackups) > 0 {
 		for iNdEx := len(m.MissingBackups) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MissingBackups[iNdEx])
@@ -738,9 +728,6 @@ func (m *StoreCheck) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.BackupRunning {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2120,26 +2107,6 @@ func (m *StoreCheck) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MissingBackups = append(m.MissingBackups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BackupRunning", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BackupRunning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
