@@ -164,6 +164,9 @@ func TestALinkWithAMissingAncestorIsNotTheHead(t *testing.T) {
 	third := w.link(1)
 	w.set(string(second), nil)
 	w.wantHead(first, 1, 0)
+	if gap := must(w.Head(t.Context())).Gap; gap != second {
+		t.Errorf("the gap is at %q", gap)
+	}
 	if _, _, err := w.Load(t.Context(), third, catalog.Load); !errors.Is(err, ErrBroken) {
 		t.Error(err)
 	}

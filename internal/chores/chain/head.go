@@ -17,6 +17,8 @@ type Head struct {
 	*Listing
 	Link Link
 	Path Path
+	// Gap is an absent link that some listed link above the head needs, or "". The history went on past the head.
+	Gap Name
 }
 
 // A search finds paths in one listing. It takes damaged objects out of that as it comes upon them.
@@ -26,6 +28,8 @@ type search struct {
 	// Links that are known not to be whole.
 	broken    map[Name]bool
 	manifests map[Name]Checkpoint
+	// The last parent that a path needed and the listing lacks.
+	gap Name
 }
 
 // search runs find on a new listing for as long as objects go from under it.
@@ -74,6 +78,9 @@ func (s *search) pathTo(ctx context.Context, g goal) (Path, error) {
 		}
 		if name, err = s.parentOf(ctx, name); err != nil {
 			return Path{}, err
+		}
+		if _, listed := slices.BinarySearch(s.links, name); !listed && name != "" {
+			s.gap = name
 		}
 	}
 	for _, l := range links {
@@ -141,7 +148,11 @@ func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head
 			return nil, err
 		}
 		if p.End() != "" {
-			return &Head{s.Listing, link, p}, nil
+			head := &Head{Listing: s.Listing, Link: link, Path: p}
+			if s.gap > name {
+				head.Gap = s.gap
+			}
+			return head, nil
 		}
 	}
 	return &Head{Listing: s.Listing}, nil

@@ -119,8 +119,12 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 	if in.Producer != "" {
 		producer := p.producer(in.Producer)
 		if last = max(producer.sequence, p.sequences[in.Producer]); in.Sequence <= producer.sequence {
-			if difference, _ := producer.compare(in.Sequence, c.summaryOf(resultOfLost(in))); difference != "" {
+			switch difference, alike := producer.compare(in.Sequence, c.summaryOf(resultOfLost(in))); {
+			case difference != "":
 				return false, fmt.Sprintf("sequence %d of producer %q has since been committed with %s", in.Sequence, in.Producer, difference)
+			case !alike:
+				return false, fmt.Sprintf("sequence %d of producer %q has since been committed, and nothing shows that it had the same rows. "+
+					"If it did, give this up. Otherwise put its upload again first", in.Sequence, in.Producer)
 			}
 			return true, ""
 		}
