@@ -23,6 +23,8 @@ A table has one Arrow schema. Writers convert to it, and merges write it. The ru
 | What of a file that was stored as it came? | Convert it whatever readers see; leave it | Merge it only if it reads alike. A column that an earlier release declared stays open, and a merge takes its details from the inputs. Otherwise every older table of tensors or categories would stop merging. |
 
 Widening changes a value's bits, and dropping removes it, so the column digest changes. The worker reads such an input alone in both schemas, and reports the difference as a drop.
+The catalog first took such a drop from any append-only Parquet table, so a merger that declared whatever its sums lacked could commit a repeated input in place of another of as many rows.
+It now takes one only where the schema says that merges convert, or for the first release's row digests, which also cover levels. So storing a narrower file, or an older list, must say so too.
 
 A converted file declares a digest only if the conversion kept it. Otherwise a replay after a widening would be called other rows.
 

@@ -65,6 +65,7 @@ func (in *input) describe() (*columns.Schema, error) {
 		return nil, unfitError{err}
 	}
 	described.HasHabits = described.HasHabits || slices.ContainsFunc(in.leaves, (*node).isRawJSON)
+	described.HasOlderLists = in.hasOlderLists
 	return described, nil
 }
 

@@ -72,6 +72,25 @@ func TestWidenedColumnsKeepTheirValuesAndAccountForTheirDigests(t *testing.T) {
 	}
 }
 
+func TestAHalfFloatIsShownAlikeBeforeAndAfterAMergeWidensIt(t *testing.T) {
+	t.Parallel()
+	half := withFooter(t, fileOf(t, numbers[int32, int32, [2]byte]{K: 1, F: [2]byte{0x66, 0x2e}}), func(m *footer.FileMetaData) {
+		m.Schema[4].LogicalType.Value = &footer.Float16Type{}
+	})
+	for want, wider := range map[string][]byte{
+		`"f":0.099975586,`:     fileOf(t, numbers[int32, int32, float32]{K: 2}),
+		`"f":0.0999755859375,`: fileOf(t, numbers[int32, int32, float64]{K: 2}),
+	} {
+		tb := newTable("k")
+		tb.mustPut(t, half, wider)
+		before := tb.scan(t, format.KeyRange{})
+		tb.merge(t, 2)
+		if after := tb.scan(t, format.KeyRange{}); after != before || !strings.Contains(before, want) {
+			t.Errorf("a scan gave %s before the merge, and %s after", before, after)
+		}
+	}
+}
+
 func TestAMergeThatWidensStillChecksItsInputsAndItself(t *testing.T) {
 	tb := widenedTable(t)
 	tb.runs[1].Files[0].ColumnDigest = nil

@@ -45,15 +45,21 @@ func appendKey(key []byte, leaf *node, v *column.Vector, item int) []byte {
 	switch stored := &leaf.stored; {
 	case stored.Type == footer.Boolean:
 		return append(key, byte(v.Numbers[item]))
-	case stored.Type == footer.Int32 && leaf.unsigned():
-		return binary.BigEndian.AppendUint64(key, uint64(uint32(v.Numbers[item])))
 	case !stored.HasTexts():
-		return binary.BigEndian.AppendUint64(key, stored.Rank(v.Numbers[item]))
+		return binary.BigEndian.AppendUint64(key, leaf.rank(v.Numbers[item]))
 	case annotated[*footer.DecimalType](leaf):
 		return appendDecimal(key, v.Texts[item].Data)
 	default:
 		return appendEscaped(key, v.Texts[item].Data)
 	}
+}
+
+// rank orders a leaf's numbers, and is the same for a value in every width that a sort or version column may take.
+func (n *node) rank(number uint64) uint64 {
+	if n.stored.Type == footer.Int32 && n.unsigned() {
+		return uint64(uint32(number))
+	}
+	return n.stored.Rank(number)
 }
 
 func appendDecimal(key, twosComplement []byte) []byte {

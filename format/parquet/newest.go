@@ -30,7 +30,7 @@ func versionOf(leaf *node, v *column.Vector, item int) version {
 	if levelAt(v.Definitions, item) < leaf.maxDefinition {
 		return version{}
 	}
-	return version{true, leaf.stored.Rank(v.Numbers[item])}
+	return version{true, leaf.rank(v.Numbers[item])}
 }
 
 // versionColumn returns nil if name is empty.

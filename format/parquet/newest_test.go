@@ -81,3 +81,19 @@ func TestANewestWinsTableRefusesWithTheCause(t *testing.T) {
 		}
 	}
 }
+
+type withVersion[T any] struct {
+	K       int64 `parquet:"k"`
+	Version T     `parquet:"version"`
+}
+
+func TestAnUnsignedVersionKeepsItsOrderAsItWidens(t *testing.T) {
+	t.Parallel()
+	tb := newestWinsTable(`,"version":"version"`)
+	tb.mustIngest(t, fileOf(t, withVersion[uint32]{1, 1 << 31}), fileOf(t, withVersion[uint64]{1, 1 << 32}), fileOf(t, withVersion[uint32]{1, 1<<32 - 1}))
+	before := tb.scan(t, format.KeyRange{})
+	tb.merge(t, len(tb.runs))
+	if want, after := `{"k":1,"version":4294967296}`+"\n", tb.scan(t, format.KeyRange{}); before != want || after != want {
+		t.Errorf("got %s before the merge, and %s after it", before, after)
+	}
+}

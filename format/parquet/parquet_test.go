@@ -121,6 +121,11 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 	if rows != result.Drops.GetOverwritten() || allDigests && digest != result.Drops.GetColumnDigest() {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
 	}
+	// The catalog lets only such a table's digests change.
+	converts := strings.HasPrefix(tb.spec.Schema, `{"evolved":true`) || strings.Contains(tb.spec.FormatOptions, " REPEATED")
+	if result.Drops.GetOverwritten() == 0 && result.Drops.GetColumnDigest() != 0 && !converts {
+		t.Fatalf("the merge changed the digests, and the table does not say that it may: %v", tb.spec)
+	}
 	tb.runs = slices.Replace(tb.runs, 0, n, &tampv1.Run{Files: result.Files})
 	return outputs
 }

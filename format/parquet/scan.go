@@ -320,6 +320,8 @@ func (n *node) show(plain []byte) any {
 	switch t := n.logical.(type) {
 	case *footer.StringType, *footer.EnumType, *footer.JsonType:
 		return string(plain)
+	case *footer.Float16Type:
+		return showFloat(halfFloat(binary.LittleEndian.Uint16(plain)), 32<<column.One(n.isWidened))
 	case *footer.UUIDType:
 		return uuidText(plain)
 	case *footer.DateType:

@@ -51,7 +51,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if err := cmp.Or(s.checkKeys(rows), s.CheckColumns(rows)); err != nil {
 		return nil, err
 	}
-	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted}
+	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
 	out := *s
 	out.Columns = make([]*Field, len(s.Columns))
 	unmatched := byName(rows.Columns)

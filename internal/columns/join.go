@@ -87,7 +87,8 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 		if a.mode != Converted && wider.isLongDecimal() != own.Type.isLongDecimal() {
 			return Type{}, otherType(path, own, declared)
 		}
-		a.evolved = a.evolved || wider != declared.Type
+		// A decimal that is only stored in another way is no narrower.
+		a.evolved = a.evolved || wider != declared.Type || a.mode == Stored && own.ArrowName() != declared.ArrowName()
 		return wider, nil
 	}
 	kind, zone := declared.clock()

@@ -20,6 +20,8 @@ type Schema struct {
 	// HasHabits is set for rows that pandas or polars reads otherwise once they are converted. Their writer's older files
 	// then differ from them, and a worker of an earlier release would merge the two all the same.
 	HasHabits bool
+	// HasOlderLists is set for a file with a list in a layout that merges no longer write.
+	HasOlderLists bool
 	// chosenIDs is Options.FieldIDs.
 	chosenIDs map[string]int32
 }

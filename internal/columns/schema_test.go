@@ -110,6 +110,7 @@ func TestATableIsKeptFromOlderWorkersOnceTheyWouldChangeOrBlameItsFiles(t *testi
 	}
 	empty := &Schema{Keys: Keys{SortBy: []string{"k"}}}
 	plain, indexed := must(empty.Admit(rows("INT32", ""), Converted)), rows("INT32", `{"index_columns":["v"]}`)
+	wide := must(empty.Admit(rows("INT64", ""), Converted))
 	imported := must(must(empty.Admit(rows("INT32", ""), Stored)).Admit(rows("INT64", ""), Stored))
 	for name, c := range map[string]struct {
 		table *Schema
@@ -118,6 +119,8 @@ func TestATableIsKeptFromOlderWorkersOnceTheyWouldChangeOrBlameItsFiles(t *testi
 		"plain":                   {plain, false},
 		"an index that is kept":   {must(plain.Admit(indexed, Stored)), false},
 		"an index that is undone": {must(plain.Admit(indexed, Converted)), true},
+		"a narrower import":       {must(wide.Admit(rows("INT32", ""), Stored)), true},
+		"narrower rows":           {must(wide.Admit(rows("INT32", ""), Converted)), false},
 		"widened by one import":   {must(empty.Admit(must(LoadDeclaration(specOf(imported))), Stored)), true},
 	} {
 		if c.table.Evolved != c.want {

@@ -56,6 +56,7 @@ def union(snapshots: Iterable[Snapshot], *, table: str | None = None) -> Union:
 def _schema_of(snapshots: Sequence[Snapshot]) -> pa.Schema:
     fields: dict[str, pa.Field] = {}
     marks: dict[str, str | None] = {}
+    spellings: dict[bytes, str] = {}
     for snapshot in snapshots:
         for field in snapshot.schema:
             mark = snapshot._options.marks.get(field.name)
@@ -63,6 +64,12 @@ def _schema_of(snapshots: Sequence[Snapshot]) -> pa.Schema:
                 raise BadDataError(
                     f"column {field.name!r} has the mark {mark!r} in a snapshot of {snapshot.table!r}, and "
                     f"{marks[field.name]!r} in an earlier one, so their stored values do not mean the same"
+                )
+            other = spellings.setdefault(field.name.encode().lower(), field.name)
+            if other != field.name and other not in snapshot.schema.names:
+                raise BadDataError(
+                    f"column {field.name!r} in a snapshot of {snapshot.table!r} differs only in case from {other!r} in an "
+                    "earlier one, which SQL cannot tell apart"
                 )
             earlier = fields.setdefault(field.name, field)
             if (wider := _wider(earlier, field)) is None:

@@ -148,6 +148,12 @@ def test_a_union_of_columns_that_mean_different_things_is_refused(client: tamp.C
         tamp.union([days, months])
 
 
+def test_a_union_of_names_that_sql_cannot_tell_apart_is_refused(client: tamp.Client, table: str) -> None:
+    upper, lower = (snapshot_of(client, f"{table}{i}", pa.table({"k": [1], v: [i]})) for i, v in enumerate("Vv"))
+    with upper, lower, pytest.raises(tamp.BadDataError, match="only in case"):
+        tamp.union([upper, lower])
+
+
 def test_a_union_shows_no_value_that_was_dropped(client: tamp.Client, table: str) -> None:
     earlier = snapshot_of(client, table, pa.table({"k": [1], "secret": ["a"]}))
     client.drop_columns(table, ["secret"])

@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // contents is what some runs hold.
@@ -54,8 +55,7 @@ func (sum *contents) count(run *Run, visit *leavingRuns) {
 func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcome {
 	droppedRows := drops.Overwritten + drops.Tombstones
 	switch {
-	// Digests alone are dropped with a Parquet table's column, or as its values are widened.
-	case drops != (wire.Drops{}) && !j.Table.NewestWins() && (droppedRows > 0 || j.Table.spec.GetFormat() != parquetFormat):
+	case drops != (wire.Drops{}) && !j.Table.NewestWins() && (droppedRows > 0 || !mayRehash(j.Table.spec, in, drops)):
 		return invalid("an append-only table drops no rows")
 	case drops.Tombstones > 0 && !j.mayDropTombstones:
 		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
@@ -73,6 +73,12 @@ func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcom
 		return invalid("column digests do not add up: the outputs and drops are not the inputs' rows")
 	}
 	return nil
+}
+
+// mayRehash reports whether rows that are kept may have other digests in the outputs. A column digest changes only as a
+// Parquet merge converts. A row digest, which the first release gave, also changes as a field becomes nullable.
+func mayRehash(spec *tampv1.TableSpec, in *contents, drops wire.Drops) bool {
+	return mergesConvert(spec) || spec.GetFormat() == parquetFormat && drops.ColumnDigest == 0 && !in.allHave(runstore.HasColumnDigest)
 }
 
 // lostDigests reports whether a result would leave rows that had a digest without one. Outputs may leave

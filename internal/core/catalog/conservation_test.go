@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -74,5 +76,36 @@ func TestOverwrittenRowsNeedASurvivor(t *testing.T) {
 	}
 	if fault := checkConservation(job, in, &contents{}, wire.Drops{Overwritten: 1, Tombstones: 1}); fault != nil {
 		t.Errorf("a row and its tombstone could not both go: %v", fault)
+	}
+}
+
+func TestAnAppendOnlyTableDropsDigestsOnlyWhereItsMergesConvert(t *testing.T) {
+	t.Parallel()
+	const plain, evolved = `format: "parquet" format_options: '{"sort_by":["k"]}'`, ` schema: '{"evolved":true}'`
+	for name, test := range map[string]struct {
+		spec, in, out, drops string
+		want                 string
+	}{
+		"a plain table":        {plain, "column_digest: 3", "column_digest: 1", "column_digest: 5", "INVALID"},
+		"a tied one":           {`format: "parquet" format_options: '{"partition_by":"k"}'`, "column_digest: 3", "column_digest: 1", "column_digest: 5", "INVALID"},
+		"both kinds":           {plain, "digest: 3 column_digest: 3", "digest: 1", "digest: 5", "INVALID"},
+		"another format":       {`format: "f"` + evolved, "digest: 3", "digest: 1", "digest: 5", "INVALID"},
+		"an evolved table":     {plain + evolved, "column_digest: 3", "column_digest: 1", "column_digest: 5", "COMMITTED"},
+		"an older list":        {`format: "parquet" format_options: '{"columns":{"l":"INT32 REPEATED"}}'`, "column_digest: 3", "column_digest: 1", "column_digest: 5", "COMMITTED"},
+		"only the older kind":  {plain, "digest: 3", "digest: 1", "digest: 5", "COMMITTED"},
+		"sums that do not fit": {plain + evolved, "column_digest: 3", "column_digest: 1", "column_digest: 4", "INVALID"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := New(0, 1, nil)
+			applyLines(t, c, `create_table {spec {name: "t" merge_rule: MERGE_RULE_APPEND_ONLY `+test.spec+`}}`)
+			applyLines(t, c, `begin_ingest {table: "t" capabilities: "parquet+cells"}`,
+				fmt.Sprintf(`commit {#1 runs {file(1, a, 1, k, k %s)} runs {file(1, b, 1, k, k %[1]s)}}`, test.in),
+				fmt.Sprintf(`grant {table: 64 positions: [1, 2] capability: %q}`, c.Table("t").NeededOfWorkers()))
+			got := describe(applyLines(t, c, fmt.Sprintf(`commit {#2 runs {file(2, x, 2, k, k %s)} drops {%s}}`, test.out, test.drops)))
+			if !strings.HasPrefix(got, test.want) || strings.Contains(got, "token") {
+				t.Errorf("got %s, want %s", got, test.want)
+			}
+		})
 	}
 }

@@ -14,17 +14,22 @@ import (
 
 const parquetFormat = "parquet"
 
-// needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged, or merge wrongly: those
-// whose schema says so, as after a column was widened or dropped, and those that declare a list in a layout that merges no longer write.
+// needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged, or merge wrongly.
 // Tied cells need writers and workers that know of them.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
 	if tiesOf(spec) != (ties{}) {
 		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells"}
 	}
-	if spec.GetFormat() == parquetFormat && (strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) || strings.Contains(spec.GetFormatOptions(), " REPEATED")) {
+	if mergesConvert(spec) {
 		return needs{ofWorkers: "parquet+schema"}
 	}
 	return needs{}
+}
+
+// mergesConvert reports whether a table may have files that a merge must write otherwise: those whose schema says so, as
+// after a column was widened or dropped, and those that declare a list in a layout that merges no longer write.
+func mergesConvert(spec *tampv1.TableSpec) bool {
+	return spec.GetFormat() == parquetFormat && (strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) || strings.Contains(spec.GetFormatOptions(), " REPEATED"))
 }
 
 // changesOrder reports whether files written with new options would be sorted otherwise than the table's are.

@@ -29,7 +29,8 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.
 	cells := cellsOf(filter)
 	start, end := runstore.WindowsOf(cells)
 	namedByEnd := t.retention != nil && t.windowSeconds() == 0
-	if start >= end || namedByEnd || (Cell{Window: start}).Untimed() != 0 {
+	// One window is asked for by its name, which only a tie shows to be impossible.
+	if start > end || start == end && t.cached.windowSeconds == 0 || namedByEnd || (Cell{Window: start}).Untimed() != 0 {
 		return cells, false
 	}
 	cells.MinWindow = new(start - 8*max(daySeconds, t.windowSeconds()))
