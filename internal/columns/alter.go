@@ -56,6 +56,9 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 func (s *Schema) replaced(wanted *Schema) *Schema {
 	out, had := *wanted, byName(s.Columns)
 	out.Traits, out.Columns = s.Traits, slices.Clone(wanted.Columns)
+	// Files may have a column in the type that it had.
+	kept := byName(wanted.Columns)
+	out.Evolved = s.Evolved || slices.ContainsFunc(s.Columns, func(c *Field) bool { return kept[c.Name] == nil || kept[c.Name].Text() != c.Text() })
 	for i, c := range out.Columns {
 		switch old := had[c.Name]; {
 		case old != nil && old.Text() == c.Text() && old.mark == c.mark && (c.ID == NoID || c.ID == old.ID):

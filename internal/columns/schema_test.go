@@ -120,6 +120,8 @@ func TestATableIsKeptFromOlderWorkersOnceTheyWouldChangeOrBlameItsFiles(t *testi
 		"an index that is kept":   {must(plain.Admit(indexed, Stored)), false},
 		"an index that is undone": {must(plain.Admit(indexed, Converted)), true},
 		"a narrower import":       {must(wide.Admit(rows("INT32", ""), Stored)), true},
+		"retyped by an admin":     {plain.replaced(wide), true},
+		"only re-keyed":           {plain.replaced(plain), false},
 		"narrower rows":           {must(wide.Admit(rows("INT32", ""), Converted)), false},
 		"widened by one import":   {must(empty.Admit(must(LoadDeclaration(specOf(imported))), Stored)), true},
 	} {
