@@ -92,7 +92,13 @@ func (c *mergeCase) storeInput(name string) error {
 		}
 		return err
 	case "older":
-		defer func() { c.spec.Schema = "" }()
+		// Earlier releases stored no schema. Nor did they widen a column, so the table still says if it was.
+		defer func() {
+			evolved := strings.HasPrefix(c.spec.Schema, `{"evolved":true`)
+			if c.spec.Schema = ""; evolved {
+				c.spec.Schema = `{"evolved":true}`
+			}
+		}()
 	}
 	return c.ingest(data)
 }
