@@ -20,6 +20,8 @@ var salvage = registerRecord[wire.Salvage]("salvage", nil)
 func (c *Catalog) inheritLost(local *Catalog) {
 	had, brought, u := salvage.get(c), salvage.get(local), unsettled.of(local)
 	shared := u.sharedWith(c)
+	// Other copies of the shard may be compared with this history later, when its epoch has ended.
+	unsettled.of(c).epochs = c.epochsInALink()
 	tail := u.ingests[u.after(shared):]
 	next := &wire.Salvage{
 		Lists: slices.Clone(had.GetLists()), LastNumber: had.GetLastNumber(), Ended: had.GetEnded(),

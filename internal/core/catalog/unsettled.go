@@ -134,13 +134,19 @@ func (u *unsettledIngests) after(count uint64) int {
 	return len(u.ingests)
 }
 
+// epochsInALink is epochsNow for a state that a link ends with. That link has all the ingests of the present epoch.
+func (c *Catalog) epochsInALink() []*wire.IngestsOfEpoch {
+	u := unsettled.of(c)
+	epochs := u.epochsNow()
+	if u.lastIsIn(c.chain.GetEpoch()) {
+		epochs[len(epochs)-1].Settled = u.count
+	}
+	return epochs
+}
+
 // sharedWith returns how many of this history's first ingests the head of a chain is sure to have had, or were never acknowledged.
 func (u *unsettledIngests) sharedWith(head *Catalog) uint64 {
-	shared, other := u.settled, unsettled.of(head)
-	theirs := other.epochsNow()
-	if other.lastIsIn(head.chain.GetEpoch()) {
-		theirs[len(theirs)-1].Settled = other.count // A link has them all.
-	}
+	shared, theirs := u.settled, head.epochsInALink()
 	for _, mine := range u.epochsNow() {
 		i := slices.IndexFunc(theirs, func(e *wire.IngestsOfEpoch) bool { return e.FirstCounter == mine.FirstCounter })
 		if i < 0 {

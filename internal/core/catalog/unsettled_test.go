@@ -104,6 +104,21 @@ func TestAStaleCopyListsNothingThatItsOriginalHasSinceDeleted(t *testing.T) {
 	}
 }
 
+func TestAStaleCopyListsNothingThatAnAdoptedHeadHad(t *testing.T) {
+	t.Parallel()
+	original := newBackedUp()
+	original.do(original.coldStart(1))
+	original.do(original.beginIngest(1))
+	stale := original.fork(t)
+	original.do(original.beginIngest(1))
+	heir := original.fork(t)
+	heir.inheritLost(stale.fork(t).Catalog)
+	heir.do(heir.coldStart(2))
+	if shared := unsettled.of(stale.Catalog).sharedWith(heir.fork(t).Catalog); shared != 1 {
+		t.Errorf("the heir of its original shares %d ingests with a copy", shared)
+	}
+}
+
 func TestIngestsPastTheBoundAreCountedAndALinkForgetsAll(t *testing.T) {
 	t.Parallel()
 	c := newBackedUp()
