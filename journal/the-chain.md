@@ -42,6 +42,10 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 
 **A job's inputs are checked twice.** The leader checks them against their sum before it grants them, which covers a job that waited in memory. The result then repeats a hash of the paths that its worker saw, which covers the way there, and every replica checks that.
 
+**The leader reads its chain back.** A listing shows only sizes, so a link that rotted went unnoticed until the next checkpoint, while deletes went on. An ETag would not help, since a store records it at the write.
+Damage now fails a look, so it takes the path that an absent object already had. Reading each of shard 0's idle links costs 0.2 requests a second, which idle looks pay for by coming every 40 s instead of 30.
+Holding each delete until the whole chain had been read again was rejected: it would read the log many times over, and an object can still rot just after.
+
 ## What went wrong
 
 | Found by | Fault | Fix |
@@ -53,6 +57,8 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 | A test of two damaged replicas | A leader that found itself wrong handed over at once, which kept it from logging who was wrong, so two passed the lead back and forth | It logs first |
 | A test of a copied replica | The wrong leader then handed over to its own copy, which nobody had named yet | It hands over only to a member that had the right digest |
 | A review of the collector | Inputs of a missing output went once their table was dropped, though the drop was not yet in the store | A round that rests on what became of its outputs settles a link first |
+| A test of a real cluster | With its only checkpoint damaged, a shard had no head, took its store for an empty one, and waited for an operator | A store with any trace of the last settled link is the shard's own |
+| The simulator | An adopted state forgot that a link had had its last epoch's ingests. A second stale copy then listed them as lost, and once a rollback had brought their files back, a salvage doubled their rows. | An adoption records them as settled in their epoch |
 | A review of ingests | A writer could read its sequence, and so resume, while the ingest's own answer was still withheld | The reading waits too |
 | A model's comparison with the old tests | A rehearsal in a copy of the bucket could move back beside a stopped original, whose head it owned. Its epoch's backup was in the other bucket, so a table that it had dropped was gone. Beginning an epoch at each move would have tagged only the state after the drop. | A takeover in another store records its last link, and no move enters an unsealed store whose head is no later |
 | The same | An old backup that was missing at the upgrade expired, though only its lost mark could have said that it was exported | It counts as exported |
@@ -66,6 +72,6 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 
 ## What is open
 
-- A link that rots without changing its size shows only when the chain is replayed. Until the next checkpoint, a restore would stop before it.
+- Objects that only a backup needs are not read back, so their damage shows only when the backup is read.
 - If replicas differ with no majority, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
 - A worker of an earlier release repeats no hash of its inputs. For it, a bit that flips in the grant's message is caught only by the files' digests and checksums.

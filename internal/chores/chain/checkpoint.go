@@ -122,16 +122,25 @@ type pieceReader struct {
 
 func (f Folder) snapshot(ctx context.Context, c Checkpoint) *pieceReader {
 	return &pieceReader{pieces: c.GetPieces(), get: func(p *wire.Piece) ([]byte, error) {
-		data, err := f.get(ctx, p.Object, math.MaxInt64)
+		data, err := f.readPiece(ctx, p)
 		if err != nil {
 			return nil, err
-		}
-		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], p.Hash) {
-			return nil, f.damaged(p.Object, errChecksum)
 		}
 		plain, err := decoder().DecodeAll(data, nil)
 		return plain, f.damaged(p.Object, err)
 	}}
+}
+
+// readPiece leaves the piece compressed.
+func (f Folder) readPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
+	data, err := f.get(ctx, p.Object, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], p.Hash) {
+		return nil, f.damaged(p.Object, errChecksum)
+	}
+	return data, nil
 }
 
 func (r *pieceReader) Read(p []byte) (int, error) {

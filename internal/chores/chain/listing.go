@@ -32,6 +32,11 @@ func (l *Listing) LastLink() Name {
 	return l.links[len(l.links)-1]
 }
 
+// HasTraceOf reports whether a link or any part of its checkpoint is listed, be it sound or not.
+func (l *Listing) HasTraceOf(link Name) bool {
+	return slices.ContainsFunc(l.objects, func(object string) bool { owner, _ := ownerOf(object); return owner == link })
+}
+
 func (l *Listing) has(object string) bool {
 	_, found := l.sizes[object]
 	return found

@@ -10,21 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 )
 
-func TestKnownBugALinkThatRotsGoesUnnoticedUntilTheNextCheckpoint(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
-		time.Sleep(20 * time.Second)
-		rotten := folderOf(c).Prefix() + chainOf(c).SettledLink
-		c.Store.Edit(func(d onebox.Disk) { d[rotten] = make([]byte, len(d[rotten])) })
-		files := c.Ingest(1)
-		time.Sleep(aWhile)
-		if got := restorable(c); len(got) > 0 || len(chainOf(c).Faults) > 0 {
-			t.Errorf("the bug is gone: the head has %v, and the shard says %v", got, chainOf(c))
-		}
-		time.Sleep(time.Hour)
-		wantRestorable(c, files...)
-	})
-}
-
 func TestKnownBugNothingBreaksATieOfReplicasOnceTheChainIsGone(t *testing.T) {
 	inCluster(t, threeMembers, func(c onebox.Table) {
 		files, leader := c.Ingest(2), c.Leader(0)

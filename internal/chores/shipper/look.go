@@ -3,6 +3,7 @@ package shipper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 func (s *Shipper) look(ctx context.Context, at site, t *turn) (*chain.Listing, error) {
 	for mine := t.mine; ; {
 		listing, err := at.Look(ctx, t.path, mine)
+		if found := s.found.Load(); err == nil && !t.needsCheckpoint && found.isOn(t.path) {
+			return listing, fmt.Errorf("%w: %w", chain.ErrBroken, found.fault)
+		}
 		// The turn may have written more since it was read.
 		now := s.turn.Load()
 		if !errors.Is(err, chain.ErrOvertaken) || now == nil || now.named.Claim() != mine.Claim() || listing.Last > now.named {
@@ -124,10 +128,15 @@ func damaged(listing *chain.Listing) bool {
 	return slices.ContainsFunc(listing.Faults, func(f *chain.Fault) bool { return !errors.Is(f, chain.ErrStray) })
 }
 
-// noteFaults keeps a listing's stray and damaged objects for status.
+// noteFaults keeps a listing's stray and damaged objects for status, with what reading back has lately found.
 func (s *Shipper) noteFaults(listing *chain.Listing) {
+	all := listing.Faults
+	if found := s.found.Load(); found != nil && s.since(found.at) < damageShownFor &&
+		!slices.ContainsFunc(all, func(f *chain.Fault) bool { return f.Path == found.fault.Path }) {
+		all = append([]*chain.Fault{found.fault}, all...)
+	}
 	var faults []string
-	for _, fault := range listing.Faults[:min(len(listing.Faults), shownFaults)] {
+	for _, fault := range all[:min(len(all), shownFaults)] {
 		if faults = append(faults, fault.Error()); !slices.Contains(s.faults, fault.Error()) {
 			s.log.Warn("an object in the chain's folder is passed over", "object", fault.Path, "cause", fault.Cause)
 		}

@@ -105,6 +105,17 @@ func TestACopyOfADamagedReplicaDoesNotOutvoteTheSoundOne(t *testing.T) {
 	})
 }
 
+// replaysAmong counts the reads of a piece that follow one of its link. Reading back takes the pieces first.
+func replaysAmong(requests []onebox.Request) (replays int) {
+	gets := slices.DeleteFunc(requests, func(r onebox.Request) bool { return r.Verb != "GET" })
+	for i := 1; i < len(gets); i++ {
+		if strings.HasPrefix(gets[i].Path, gets[i-1].Path+".piece") {
+			replays++
+		}
+	}
+	return replays
+}
+
 func TestCopiesAreProvedByTheChainAndThenVote(t *testing.T) {
 	inCluster(t, onebox.Options{Members: 3, SnapshotFloor: 512}, func(c onebox.Table) {
 		files, leader := c.Ingest(2), c.Leader(0)
@@ -120,9 +131,8 @@ func TestCopiesAreProvedByTheChainAndThenVote(t *testing.T) {
 		c.Merge()
 		time.Sleep(aWhile)
 		c.WantFiles(deleted, files...)
-		replays := slices.DeleteFunc(c.Store.Requests(), func(r onebox.Request) bool { return r.Verb != "GET" || !strings.Contains(r.Path, ".piece") })
-		if len(replays) != 1 {
-			t.Errorf("the chain was replayed %d times", len(replays))
+		if replays := replaysAmong(c.Store.Requests()); replays != 1 {
+			t.Errorf("the chain was replayed %d times", replays)
 		}
 		c.Look(0, func(state *catalog.Catalog) {
 			if chain := state.Chain(); !chain.IsAgreed(chain.GetNamed() - 1) {

@@ -59,7 +59,7 @@ type Config struct {
 
 // DefaultConfig returns the durations of a real node.
 func DefaultConfig() Config {
-	return Config{IdleLook: 30 * time.Second, Watch: watch, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
+	return Config{IdleLook: 40 * time.Second, Watch: watch, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
 }
 
 // A Shard is a replica whose log can be shipped.
@@ -94,6 +94,8 @@ type Shipper struct {
 	doubted atomic.Bool
 	// The chain has been seen to be incomplete or damaged, so the next link has a checkpoint.
 	rotten atomic.Bool
+	// The last damage that reading back has found.
+	found atomic.Pointer[finding]
 	// That chore hands a state to the one that saves checkpoints, and gets the checkpoint back.
 	unsaved atomic.Pointer[frozenLink]
 	saved   atomic.Pointer[chain.Checkpoint]
@@ -124,6 +126,7 @@ func (s *Shipper) Chores() []chores.Chore {
 		{Name: "saving a checkpoint", Step: s.saveCheckpoint, Idle: checkpointRest},
 		{Name: "replaying the chain to compare replicas", Step: (&referee{Shipper: s}).step, Idle: refereeRest},
 		{Name: "trimming the chain", Step: (&trimmer{Shipper: s}).step, Idle: trimRest},
+		{Name: "reading back the chain", Step: (&scrubber{Shipper: s}).step, Idle: scrubRest},
 	}
 }
 

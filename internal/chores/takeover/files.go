@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -219,7 +220,8 @@ func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
 		return nil
 	}
 	// A rollback takes the later backups with it, but a store with none of the chain may only be a disk that is not mounted.
-	if head, err := at.OfShard(h.shard).Head(ctx); err != nil || head.Link.Name != "" {
+	// One with a trace of the last settled link is the shard's own, however damaged its checkpoint.
+	if head, err := at.OfShard(h.shard).Head(ctx); err != nil || head.Link.Name != "" || head.HasTraceOf(chain.Name(h.chain.GetSettledName())) {
 		return err
 	}
 	return fmt.Errorf(advice, h.store.GetEndpoint()+" lacks the cluster's history and its backups")

@@ -1,0 +1,45 @@
+package chain
+
+import (
+	"context"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// An Object is a link, manifest or piece that a path needs.
+type Object struct {
+	// Name is its path within the folder.
+	Name  string
+	Bytes int64
+
+	owner Name
+	piece *wire.Piece
+}
+
+// Objects returns all that a replay of the path reads, oldest first.
+func (p Path) Objects() []Object {
+	var objects []Object
+	if c := p.Checkpoint; c.Manifest != nil {
+		for _, piece := range c.Pieces {
+			objects = append(objects, Object{Name: piece.Object, Bytes: piece.Bytes, piece: piece})
+		}
+		objects = append(objects, Object{Name: c.Name().checkpoint(), Bytes: c.bytes, owner: c.Name()})
+	}
+	for _, l := range p.links {
+		objects = append(objects, Object{Name: string(l.name), Bytes: l.bytes, owner: l.name})
+	}
+	return objects
+}
+
+// Verify reads an object, and checks it as a replay would. The error is a *Fault if it is damaged.
+func (f Folder) Verify(ctx context.Context, o Object) (err error) {
+	switch {
+	case o.piece != nil:
+		_, err = f.readPiece(ctx, o.piece)
+	case o.Name == o.owner.checkpoint():
+		_, err = f.readManifest(ctx, o.owner)
+	default:
+		_, err = f.Link(ctx, o.owner)
+	}
+	return err
+}
