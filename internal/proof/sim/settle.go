@@ -89,8 +89,10 @@ func (w *world) settle() {
 	w.record(&check.Event{SentNs: int64(w.now), What: &check.Event_Inventory{Inventory: &check.Inventory{Paths: w.store.paths(), Settled: true, Cutting: w.plan.cutting}}})
 	// Shard 0's log rests only while it can write no link.
 	w.cutOffs++
-	w.await(catchUpWithin, w.lagging)
+	// Each shard has its own moment, since two that log their clocks in turn are never seen at rest together.
+	end := w.now + catchUpWithin
 	for _, g := range w.groups {
+		w.await(end-w.now, func() string { return w.lagging(g) })
 		for _, h := range w.hostsOf(g) {
 			h.inspectCatalog()
 		}
@@ -298,18 +300,16 @@ func (w *world) unfinished() string {
 }
 
 // lagging names a replica that lacks an entry of its leader's, or keeps a spare snapshot.
-func (w *world) lagging() string {
-	for _, g := range w.groups {
-		if w.leaderOf(g) == nil {
-			return fmt.Sprintf("shard %d lacks a leader", g.id)
+func (w *world) lagging(g *group) string {
+	if w.leaderOf(g) == nil {
+		return fmt.Sprintf("shard %d lacks a leader", g.id)
+	}
+	for _, h := range w.hostsOf(g) {
+		if !h.recovered || h.status.Applied != w.leaderOf(g).status.Last {
+			return fmt.Sprintf("%v has not caught up", h)
 		}
-		for _, h := range w.hostsOf(g) {
-			if !h.recovered || h.status.Applied != w.leaderOf(g).status.Last {
-				return fmt.Sprintf("%v has not caught up", h)
-			}
-			if len(h.disk.files) > 1 {
-				return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
-			}
+		if len(h.disk.files) > 1 {
+			return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
 		}
 	}
 	return ""

@@ -128,10 +128,11 @@ func (h *host) lastEntryNames(name string) bool {
 		return false
 	}
 	var stored wire.LogEntry
-	if err := stored.UnmarshalVT(d.entries[applied-d.base-1].data); err != nil {
+	if err := stored.UnmarshalVT(d.entries[applied-d.base-1].data); err != nil || len(stored.GetData()) == 0 {
 		return false
 	}
-	entry, err := wire.DecodeEntry(stored.GetData())
+	// The first byte is the replica's own.
+	entry, err := wire.DecodeEntry(stored.GetData()[1:])
 	names := func(cmd *wire.Command) bool { return cmd.GetChain().GetCut().GetName() == name }
 	return err == nil && slices.ContainsFunc(entry.GetCommands(), names) && h.status.Applied == h.appliedBefore+1
 }
