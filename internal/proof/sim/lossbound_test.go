@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -16,8 +17,12 @@ const lossBound = 10 * time.Second
 func TestLosingEveryDiskLosesAtMostTenSeconds(t *testing.T) {
 	t.Parallel()
 	var longest time.Duration
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		w := newRealTimeWorld(seed)
+		// Shard 0 also writes a link at every beat, which would hide a late one.
+		for table := w.plan.tables[0]; rules.ShardOf(table.GetName(), 2) != uint32(seed/8); {
+			table.Name += "t"
+		}
 		w.start()
 		w.strikeLeaders()
 		shipped := map[uint64]bool{}
