@@ -46,3 +46,49 @@ excused such a table for the whole history. It now excuses it only from the firs
 500 ms. Our first narrow run used stalled disks and still caught nothing, probably because a stall holds up one entry, which is seldom a job's commit. Slow disks hold up all of them.
 
 The lesson: a count of checks that passed says little about a bound. Only a planted delay showed that the check could fire.
+
+## The chain's rules
+
+Each bug is a one-line patch to the shipped code. It ran against the fixed seeds of `TestDisasters` (100), then, if none failed, of `TestNarrowDisasters` (80) and `TestSeeds` (200).
+The first eleven rows are from commit 6e628174, where three seeds stalled for other reasons. The rest are from after the changes below, when no seed failed without a bug.
+
+| Bug | Seeds that fail | Caught by |
+| --- | --- | --- |
+| A shipper goes on from a head that is not its own | 63 | Catalog |
+| It does not read the head again after its claim | 4 | Catalog |
+| A link is settled though a later name is listed | 15 | Catalog, Export, File |
+| Tags hold no files | 44 | Export |
+| The trim goes up to the settled link, not its checkpoint | 97 | Catalog |
+| The trim ignores tags | 62 | Export |
+| An export does not wait for a settled link | 15 | Export |
+| Nor does a revocation | 47 | Revocation |
+| A new epoch skips no tokens | 48 | Row |
+| The sweep takes the tokens of every epoch for its own | 28 | The checker 23, Row 4 |
+| Nothing is trimmed | 78 | No progress |
+| Files go before the link that condemns them is settled | 2 | Row |
+| A merge's inputs go though its output is missing | 1 | Row |
+| A commit with an earlier epoch's token does not wait for a link | 4 | Row |
+| A cold start takes no backup | 4 | Row |
+| A move's link carries no seal | 7 | Revocation |
+| A move arrives without sealing | 8 | Revocation |
+| A move ignores missing files | 3 | File |
+| A tag of an unwritten link is not taken again | 1 | The tag does not load |
+| A link is settled though earlier ones are gone | 5, narrow | File, Revocation, no progress |
+| A link leaves out the entries of an unwritten one | 3, narrow | Row, File |
+| Links come every 15 s | **0** at first, now 4 of 16 | `TestLosingEveryDiskLosesAtMostTenSeconds` |
+
+Twelve bugs at first failed one seed or none. Half the runs now ship slowly, coordinators are cut off from the store while writers are not,
+seals and condemned files are checked as they happen, and four narrow tests each draw one disaster. The late links hid behind shard 0's beat, since the test's only table was there.
+
+**These still fail no fixed seed, so the simulator does not show that their rules are needed or kept:**
+
+- The sweep deletes without waiting for a settled link.
+- The collector does not look at the store again before it deletes.
+- A link of an earlier turn confirms a decision of this one.
+- A cut is logged in a later term than it was made in. This one did not run against `TestSeeds`.
+- A restore accepts a file that has been condemned.
+- A restore passes over links, where it should log a rewind. Two seeds caught this at 6e628174, and none later.
+- A claim's turn need not exceed that of the last link named. This one ran only at 6e628174.
+
+**One check never ran.** It compares each replayed link with the replica's state, byte for byte, but misread the log's entries and so had nothing to compare.
+The demand that every check be reached gave it away. A run with `-seeds` makes no such demand, so run the fixed seeds too.
