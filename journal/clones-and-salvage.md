@@ -36,7 +36,7 @@ An ingest that was unsettled when its winner's disks were copied, and that the t
 Files are copied, not taken in place, since backups decide what they name by a file's token. The entry that commits a copy also takes the ingest off its list, so the commit needs no producer of its own, and keeps the writer's sequence.
 A copy has its original's id, and a shard remembers the ids that have left its lists. Without that, a cluster that lost again during a salvage, or a second stale disk, would list them twice.
 
-In a newest-wins table, salvaged rows would hide later ones. Each ingest notes how many bytes its table had ingested before it, and goes in unasked only if the table is at that figure again. That covers the winner's writes, later ones, and ingests that there was no room to remember.
+In a newest-wins table, salvaged rows would hide later ones. Each ingest notes the sum of the hashes of its table's writes before it. (Counting bytes failed: batches of one size, and erasures, looked like no write.) It goes in unasked only if the table is at that figure again. That covers the winner's writes, later ones, and ingests that there was no room to remember.
 An ingest that replaced cells is never salvaged. Adding its rows would count them twice, and replacing could drop the winner's.
 
 At first a Parquet table had to have the lost spec, or one that extended its options. A test with real files found that nearly any change of the schema then blocked a salvage for good.

@@ -146,8 +146,8 @@ type Ingest struct {
 	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set if it replaced these.
 	Replaced *v1.Cells `protobuf:"bytes,8,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	// What had been ingested into its table until then.
-	BytesBefore uint64 `protobuf:"varint,9,opt,name=bytes_before,json=bytesBefore,proto3" json:"bytes_before,omitempty"`
+	// Its table's writes_sum until then.
+	WritesBefore uint64 `protobuf:"fixed64,9,opt,name=writes_before,json=writesBefore,proto3" json:"writes_before,omitempty"`
 	// The count and the hash of Unsettled, just after it.
 	Count         uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
 	Hash          uint64 `protobuf:"fixed64,11,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -241,9 +241,9 @@ func (x *Ingest) GetReplaced() *v1.Cells {
 	return nil
 }
 
-func (x *Ingest) GetBytesBefore() uint64 {
+func (x *Ingest) GetWritesBefore() uint64 {
 	if x != nil {
-		return x.BytesBefore
+		return x.WritesBefore
 	}
 	return 0
 }
@@ -553,8 +553,8 @@ type LostIngests struct {
 	Spec *v1.TableSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Oldest first.
 	Ingests []*Ingest `protobuf:"bytes,3,rep,name=ingests,proto3" json:"ingests,omitempty"`
-	// The size of those that were given up.
-	BytesGivenUp  uint64 `protobuf:"varint,4,opt,name=bytes_given_up,json=bytesGivenUp,proto3" json:"bytes_given_up,omitempty"`
+	// What those that were given up would have added to the table's writes_sum.
+	WritesGivenUp uint64 `protobuf:"fixed64,4,opt,name=writes_given_up,json=writesGivenUp,proto3" json:"writes_given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,9 +610,9 @@ func (x *LostIngests) GetIngests() []*Ingest {
 	return nil
 }
 
-func (x *LostIngests) GetBytesGivenUp() uint64 {
+func (x *LostIngests) GetWritesGivenUp() uint64 {
 	if x != nil {
-		return x.BytesGivenUp
+		return x.WritesGivenUp
 	}
 	return 0
 }
@@ -980,7 +980,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xaf\x02\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb1\x02\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -989,8 +989,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x04runs\x18\x05 \x01(\fR\x04runs\x12\x1a\n" +
 	"\bproducer\x18\x06 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12*\n" +
-	"\breplaced\x18\b \x01(\v2\x0e.tamp.v1.CellsR\breplaced\x12!\n" +
-	"\fbytes_before\x18\t \x01(\x04R\vbytesBefore\x12\x14\n" +
+	"\breplaced\x18\b \x01(\v2\x0e.tamp.v1.CellsR\breplaced\x12#\n" +
+	"\rwrites_before\x18\t \x01(\x06R\fwritesBefore\x12\x14\n" +
 	"\x05count\x18\n" +
 	" \x01(\x04R\x05count\x12\x12\n" +
 	"\x04hash\x18\v \x01(\x06R\x04hash\"\xdf\x01\n" +
@@ -1014,12 +1014,12 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x14\n" +
 	"\x05ended\x18\x03 \x03(\x06R\x05ended\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa0\x01\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa2\x01\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
-	"\aingests\x18\x03 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12$\n" +
-	"\x0ebytes_given_up\x18\x04 \x01(\x04R\fbytesGivenUp\"\xe8\x02\n" +
+	"\aingests\x18\x03 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12&\n" +
+	"\x0fwrites_given_up\x18\x04 \x01(\x06R\rwritesGivenUp\"\xe8\x02\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +

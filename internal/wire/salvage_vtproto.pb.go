@@ -62,10 +62,11 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.BytesBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesBefore))
+	if m.WritesBefore != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WritesBefore))
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x49
 	}
 	if m.Replaced != nil {
 		if vtmsg, ok := interface{}(m.Replaced).(interface {
@@ -409,10 +410,11 @@ func (m *LostIngests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BytesGivenUp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesGivenUp))
+	if m.WritesGivenUp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WritesGivenUp))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x21
 	}
 	if len(m.Ingests) > 0 {
 		for iNdEx := len(m.Ingests) - 1; iNdEx >= 0; iNdEx-- {
@@ -865,8 +867,8 @@ func (m *Ingest) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.BytesBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesBefore))
+	if m.WritesBefore != 0 {
+		n += 9
 	}
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
@@ -1003,8 +1005,8 @@ func (m *LostIngests) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.BytesGivenUp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesGivenUp))
+	if m.WritesGivenUp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1379,24 +1381,15 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BytesBefore", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesBefore", wireType)
 			}
-			m.BytesBefore = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BytesBefore |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.WritesBefore = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.WritesBefore = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
@@ -2158,24 +2151,15 @@ func (m *LostIngests) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BytesGivenUp", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesGivenUp", wireType)
 			}
-			m.BytesGivenUp = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BytesGivenUp |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.WritesGivenUp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.WritesGivenUp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

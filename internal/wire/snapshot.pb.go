@@ -415,20 +415,22 @@ func (x *Totals) GetMergedBytes() uint64 {
 
 // Followed by the table's pages and an empty string, then by its garbage records and an empty string.
 type TableHeader struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	IngestedBytes  uint64                 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
-	MergedBytes    uint64                 `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
-	Spec           *v1.TableSpec          `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	LastPosition   uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	Dropped        bool                   `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	MergingPaused  bool                   `protobuf:"varint,5,opt,name=merging_paused,json=mergingPaused,proto3" json:"merging_paused,omitempty"`
-	DeletingPaused bool                   `protobuf:"varint,6,opt,name=deleting_paused,json=deletingPaused,proto3" json:"deleting_paused,omitempty"`
-	Producers      []*Producer            `protobuf:"bytes,7,rep,name=producers,proto3" json:"producers,omitempty"`
-	Collected      uint64                 `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
-	Held           []*HeldGarbage         `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
-	Condemned      *Condemned             `protobuf:"bytes,200,opt,name=condemned,proto3" json:"condemned,omitempty"`
-	Revision       uint64                 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IngestedBytes uint64                 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
+	// In a newest-wins table: the sum of the hashes of its writes.
+	WritesSum      uint64         `protobuf:"fixed64,280,opt,name=writes_sum,json=writesSum,proto3" json:"writes_sum,omitempty"`
+	MergedBytes    uint64         `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
+	Spec           *v1.TableSpec  `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Version        uint64         `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	LastPosition   uint64         `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	Dropped        bool           `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	MergingPaused  bool           `protobuf:"varint,5,opt,name=merging_paused,json=mergingPaused,proto3" json:"merging_paused,omitempty"`
+	DeletingPaused bool           `protobuf:"varint,6,opt,name=deleting_paused,json=deletingPaused,proto3" json:"deleting_paused,omitempty"`
+	Producers      []*Producer    `protobuf:"bytes,7,rep,name=producers,proto3" json:"producers,omitempty"`
+	Collected      uint64         `protobuf:"varint,8,opt,name=collected,proto3" json:"collected,omitempty"`
+	Held           []*HeldGarbage `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
+	Condemned      *Condemned     `protobuf:"bytes,200,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	Revision       uint64         `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If above 0, the records of unneeded objects and an empty string follow the garbage.
 	ImportedRuns uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
@@ -492,6 +494,13 @@ func (*TableHeader) Descriptor() ([]byte, []int) {
 func (x *TableHeader) GetIngestedBytes() uint64 {
 	if x != nil {
 		return x.IngestedBytes
+	}
+	return 0
+}
+
+func (x *TableHeader) GetWritesSum() uint64 {
+	if x != nil {
+		return x.WritesSum
 	}
 	return 0
 }
@@ -1084,9 +1093,11 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe1\b\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x81\t\n" +
 	"\vTableHeader\x12&\n" +
-	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
+	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
+	"\n" +
+	"writes_sum\x18\x98\x02 \x01(\x06R\twritesSum\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +

@@ -436,6 +436,14 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WritesSum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WritesSum))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Condemned != nil {
 		size, err := m.Condemned.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1330,6 +1338,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	if m.Condemned != nil {
 		l = m.Condemned.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WritesSum != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3290,6 +3301,16 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 280:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WritesSum", wireType)
+			}
+			m.WritesSum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WritesSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

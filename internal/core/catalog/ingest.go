@@ -64,6 +64,10 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, id uint6
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)
 	if req.Rare.GetReplace() != nil {
+		if t.NewestWins() {
+			c.touch(t)
+			t.writesSum += hashOfReplacing
+		}
 		t.runs.FlushAll() // The collector's view of the table must have these runs.
 	}
 	return nil
@@ -118,6 +122,9 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.gauges.pairs += pairs
 	c.totals.IngestedBytes += run.Bytes
 	t.ingestedBytes += run.Bytes
+	if t.NewestWins() {
+		t.writesSum += hashOfWrite(run)
+	}
 	t.history.record(t, at.Span())
 	c.observer.Ingested(t, at, run.Bytes, facts)
 }

@@ -102,6 +102,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	for data := r.item(); len(data) > 0; data = r.item() {
 		t.runs.Load(string(data))
 	}
+	t.writesSum = h.GetWritesSum()
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
 	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {

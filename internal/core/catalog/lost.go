@@ -37,7 +37,7 @@ func (c *Catalog) inheritLost(local *Catalog) {
 		}
 	}
 	for _, list := range slices.Concat(brought.GetLists(), local.byTable(tail)) {
-		fresh, has := &wire.LostIngests{Spec: list.Spec, BytesGivenUp: list.BytesGivenUp}, c.originsOf(list.Ingests)
+		fresh, has := &wire.LostIngests{Spec: list.Spec, WritesGivenUp: list.WritesGivenUp}, c.originsOf(list.Ingests)
 		for _, in := range list.Ingests {
 			switch {
 			case listed[in.Id] || has[Origin{Incarnation: in.Incarnation, Counter: in.Counter}]:
@@ -97,7 +97,7 @@ func (c *Catalog) unsalvaged() (ingests uint64) {
 }
 
 // endLost takes the first ingest out of a list.
-func (c *Catalog) endLost(index int, bytesGivenUp uint64) {
+func (c *Catalog) endLost(index int, writesGivenUp uint64) {
 	had := salvage.get(c)
 	list := had.Lists[index]
 	next := &wire.Salvage{
@@ -105,7 +105,7 @@ func (c *Catalog) endLost(index int, bytesGivenUp uint64) {
 		// Snapshots share the array, and see none of what is added to it.
 		Ended: append(had.Ended[max(0, len(had.Ended)+1-maxEndedIngests):], list.Ingests[0].Id),
 	}
-	next.Lists[index] = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: list.Ingests[1:], BytesGivenUp: list.BytesGivenUp + bytesGivenUp}
+	next.Lists[index] = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: list.Ingests[1:], WritesGivenUp: list.WritesGivenUp + writesGivenUp}
 	if len(list.Ingests) == 1 {
 		next.Lists = slices.Delete(next.Lists, index, index+1)
 	}

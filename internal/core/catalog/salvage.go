@@ -88,18 +88,43 @@ type prospect struct {
 	*Table
 	step    *wire.SalvageStep
 	missing []uint64 // Sorted.
-	// What has been ingested into it, or given up.
-	bytes uint64
+	// The sum of its writes, and of those that were given up.
+	writes uint64
 	// The producers that would have gone on.
 	sequences map[string]uint64
 }
 
 func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
-	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, missing: slices.Sorted(slices.Values(step.Missing)), bytes: list.BytesGivenUp}
+	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
 	if p.Table != nil {
-		p.bytes += p.ingestedBytes
+		p.writes += p.writesSum
 	}
 	return p
+}
+
+// A replacement is a write even if it has no run.
+const hashOfReplacing = 0x9e3779b97f4a7c15
+
+// hashOfWrite stands for a run's rows and cell, whatever its files are called. So two histories of a table have the same
+// sum of them only if they had the same writes. It is stored, so how it is made must never change.
+func hashOfWrite(run *Run) uint64 {
+	var sum contents
+	sum.count(run, nil)
+	hash := mix(sum.bytes, sum.rows, sum.digest, uint64(run.Window), xxhash.Sum64String(run.Partition))
+	for f := range run.EachFile() {
+		hash = mix(hash, uint64(f.Checksum), xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
+	}
+	return hash
+}
+
+func hashOfLost(in *wire.Ingest) (sum uint64) {
+	for run := range runstore.Each(string(in.Runs)) {
+		sum += hashOfWrite(run)
+	}
+	if in.Replaced != nil {
+		sum += hashOfReplacing
+	}
+	return sum
 }
 
 func resultOfLost(in *wire.Ingest) *wire.Result {
@@ -142,7 +167,7 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
 	case p.anyExpired(string(in.Runs)):
 		return false, "the table's retention has dropped one of its windows"
-	case p.NewestWins() && p.bytes != in.BytesBefore && !p.step.AsNewest && len(in.Runs) > 0:
+	case p.NewestWins() && p.writes != in.WritesBefore && !p.step.AsNewest && len(in.Runs) > 0:
 		return false, "the table has had other writes, whose rows these would hide where they share a key. To go ahead, add --as-newest"
 	}
 	return false, ""
@@ -177,7 +202,7 @@ func (c *Catalog) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *
 			return
 		}
 		if !replayed {
-			p.bytes += sumRuns(string(in.Runs)).bytes
+			p.writes += hashOfLost(in)
 		}
 		if !replayed && obstacle == "" {
 			p.sequences[in.Producer] = in.Sequence
@@ -203,7 +228,7 @@ func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, 
 	case !c.tally(did, step, in, replayed, obstacle):
 		did.Left = uint64(len(list.Ingests))
 	case obstacle != "":
-		c.endLost(index, sumRuns(string(in.Runs)).bytes)
+		c.endLost(index, hashOfLost(in))
 	default:
 		c.endLost(index, 0)
 	}

@@ -184,7 +184,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Kept:      uint64(len(t.kept)),
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
-		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
+		WritesSum: t.writesSum, IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
 		Level1Version: uint64(t.emptied.level1),
 	}
 }

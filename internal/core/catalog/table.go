@@ -54,6 +54,8 @@ type tableState struct {
 	importing       bool  // An import has more to add.
 	// What writers and merges have committed, ever.
 	ingestedBytes, mergedBytes uint64
+	// See hashOfWrite.
+	writesSum uint64
 	runs                       runstore.List
 
 	spec              *tampv1.TableSpec // Replaced, never changed.

@@ -93,7 +93,7 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, id uin
 	if u.bytes < maxUnsettledBytes {
 		in := &wire.Ingest{
 			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: []byte(req.Runs), Producer: strings.Clone(req.Producer),
-			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), BytesBefore: t.ingestedBytes, Count: u.count, Hash: u.hash,
+			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
 		}
 		u.ingests, u.bytes = append(u.ingests, in), u.bytes+in.SizeVT()
 	}

@@ -1,11 +1,9 @@
 package disaster
 
 import (
-	"errors"
-	"strings"
+	"os"
+	"path/filepath"
 	"testing"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func TestASalvageDoesNotPassOverASequenceThatItCannotCompare(t *testing.T) {
@@ -19,19 +17,26 @@ func TestASalvageDoesNotPassOverASequenceThatItCannotCompare(t *testing.T) {
 	r.wantOutput("nothing shows that it had the same rows", "salvage", "--dry-run")
 }
 
-// Salvage tells a table's histories apart by how many bytes each has ingested.
-func TestKnownBugASalvageHidesANewerRowIfBothHistoriesIngestedAsManyBytes(t *testing.T) {
+func TestASalvageHidesNoNewerRowThoughBothHistoriesIngestedAsManyBytes(t *testing.T) {
 	r := start(t, oneNode)
 	r.add(r.createTable("t"), "k", "v0")
 	r.loseTo(func() { r.add("t", "k", "v1") }, func() {
 		r.tamp("table", "drop", "t", "--yes")
 		r.add(r.createTable("t"), "k", "v2")
 	})
+	r.wantFailure("1 ingest could not be committed", "salvage")
 	r.wantValues("t", "v2")
-	_, _ = r.run("", "salvage")
-	var wrong error
-	if rows := r.tamp("scan", "t", "--json"); !strings.Contains(rows, `"v2"`) {
-		wrong = errors.New("after a salvage without --as-newest, the table has " + rows)
-	}
-	known.Bug(t, wrong)
+}
+
+func TestASalvageUndoesNoErasure(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), "k", "v0")
+	r.loseTo(func() { r.add("t", "k", "v1") }, func() {
+		guard, none := filepath.Join(t.TempDir(), "guard"), filepath.Join(t.TempDir(), "none.json")
+		must(t, os.WriteFile(none, []byte("[]"), 0o600))
+		r.tamp("scan", "t", "--guard", guard)
+		r.tamp("put", "t", none, "--replace", guard)
+	})
+	r.wantFailure("1 ingest could not be committed", "salvage")
+	r.wantValues("t")
 }
