@@ -43,10 +43,10 @@ type ledger struct {
 	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
 	uploadsGivenUp bool
 
-	// tagStates holds those that have been loaded. begun holds the backups that any history has begun, but for those
+	// tagStates holds those that have been loaded. completed holds the backups that any history has completed, but for those
 	// of epochs, and letGo those whose deletion has been asked for.
-	tagStates    map[string]*catalog.Catalog
-	begun, letGo map[backup.ID]bool
+	tagStates        map[string]*catalog.Catalog
+	completed, letGo map[backup.ID]bool
 
 	// These hold all that were acknowledged. They bind every store, until forked says that one has been
 	// rolled back, or that a history has gone on in another without a seal.
@@ -59,7 +59,7 @@ func newLedger(u *universe) ledger {
 	return ledger{
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
 		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
-		tagStates: map[string]*catalog.Catalog{}, begun: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
+		tagStates: map[string]*catalog.Catalog{}, completed: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
 	}
 }
 

@@ -36,8 +36,8 @@ func (h *host) inspectChain() {
 	if tags := h.shard.Catalog().Backups(); tags != h.tags && h.group.id == catalog.BackupShard {
 		h.tags = tags
 		for _, hold := range tags.GetHolds() {
-			if !hold.GetEpoch() {
-				h.begun[backup.IDOf(hold)] = true
+			if !hold.GetEpoch() && hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
+				h.completed[backup.IDOf(hold)] = true
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 func (s *store) checkExpiry(tag promisedTag, head *link) {
 	id, newer := backup.IDOf(tag.BackupHold), uint32(0)
 	// One may have come and gone within a link.
-	for other := range s.begun {
+	for other := range s.completed {
 		if other.Number > id.Number {
 			newer++
 		}
@@ -177,8 +177,8 @@ func (w *world) noteExported(id backup.ID, in *store, asked time.Duration) {
 type loan struct {
 	shard uint32
 	rows  map[uint64]int
-	// begun is how many backups there had been.
-	begun int
+	// completed is how many backups there had been.
+	completed int
 }
 
 func (h *host) takeLoan() {
@@ -188,13 +188,13 @@ func (h *host) takeLoan() {
 	}
 	rows := h.rowsOf(h.stateAt(l).live)
 	maps.DeleteFunc(rows, func(value uint64, _ int) bool { return h.owed[value] == nil || h.mayBeGone(h.owed[value]) })
-	h.loans = append(h.loans, loan{h.group.id, rows, len(h.begun)})
+	h.loans = append(h.loans, loan{h.group.id, rows, len(h.completed)})
 }
 
 func (w *world) endLoans() { w.loans = nil }
 
 func (w *world) hasOnLoan(value uint64) bool {
 	return slices.ContainsFunc(w.loans, func(l loan) bool {
-		return l.rows[value] > 0 && uint32(len(w.begun)-l.begun) < w.plan.genesis.GetSettings().GetBackupsKept()
+		return l.rows[value] > 0 && uint32(len(w.completed)-l.completed) < w.plan.genesis.GetSettings().GetBackupsKept()
 	})
 }
