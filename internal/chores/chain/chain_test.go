@@ -174,6 +174,18 @@ func TestALinkWithAMissingAncestorIsNotTheHead(t *testing.T) {
 	w.wantHead("", 0, 1)
 }
 
+func TestAStrayWithALinksNameShowsNoGap(t *testing.T) {
+	w := newWriter(t)
+	first := w.mine
+	stray := first.Next().Next()
+	for _, data := range [][]byte{[]byte("not a link"), w.get(string(first))} {
+		w.set(string(stray), data)
+		if head := must(w.Head(t.Context())); head.Link.Name != first || head.Gap != "" {
+			t.Errorf("the head is %q, and the gap is at %q", head.Link.Name, head.Gap)
+		}
+	}
+}
+
 func TestALookNeedsEveryObjectOfItsPathAndNothingAfterIt(t *testing.T) {
 	w := newWriter(t)
 	w.link(1)

@@ -28,8 +28,13 @@ type search struct {
 	// Links that are known not to be whole.
 	broken    map[Name]bool
 	manifests map[Name]Checkpoint
-	// The last parent that a path needed and the listing lacks.
-	gap Name
+	gaps      []gap
+}
+
+// A gap is a parent that the listing lacks, with the listed links that lead to it.
+type gap struct {
+	parent Name
+	above  []listed
 }
 
 // search runs find on a new listing for as long as objects go from under it.
@@ -80,7 +85,7 @@ func (s *search) pathTo(ctx context.Context, g goal) (Path, error) {
 			return Path{}, err
 		}
 		if _, listed := slices.BinarySearch(s.links, name); !listed && name != "" {
-			s.gap = name
+			s.gaps = append(s.gaps, gap{name, links})
 		}
 	}
 	for _, l := range links {
@@ -148,14 +153,31 @@ func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head
 			return nil, err
 		}
 		if p.End() != "" {
-			head := &Head{Listing: s.Listing, Link: link, Path: p}
-			if s.gap > name {
-				head.Gap = s.gap
+			absent, err := s.gapAbove(ctx, name)
+			if err != nil {
+				return nil, err
 			}
-			return head, nil
+			return &Head{Listing: s.Listing, Link: link, Path: p, Gap: absent}, nil
 		}
 	}
 	return &Head{Listing: s.Listing}, nil
+}
+
+// gapAbove returns an absent link above the head, or "". A stray object with a link's name is no sign of one.
+func (s *search) gapAbove(ctx context.Context, head Name) (Name, error) {
+	for _, g := range slices.Backward(s.gaps) {
+		if g.parent <= head {
+			continue
+		}
+		for _, l := range g.above {
+			if _, err := s.Header(ctx, l.name); err == nil {
+				return g.parent, nil
+			} else if !s.setAside(err) {
+				return "", err
+			}
+		}
+	}
+	return "", nil
 }
 
 func (s *search) listedHead(ctx context.Context) (*Head, error) {
