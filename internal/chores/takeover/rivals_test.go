@@ -2,6 +2,7 @@ package takeover_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -61,5 +63,46 @@ func TestAMoverThatLostTheOldStoreBeforeItsSealDoesNotTakeOverTheNew(t *testing.
 		}
 		c.TakeOver(&tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: onebox.Endpoint})
 		wantLive(c, files...)
+	})
+}
+
+// The takeover goes on in the new store, and leaves the old one with neither a seal nor a note, though it answers.
+func TestKnownBugAnOverrideInTheMiddleOfAMoveLeavesTheOldStoreOpen(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		other.Mount(old.Copy())
+		var image onebox.Image
+		o := operatorOf(c.Cluster)
+		o.Cluster = deciding{c.Cluster, func() {
+			image = c.Image()
+			old.Before(func(onebox.Request) error { return onebox.ErrDown })
+		}}
+		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			t.Fatalf("the move gave %v", err)
+		}
+		// This stands in for an override.
+		for shard := range c.Genesis.GetShards() {
+			state, err := chores.AskChain(c.T.Context(), c.Cluster, shard)
+			if err == nil {
+				_, err = chores.LogChain(c.T.Context(), c.Cluster, shard, &wire.ChainStep{Tenure: state.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.AwaitingTakeover}})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		old.Before(nil)
+		c.TakeOver(consent)
+		time.Sleep(aWhile)
+		c.Stop()
+
+		early := image.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+		var wrong error
+		if early.Status(c.Shard).GetChain().GetPhase() == chainstate.Open {
+			wrong = errors.New("disks from before the move go on in the old store")
+		}
+		known.Bug(t, wrong)
 	})
 }

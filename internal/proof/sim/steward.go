@@ -56,9 +56,10 @@ func (s *steward) copySettings(ctx context.Context, a agent) error {
 	if settings := now.GetCluster().GetSettings(); err == nil && cluster.Fenced(settings) {
 		return a.procedures().LowerFence(ctx, settings.GetStoreFence())
 	}
-	for _, g := range s.groups {
+	// Another shard may hold a newer record, which then goes round.
+	for _, g := range slices.Concat(s.groups, s.groups) {
 		if err == nil {
-			_, err = a.Log(ctx, g.id, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: now.GetCluster()}})
+			now, err = a.Log(ctx, g.id, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: now.GetCluster()}})
 		}
 	}
 	return err
