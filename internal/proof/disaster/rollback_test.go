@@ -78,7 +78,12 @@ func TestARolledBackStoreIsRestoredFrom(t *testing.T) {
 	r := start(t, oneNode)
 	r.rollBackPastAMerge()
 	r.returnTo(nil)
-	r.tamp(r.restore("latest", r.store)...)
+	// The cluster may have written a link since the rollback, which shows that some are missing.
+	if _, err := r.run("", r.restore("latest", r.store)...); strings.Contains(fmt.Sprint(err), "has later links that need it") {
+		r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+	} else {
+		must(t, err)
+	}
 	r.wantRows("t0", 2)
 	r.wantDeleting(r.store)
 }

@@ -112,14 +112,21 @@ func (r *run) override(ctx context.Context) (excuse, error) {
 	return unsettledIn(old), r.owner.takeOver(ctx)
 }
 
-func (r *run) restore(ctx context.Context) (excuse, error) {
+func (r *run) restore(ctx context.Context) (excuse, error) { return r.restoreAfter(ctx, false) }
+
+// restoreAfter gives up the links that a rollback took, if one that was written since shows them to be missing.
+func (r *run) restoreAfter(ctx context.Context, rollback bool) (excuse, error) {
 	old, err := r.replaceOwner(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	_, err = r.owner.client.Init(ctx, client.InitOptions{
+	options := client.InitOptions{
 		Restore: "latest", Settings: &tampv1.Settings{Store: r.inUse.location()}, Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true},
-	})
+	}
+	if _, err = r.owner.client.Init(ctx, options); rollback && strings.Contains(fmt.Sprint(err), "has later links that need it") {
+		options.Takeover.AllowMissing = true
+		_, err = r.owner.client.Init(ctx, options)
+	}
 	if err != nil {
 		return nil, violation(fmt.Sprint("no restore: ", err))
 	}
@@ -203,6 +210,6 @@ func (r *run) rollBack(ctx context.Context) (excuse, error) {
 		return nil, err
 	}
 	pause(ctx, time.Second)
-	_, err = r.restore(ctx)
+	_, err = r.restoreAfter(ctx, true)
 	return after(settled), err
 }
