@@ -79,10 +79,15 @@ func sortedIDs[T any](m map[backup.ID]T) []backup.ID {
 func (s *store) promise(hold *wire.BackupHold) promisedTag {
 	s.reach(map[bool]string{false: "backup complete", true: "epoch's backup complete"}[hold.GetEpoch()])
 	id, tag := backup.IDOf(hold), promisedTag{BackupHold: hold, files: map[string]uint64{}}
+	excused := s.anyRolledBack() || s.incomplete || s.takenInto
 	for shard, at := range hold.GetParts() {
+		// A cluster disowns a backup whose files some shard does not hold.
+		if at.GetLink() == "" && excused {
+			return tag
+		}
 		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
 	}
-	if tag.whole = s.hasLinksOf(tag); !tag.whole && !s.anyRolledBack() && !s.incomplete && !s.takenInto {
+	if tag.whole = s.hasLinksOf(tag); !tag.whole && !excused {
 		s.fail("Export: backup %v is complete in %v, which lacks some of its links", id, s)
 	}
 	for _, path := range slices.Sorted(maps.Keys(tag.files)) {
