@@ -56,7 +56,7 @@ type tableState struct {
 	ingestedBytes, mergedBytes uint64
 	// See hashOfWrite.
 	writesSum uint64
-	runs                       runstore.List
+	runs      runstore.List
 
 	spec              *tampv1.TableSpec // Replaced, never changed.
 	jobs, quarantined int64
