@@ -431,6 +431,8 @@ type Takeover struct {
 	Settings     *v1.Settings         `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Credentials  Takeover_Credentials `protobuf:"varint,5,opt,name=credentials,proto3,enum=tamp.wire.Takeover_Credentials" json:"credentials,omitempty"`
 	AllowMissing bool                 `protobuf:"varint,6,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// Set if this ends a move of the cluster's own, which may not have sealed that store.
+	Left *LeftStore `protobuf:"bytes,8,opt,name=left,proto3" json:"left,omitempty"`
 	// A link that passes for the head but cannot be replayed, so that the shard goes on from an earlier one.
 	PassedOver    string `protobuf:"bytes,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -509,6 +511,13 @@ func (x *Takeover) GetAllowMissing() bool {
 	return false
 }
 
+func (x *Takeover) GetLeft() *LeftStore {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 func (x *Takeover) GetPassedOver() string {
 	if x != nil {
 		return x.PassedOver
@@ -545,14 +554,15 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x04step\"8\n" +
 	"\fAdoptedPiece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf8\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa2\x03\n" +
 	"\bTakeover\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x120\n" +
 	"\x06record\x18\x03 \x01(\v2\x18.tamp.wire.ClusterRecordR\x06record\x12-\n" +
 	"\bsettings\x18\x04 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12A\n" +
 	"\vcredentials\x18\x05 \x01(\x0e2\x1f.tamp.wire.Takeover.CredentialsR\vcredentials\x12#\n" +
-	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x12\x1f\n" +
+	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x12(\n" +
+	"\x04left\x18\b \x01(\v2\x14.tamp.wire.LeftStoreR\x04left\x12\x1f\n" +
 	"\vpassed_over\x18\a \x01(\tR\n" +
 	"passedOver\"T\n" +
 	"\vCredentials\x12\x14\n" +
@@ -593,11 +603,12 @@ var file_internal_wire_recovery_proto_depIdxs = []int32{
 	7, // 4: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
 	8, // 5: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
 	0, // 6: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 7: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }

@@ -2,7 +2,6 @@ package takeover_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -66,8 +64,7 @@ func TestAMoverThatLostTheOldStoreBeforeItsSealDoesNotTakeOverTheNew(t *testing.
 	})
 }
 
-// The takeover goes on in the new store, and leaves the old one with neither a seal nor a note, though it answers.
-func TestKnownBugAnOverrideInTheMiddleOfAMoveLeavesTheOldStoreOpen(t *testing.T) {
+func TestAnOverrideInTheMiddleOfAMoveLeavesANoteInTheOldStore(t *testing.T) {
 	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
 	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
 		c.Ingest(1)
@@ -99,10 +96,8 @@ func TestKnownBugAnOverrideInTheMiddleOfAMoveLeavesTheOldStoreOpen(t *testing.T)
 
 		early := image.Start(c.T).Table(c.Name)
 		time.Sleep(aWhile)
-		var wrong error
 		if early.Status(c.Shard).GetChain().GetPhase() == chainstate.Open {
-			wrong = errors.New("disks from before the move go on in the old store")
+			t.Error("disks from before the move go on in the old store")
 		}
-		known.Bug(t, wrong)
 	})
 }

@@ -167,6 +167,10 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		}
 		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
 	}
+	// With --moved-to this may be a rehearsal, which must leave the real store as it is.
+	if last := s.chain.LastNamed(); s.old != nil && state == nil && last != "" && p.req.GetMovedTo() == "" {
+		take.Left = &wire.LeftStore{Store: s.old, Link: last}
+	}
 	if s.recovery.GetRestoring() {
 		take.Settings, take.Credentials = proto.CloneOf(p.Genesis.GetSettings()), wire.Takeover_CREDENTIALS_REVOKE
 		if p.Genesis.GetKeepCredentials() {
