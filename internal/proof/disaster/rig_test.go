@@ -316,13 +316,24 @@ func (r *rig) merge(tables ...string) {
 // wantDeleting shows that the cluster deletes: files that it now writes and merges away go, and their rows stay.
 func (r *rig) wantDeleting(s *store) {
 	r.t.Helper()
-	r.tamp("backup", "create") // Any that an epoch has begun is over by then.
+	created := r.tamp("backup", "create") // Any that an epoch has begun is over by then.
 	table := r.createTable(fmt.Sprint("fresh", len(r.Workers)))
 	r.write(table, 1, 2)
 	inputs := r.liveFiles(table)
 	r.merge(table)
-	r.await("the inputs to be deleted", func() bool { return s.hasNone(inputs) })
-	r.wantRows(table, 2)
+	// A shard that has had two epochs asks for the second's backup seconds later, and that may rightly hold the inputs.
+	isLate := func(b *tampv1.Backup) bool { return b.GetEpoch() && b.GetId() > created }
+	gone := false
+	r.await("the inputs to be deleted", func() bool {
+		if gone = s.hasNone(inputs); gone {
+			return true
+		}
+		held, _ := r.Client.HeldBackups(r.ctx) // After an error it has none.
+		return slices.ContainsFunc(held.GetBackups(), isLate)
+	})
+	if r.wantRows(table, 2); !gone {
+		r.wantDeleting(s)
+	}
 }
 
 // A disks is the data folders of a stopped cluster, by member. A member may have none.
