@@ -46,6 +46,9 @@ func TestAnyMemberShowsAnIncidentAfterwards(t *testing.T) {
 	b := newBrowser(t)
 	b.open("http://" + nodes[0].Address)
 	b.await("#plots .reading", "0 runs")
+	// The readings during the incident may have no backlog, so three must come before it.
+	const line, hasThreePoints = ".plot path.tone-accent:not(.area)", `return String(document.querySelector(args[0])?.getAttribute("d").split(/[ML]/).length > 3)`
+	b.awaitResult(hasThreePoints, line, "true")
 	began := time.Now()
 	nodes[2].Stop()
 	b.await("#events", "n3 is down")
@@ -59,7 +62,7 @@ func TestAnyMemberShowsAnIncidentAfterwards(t *testing.T) {
 	first := b.eval(`
 		const { history } = await (await fetch("/v1/overview?history_after_ms=0")).json();
 		return history.readings[0].unix_ms <= args[0];`, began.UnixMilli())
-	drawn := b.eval(`return document.querySelector(".plot path.tone-accent:not(.area)").getAttribute("d").split(/[ML]/).length > 3`)
+	drawn := b.eval(hasThreePoints, line)
 	if first != "true" || drawn != "true" {
 		t.Errorf("readings from before the restart: %s; drawn: %s", first, drawn)
 	}
