@@ -62,7 +62,7 @@ type config struct {
 	fault, victim   string
 	slowSync        time.Duration
 	files, bigFiles int
-	scale           float64
+	scale, cold     float64
 	merge           mergeFlags
 	policy          policyFlags
 	store           storeFlags
@@ -181,7 +181,7 @@ func (c *config) check() error {
 		return errors.New("--fan-in must be 2 or more")
 	case min(c.jobs, c.shards, c.replicas, c.clients, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
 		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter) < 0,
-		!(min(c.rate, c.listings, c.zipf, c.longJobs) >= 0):
+		!(min(c.rate, c.listings, c.zipf, c.longJobs, c.cold) >= 0):
 		return errors.New("no count, rate or time may be negative")
 	case c.workerProcesses > c.slots:
 		return fmt.Errorf("%d worker processes cannot share %d slots; raise --slots", c.workerProcesses, c.slots)

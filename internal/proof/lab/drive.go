@@ -200,11 +200,15 @@ func (b *bench) awaitDrain(ctx context.Context, allFed func() bool) error {
 func (b *bench) list(ctx context.Context, i int, due time.Time) error {
 	hash := mix(b.seed, uint64(i), 2)
 	t := b.pick(hash)
-	request := &tampv1.ListFilesRequest{Table: t.name}
 	last := t.cells.Load() - 1
 	if b.overwrites() {
 		last = int64(mix(hash) % uint64(last+1))
 	}
+	cold := b.isCold(hash)
+	if cold {
+		t, last = b.coldCell(hash)
+	}
+	request := &tampv1.ListFilesRequest{Table: t.name}
 	first := last - int64(b.listCells) + 1
 	if b.listCells > 0 {
 		request.Partition, request.MinWindow, request.MaxWindow = new(partition), &first, &last
@@ -219,7 +223,7 @@ func (b *bench) list(ctx context.Context, i int, due time.Time) error {
 	if version := listing.GetTable().GetVersion(); version < acknowledged {
 		return fmt.Errorf("a listing of %s has version %d, after version %d was acknowledged", t.name, version, acknowledged)
 	}
-	if b.overwrites() && len(listing.GetRuns()) == 0 {
+	if (cold || b.overwrites()) && len(listing.GetRuns()) == 0 {
 		return fmt.Errorf("a listing of %s lacks window %d", t.name, last)
 	}
 	for _, run := range listing.GetRuns() {

@@ -37,7 +37,8 @@ type bench struct {
 	cluster *cluster
 	tables  []*table
 	// shares[i] is the chance that a job goes to one of the tables up to i.
-	shares []float64
+	shares    []float64
+	residents residents
 	// extra tables belong to the scenario: they are checked, but get none of the common load.
 	extra []*table
 	tally *tally

@@ -108,6 +108,8 @@ func (b *bench) commitIngest(ctx context.Context, t *table, ingest *client.Inges
 func (b *bench) cellOf(i int) (t *table, window int64) {
 	t = b.tableOf(i)
 	switch hash := mix(b.seed, uint64(i), 1); {
+	case b.isCold(hash):
+		return b.coldCell(uint64(i))
 	case b.overwrites():
 		window = int64(hash % uint64(t.cells.Load()))
 	case b.cells > 0:
@@ -152,13 +154,16 @@ func (b *bench) preload(ctx context.Context, tables []*table, cells func(*table)
 	perCell := small + full
 	perBatch := max(preloadRuns/perCell, 1)
 	var batches []batch
+	runs := 1
 	for _, t := range tables {
 		for left := cells(t); left > 0; left -= perBatch {
 			n := min(left, perBatch)
+			runs += n * perCell
 			batches = append(batches, batch{t, t.cells.Add(int64(n)) - int64(n), n})
 		}
 	}
-	return parallel(ctx, 64, len(batches), func(ctx context.Context, i int) error {
+	// Small tables make small ingests, so more of those are in flight.
+	return parallel(ctx, min(max(64, 64*preloadRuns*len(batches)/runs), 512), len(batches), func(ctx context.Context, i int) error {
 		batch, now := batches[i], time.Now()
 		n := batch.cells * perCell
 		return b.newWriter(i, n).ingest(ctx, batch.table, batch.first, n, func(runs []*tampv1.Run) {

@@ -43,6 +43,7 @@ var scale = scenario{
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.files, "files", c.files, "live files in all")
 		f.IntVar(&c.bigFiles, "big-files", c.bigFiles, "those of them in the first table, which is also the hottest")
+		f.Float64Var(&c.cold, "cold", 0, "share of the jobs and listings that go to old cells, chosen evenly among all the tables'")
 		f.Float64Var(&c.scale, "scale", 1, "multiplies the tables, files, slots, rate and listings")
 	},
 	check: needsFiles,
@@ -86,6 +87,11 @@ func (b *bench) fillTables(ctx context.Context) error {
 		}
 		return max((cells+t.index%sharers)/sharers, 1)
 	}, 1, residentRuns-1)
+	var listed uint64
+	for _, t := range b.tables {
+		listed += uint64(t.cells.Load())
+		b.residents = append(b.residents, listed)
+	}
 	b.tally = newTally()
 	return err
 }
@@ -208,7 +214,7 @@ func (c *cluster) awaitCaughtUp(ctx context.Context, node int) error {
 	})
 }
 
-// coldRestart kills every node, and times from their launch until an ingest into the largest table has committed.
+// coldRestart kills every node, and times from their launch until an ingest into an old cell of the largest table has committed.
 func (b *bench) coldRestart(ctx context.Context, r *scaleReport) error {
 	b.sayf("killing and restarting every node")
 	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, errors.New("nothing committed"))
@@ -223,7 +229,7 @@ func (b *bench) coldRestart(ctx context.Context, r *scaleReport) error {
 	if err := parallel(ctx, len(nodes), len(nodes), func(ctx context.Context, i int) error { return nodes[i].Start(ctx) }); err != nil {
 		return err
 	}
-	if err := b.preload(ctx, b.tables[:1], func(*table) int { return 1 }, 1, 0); err != nil {
+	if err := b.newWriter(0, 1).ingest(ctx, b.tables[0], int64(b.residents[0]/2), 1, func([]*tampv1.Run) {}); err != nil {
 		return err
 	}
 	r.ColdRestartS = round(time.Since(began).Seconds())

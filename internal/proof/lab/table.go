@@ -92,7 +92,7 @@ func (b *bench) createTables(ctx context.Context) error {
 		b.tables, b.shares = append(b.tables, b.newTable(i)), append(b.shares, total)
 	}
 	b.sayf("creating %d tables named %s-N", len(b.tables), b.name)
-	return parallel(ctx, 256, len(b.tables), func(ctx context.Context, i int) error {
+	return parallel(ctx, 1024, len(b.tables), func(ctx context.Context, i int) error {
 		return b.createTable(ctx, b.tables[i], b.name)
 	})
 }
@@ -126,7 +126,7 @@ func (b *bench) checkTables(ctx context.Context) error {
 			return err
 		}
 		defer c.Close()
-		return parallel(ctx, 16, len(all), func(ctx context.Context, i int) error {
+		return parallel(ctx, 16+min(len(all)/1000, 240), len(all), func(ctx context.Context, i int) error {
 			if err := all[i].check(ctx, c); err != nil {
 				return fmt.Errorf("check %s through %s: %w", all[i].name, address, err)
 			}
