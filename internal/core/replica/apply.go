@@ -96,6 +96,10 @@ func (r *Replica) Apply() bool {
 		r.machine.Restore(a.state)
 		a.restoring, a.state = false, nil
 	}
+	if r.awaitsMend() {
+		r.reads.fail()
+		return r.donate()
+	}
 	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
 		if extra := r.applyNext(); extra > 0 {
 			r.snapshots.extraBytes += extra

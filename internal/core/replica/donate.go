@@ -39,7 +39,7 @@ func (r *Replica) Donate(_ time.Duration, ticket uint64, done func(*wire.Snapsho
 func (r *Replica) donate() bool {
 	s := &r.snapshots
 	s.recipients = slices.DeleteFunc(s.recipients, func(b recipient) bool {
-		if b.ticket != r.Ticket() {
+		if b.ticket != r.Ticket() || r.awaitsMend() {
 			b.done(nil, nil)
 			return true
 		}

@@ -126,7 +126,7 @@ func (r *Replica) tickFollower() {
 
 // campaign waits for a replay to end, so that after a boot the first member that can serve leads.
 func (r *Replica) campaign() {
-	if r.replaying(r.log.commit) {
+	if r.replaying(r.log.commit) || r.defersToSoundPeers() {
 		return
 	}
 	r.election.timer = r.between(minRetryTicks, maxRetryTicks)

@@ -98,6 +98,7 @@ func (r *Replica) SnapshotFetched(_ time.Duration, file uint64, snapshot *wire.S
 			r.copying.StartFrom(recovery.PositionOf(snapshot))
 			r.continueCopy()
 		}
+		r.mendWithFetched()
 		r.offerFetchedToRaft()
 	}
 }

@@ -236,7 +236,7 @@ func (r *Replica) receiveFetch(p *peer, m *wire.Fetch) {
 	if answer.GetFound() {
 		answer.Entries = entriesToWire(r.log.after(after.Index, maxMessageBytes))
 		r.hold(p, after.Index)
-	} else if r.log.snapshot != nil {
+	} else if after == nowhere && !r.mending.damaged || after != nowhere && r.log.snapshot != nil {
 		answer.Offer = r.offer()
 		r.hold(p, answer.GetOffer().GetIndex())
 	}
@@ -245,6 +245,7 @@ func (r *Replica) receiveFetch(p *peer, m *wire.Fetch) {
 
 func (r *Replica) receiveFetched(p *peer, m *wire.Fetched) {
 	switch c := r.copying; {
+	case r.receiveMendOffer(p, m):
 	case c == nil:
 		r.receiveAlignment(p, m)
 	case p != c.from || !c.Expects(p.id, m):

@@ -46,6 +46,7 @@ type Replica struct {
 	alignment alignment
 	applier   applier
 	snapshots snapshots
+	mending   mending
 	reads     reads
 
 	// What Flush hands to Env.
@@ -165,6 +166,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.tickLateHandover()
 	r.tickSeats()
 	r.tickSnapshots()
+	r.tickMend()
 	switch {
 	case r.raft == nil:
 	case r.leads():
@@ -230,7 +232,7 @@ func (r *Replica) Status() Status {
 		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.memberIn(r.election.leader),
 		Seat: r.seat, Epoch: r.generations[r.self].GetEpoch(),
 		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
-		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0),
+		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0), Damaged: r.mending.damaged,
 	}
 	switch {
 	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
@@ -282,7 +284,7 @@ func (r *Replica) peer(id uint64) *peer {
 // address binds a message to the two generations as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
-		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
+		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.mending.damaged || r.replaying(r.log.last().Index)
 		m.Punctual, m.Generations = r.lateness.Punctual(), slices.Clone(r.generations)
 	}
 	return envelope{to: p.member, message: m}

@@ -98,8 +98,12 @@ func (r *Replica) retireSnapshot() {
 // replaceLog starts the log and the machine again from a snapshot, or from nothing if that is nil.
 func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 	r.retireSnapshot()
-	r.snapshots.unwanted, r.snapshots.extraBytes = true, 0
 	r.log.reset(s)
+	r.restartMachine(s, state)
+}
+
+func (r *Replica) restartMachine(s *wire.Snapshot, state any) {
+	r.snapshots.unwanted, r.snapshots.extraBytes, r.mending.damaged = true, 0, false
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
 	a.copied = s.GetCopied()

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/quarrystone/tamp/internal/core/recovery"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A replica whose stored state is damaged copies another's, and keeps its log, term and vote. So it forgets no promise, and
+// counts in majorities throughout. Until a peer offers a copy it goes on as far as its reads succeed, since the others may be no better.
+
+// A damaged replica campaigns only once the others have had this long to elect one of themselves.
+const deferTicks = 60
+
+// nowhere is in no log, so a Fetch that names it is answered with an offer.
+var nowhere = position{Index: math.MaxUint64}
+
+type mending struct {
+	damaged bool
+	// asked counts the requests for an offer, so that the peers take turns.
+	asked uint64
+	// ledAt is the last tick at which a leader was not overdue.
+	ledAt uint64
+}
+
+// Mend says that some of what the machine keeps on the disk cannot be read.
+func (r *Replica) Mend() { r.mending.damaged = true }
+
+// awaitsMend reports whether a copy is on its way. The machine stands still meanwhile, so that the log still joins that copy.
+func (r *Replica) awaitsMend() bool { return r.mending.damaged && r.snapshots.fetch != nil }
+
+func (r *Replica) defersToSoundPeers() bool {
+	return r.awaitsMend() || r.mending.damaged && len(r.peers) > 0 && r.ticks < r.mending.ledAt+deferTicks
+}
+
+func (r *Replica) tickMend() {
+	m := &r.mending
+	if r.election.leader != 0 && r.election.timer > 0 {
+		m.ledAt = r.ticks
+	}
+	switch {
+	case !m.damaged || r.copying != nil || r.ticks%resendTicks != 0:
+	case r.leads():
+		r.dropFetch()
+		r.transferLeadership(func(p *peer) bool { return !p.replaying && r.keepsUp(p) })
+	case r.snapshots.fetch != nil:
+	case r.handover.tenure == wire.Tenure_TENURE_ARRIVING:
+		r.replaceLog(nil, nil) // It has promised nothing, and copies the holder's again.
+		r.handover.caughtUp = false
+	case r.raft != nil && len(r.peers) > 0:
+		m.asked++
+		r.send(r.peers[m.asked%uint64(len(r.peers))], &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{Fetch: &wire.Fetch{Id: r.disk.boot, After: nowhere.Wire()}}})
+	}
+}
+
+// receiveMendOffer reports whether the message answers tickMend.
+func (r *Replica) receiveMendOffer(p *peer, m *wire.Fetched) bool {
+	if m.GetId() != r.disk.boot {
+		return false
+	}
+	useful := m.GetOffer() != nil && m.GetOffer().GetIndex() >= r.log.snapshot.GetIndex() && recovery.Timeline(m.GetTerm()) == recovery.Timeline(r.log.term)
+	if useful && r.mending.damaged && r.snapshots.fetch == nil && r.raft != nil && !r.leads() {
+		r.fetchSnapshot(p, m.GetOffer())
+	}
+	return true
+}
+
+// mendWithFetched puts a copy that has arrived under the log, if that has its last entry. A later one is Raft's to install.
+func (r *Replica) mendWithFetched() {
+	f := r.snapshots.fetch
+	if !r.awaitsMend() || r.raft == nil || r.leads() || recovery.Timeline(f.term) != recovery.Timeline(r.log.term) {
+		return
+	}
+	at := recovery.PositionOf(f.snapshot)
+	if at.Index < r.log.snapshot.GetIndex() {
+		r.dropFetch() // One that was being saved has overtaken it.
+		return
+	}
+	if !r.log.holds(at) {
+		return
+	}
+	r.snapshots.fetch = nil
+	r.retireSnapshot()
+	r.log.snapshot = f.snapshot
+	r.restartMachine(f.snapshot, f.state)
+	if at.Index > r.log.commit {
+		r.log.commit = at.Index // The donor has applied it.
+		r.startRaft()
+	}
+}
