@@ -75,6 +75,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} differs from the others, and deleting has stopped.", runbook: "runbook.md#replicas-differ"}
 
+      - alert: TampReplicaIsDamaged
+        expr: tamp_replica_damaged > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} is damaged, and has not been able to copy another.", runbook: "runbook.md#a-replica-is-damaged"}
+
       - alert: TampRetentionHasStalled
         expr: max by (job, shard) (tamp_stalled_retentions) > 0
         for: 10m

@@ -43,6 +43,7 @@ tests:
       - {series: 'tamp_quarantined_runs{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x120}
       - {series: 'tamp_replica_differs{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_replica_damaged{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_stalled_retentions{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_unsaved_seconds{job="tamp",instance="n1",shard="0"}', values: 9+60x120}
       - {series: 'tamp_saving_is_late{job="tamp",instance="n1",shard="0"}', values: 1x120}
@@ -66,6 +67,7 @@ tests:
           - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}
+          - {labels: '{alertname="TampReplicaIsDamaged"}', value: 1}
           - {labels: '{alertname="TampRetentionHasStalled"}', value: 1}
 
   - name: memory warns sooner than disk, and only if it lasts

@@ -178,7 +178,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	r := s.replica.Status()
 	status := &tampv1.ShardStatus{
 		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied, Seat: r.Seat, SeatEpoch: r.Epoch,
-		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots,
+		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots, Damaged: r.Damaged,
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)

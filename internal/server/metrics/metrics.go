@@ -104,6 +104,7 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 	recovering := shard.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING
 	s.gauge("recovering", "1 if this replica is recovering.", one(recovering))
 	s.gauge("replica_differs", "1 if this replica's state was found to differ from the others'.", one(slices.Contains(shard.Diverged, member)))
+	s.gauge("replica_damaged", "1 if some of this replica's state cannot be read from its disk.", one(shard.Damaged))
 	s.gauge("term", "This replica's Raft term.", float64(shard.Term))
 	s.gauge("applied_index", "The last log entry that this replica applied.", float64(shard.AppliedIndex))
 	s.gauge("disk_wait_seconds", "The age of the write to disk that is under way.", float64(shard.DiskWaitMs)/1000)

@@ -47,6 +47,8 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 		return isBehind
 	case slices.Contains(leader.Diverged, member):
 		return "differs from the others"
+	case own.Damaged:
+		return "has a damaged disk"
 	}
 	return ""
 }
@@ -172,6 +174,15 @@ func (c *cluster) warn() {
 		}
 		if len(unreached) > 0 {
 			warn("%s is unable to reach %s. Its log has the cause.", m.Name, english.WordSeries(unreached, "and"))
+		}
+		var damaged []uint32
+		for _, s := range m.Status.GetShards() {
+			if s.Damaged {
+				damaged = append(damaged, s.Shard)
+			}
+		}
+		if len(damaged) > 0 {
+			warn(`%s cannot read all of %s from its disk. See "A replica is damaged" in the runbook.`, m.Name, shards(damaged))
 		}
 		for _, warning := range m.Status.GetWarnings() {
 			warn("%s %s.", m.Name, warning)

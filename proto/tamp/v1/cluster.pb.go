@@ -824,6 +824,8 @@ type ShardStatus struct {
 	StalledRetentions uint64 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
 	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
 	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
+	// Some of this replica's state cannot be read from its disk. That lasts until it has copied another's.
+	Damaged bool `protobuf:"varint,320,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The level in force, which says what the shard may log and store. 0 while the replica loads.
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// The replica's seat, and the latest epoch in which it knows the seat to have been held.
@@ -1288,6 +1290,13 @@ func (x *ShardStatus) GetDiverged() []uint64 {
 		return x.Diverged
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 func (x *ShardStatus) GetLevel() uint32 {
@@ -2624,7 +2633,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x87\x12\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xa2\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2695,7 +2704,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
 	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12\x1a\n" +
-	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
+	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x19\n" +
+	"\adamaged\x18\xc0\x02 \x01(\bR\adamaged\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
 	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
 	"\n" +

@@ -552,6 +552,18 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.EarlierUploadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierUploadBytes))
 		i--
@@ -2707,6 +2719,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.EarlierUploadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierUploadBytes))
+	}
+	if m.Damaged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5952,6 +5967,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
