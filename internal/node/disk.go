@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -182,4 +183,15 @@ type stoppableState struct {
 
 func (s stoppableState) WriteTo(w io.Writer) (int64, error) {
 	return s.state.WriteTo(stoppableWriter{s.ctx, w})
+}
+
+// Segments implements shard.Env.
+func (h *shardHost) Segments() segment.Store { return segment.NewMemory() }
+
+// Load implements shard.Env.
+func (h *shardHost) Load(work func() func()) {
+	h.inBackground(func() {
+		then := work()
+		h.mailbox.post(func(time.Duration) { then() })
+	})
 }

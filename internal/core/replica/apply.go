@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -22,9 +24,14 @@ const followerBatchBytes = 64 << 10
 // A member with more than this to apply would keep its shard waiting if it took over.
 const replayingBytes = 4 << 20
 
+// While an entry waits for the disk, the machine is shown this much of what follows it.
+const expectedBytes = 1 << 20
+
 // applier is the machine's place in the log.
 type applier struct {
 	index uint64
+	// expected is the last entry that was given to Expect.
+	expected uint64
 	// booted is the commit index that the disk held at boot.
 	booted uint64
 	// timeline is that of the last override entry applied.
@@ -100,12 +107,7 @@ func (r *Replica) Apply() bool {
 		r.reads.fail()
 		return r.donate()
 	}
-	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
-		if extra := r.applyNext(); extra > 0 {
-			r.snapshots.extraBytes += extra
-			break
-		}
-	}
+	more := r.applySome()
 	if r.leads() && a.leading == 0 && a.index >= r.election.first.Index {
 		r.takeLead()
 	}
@@ -122,12 +124,39 @@ func (r *Replica) Apply() bool {
 		// The state may have lost changes, and does not say so yet.
 		r.reads.finish(0)
 	}
-	return donating || a.index < r.log.commit
+	return donating || more
 }
 
-func (r *Replica) applyNext() (extraBytes uint64) {
+// applySome reports whether more could be applied without waiting for an event.
+func (r *Replica) applySome() bool {
+	a := &r.applier
+	for end := r.log.bytesThrough(a.index) + maxApplyBytes; a.index < r.log.commit && r.log.bytesThrough(a.index) < end; {
+		entry := r.log.checked(a.index+1, a.index+2)[0]
+		if data := entry.GetData(); len(data) > 0 && !r.machine.Ready(data[1:]) {
+			r.showExpected()
+			return false
+		}
+		if extra := r.applyNext(entry); extra > 0 {
+			r.snapshots.extraBytes += extra
+			break
+		}
+	}
+	return a.index < r.log.commit
+}
+
+func (r *Replica) showExpected() {
+	a := &r.applier
+	a.expected = max(a.expected, a.index+1)
+	for end := r.log.bytesThrough(a.index+1) + expectedBytes; a.expected < r.log.last().Index && r.log.bytesThrough(a.expected) < end; {
+		a.expected++
+		if data := r.log.checked(a.expected, a.expected+1)[0].GetData(); len(data) > 0 {
+			r.machine.Expect(data[1:])
+		}
+	}
+}
+
+func (r *Replica) applyNext(entry *pb.Entry) (extraBytes uint64) {
 	r.applier.index++
-	entry := r.log.checked(r.applier.index, r.applier.index+1)[0]
 	data := entry.GetData()
 	if len(data) == 0 {
 		return 0

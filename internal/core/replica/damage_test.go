@@ -16,7 +16,7 @@ func TestAnEntryWithAFlippedBitIsNeverSentWrittenOrApplied(t *testing.T) {
 	uses := map[string]func(*Replica){
 		"sent":    func(r *Replica) { _, _ = r.log.Entries(2, 3, math.MaxUint64) },
 		"written": func(r *Replica) { r.log.handed, r.disk.dirty = 1, true; r.nextWrite() },
-		"applied": func(r *Replica) { r.applier.index = 1; r.applyNext() },
+		"applied": func(r *Replica) { r.applier.index = 1; r.log.commit = r.log.last().Index; r.applySome() },
 	}
 	for where, damage := range damages {
 		for how, use := range uses {

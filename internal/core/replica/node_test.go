@@ -269,6 +269,7 @@ type toy struct {
 	state    toyState
 	term     uint64
 	proposed [][]byte
+	loaded   uint64
 }
 
 type toyState struct {
@@ -298,6 +299,18 @@ func (t *toy) Apply(term uint64, data []byte) (extraBytes uint64) {
 	t.node.world.record(t.node.id, *s)
 	return 0
 }
+
+// Ready keeps some entries waiting for a read, and for different ones on each member.
+func (t *toy) Ready([]byte) bool {
+	count := t.state.count + 1
+	if (count+t.node.id)%16 != 0 || t.loaded == count {
+		return true
+	}
+	t.node.later(0, func() { t.loaded = count })
+	return false
+}
+
+func (*toy) Expect([]byte) {}
 
 func (t *toy) Freeze() io.WriterTo { return t.state }
 

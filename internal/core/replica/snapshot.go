@@ -106,7 +106,7 @@ func (r *Replica) restartMachine(s *wire.Snapshot, state any) {
 	r.snapshots.unwanted, r.snapshots.extraBytes, r.mending.damaged = true, 0, false
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
-	a.copied = s.GetCopied()
+	a.copied, a.expected = s.GetCopied(), 0
 }
 
 // truncate frees the entries that the snapshot covers and no live member needs. A few more stay,

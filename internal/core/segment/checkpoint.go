@@ -1,74 +1,112 @@
 package segment
 
 import (
-	"cmp"
+	"bufio"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
+	"slices"
 )
 
-// A State is a frozen state that can be saved as its changes since a checkpoint.
-type State interface {
-	// Base returns that checkpoint's segments.
-	Base() *Set
-	// Save writes the changes and a root. It changes nothing, so it may be repeated with other Writers.
-	// Calling adopt with the Writer's segments makes the result the base of the live state.
-	Save(w *Writer) (adopt func(*Set), err error)
-}
+// A checkpoint starts with its manifest. Numbers are little-endian. Whatever holds the checkpoint checksums it.
+//
+//	manifest: magic, count uint32, and that many of
+//	segment:  ID uint64, sum uint64, hashes of live items uint64, bytes uint32, live bytes uint32, lane uint8
+//
+// A whole snapshot starts with its version, so a release that knows no manifest takes one for a newer format.
+const (
+	magic       = "\x7fSEG1"
+	memberBytes = 33
+)
 
-// Options are those of one Save.
-type Options struct {
-	// Seed gives the new segments their IDs. It must be fresh and random.
-	Seed uint64
-	// SegmentBytes bounds a segment that has more than one item. Zero means 8 MiB.
-	SegmentBytes int
-	// Clean moves live items out of the emptiest segments. That pays only if the checkpoint will be adopted.
-	Clean bool
-}
-
-// A Checkpoint is a saved state. Its new segments are in the store, and its manifest and root are yet to be written.
+// A Checkpoint is a frozen state. Whoever stores or sends what it writes must do so for its segments first.
 type Checkpoint struct {
-	// Set is nil for a whole snapshot.
-	Set *Set
-
-	root  []byte
-	whole io.WriterTo
-	adopt func(*Set)
+	*Set
+	manifest []byte
+	root     io.WriterTo
 }
 
-// Save puts a frozen state's changes in a store. One that is not a State is left to be written whole.
-func Save(frozen io.WriterTo, store Store, options Options) (*Checkpoint, error) {
-	state, inPieces := frozen.(State)
-	if !inPieces {
-		return &Checkpoint{whole: frozen}, nil
+// Checkpoint seals the open segments. The root must reach exactly the items that are live now.
+func (w *Writer) Checkpoint(root io.WriterTo) *Checkpoint {
+	for lane := range lanes {
+		w.seal(lane)
 	}
-	w := newWriter(state.Base(), store, options)
-	adopt, err := state.Save(w)
-	if err := cmp.Or(w.err, err); err != nil {
-		return nil, err
+	set := w.Set()
+	manifest := order.AppendUint32([]byte(magic), uint32(len(set.sealed)))
+	for _, s := range set.Segments() {
+		c := w.counts[s.ID]
+		manifest = order.AppendUint64(order.AppendUint64(order.AppendUint64(manifest, uint64(s.ID)), s.Sum), c.hashes)
+		manifest = append(order.AppendUint32(order.AppendUint32(manifest, s.Bytes), c.bytes), byte(c.lane))
 	}
-	set, err := w.finish()
-	if err != nil {
-		return nil, err
+	return &Checkpoint{set, manifest, root}
+}
+
+// SetOf returns the segments that a frozen state needs beside what it writes. A whole snapshot's Set is nil.
+func SetOf(frozen io.WriterTo) *Set {
+	if c, ok := frozen.(*Checkpoint); ok {
+		return c.Set
 	}
-	return &Checkpoint{Set: set, root: w.root, adopt: adopt}, nil
+	return nil
+}
+
+// Segments lists the sealed segments, by rising ID.
+func (s *Set) Segments() []Info {
+	if s == nil {
+		return nil
+	}
+	infos := make([]Info, 0, len(s.sealed))
+	for _, id := range slices.Sorted(maps.Keys(s.sealed)) {
+		infos = append(infos, s.sealed[id].Info)
+	}
+	return infos
 }
 
 // WriteTo writes what Open reads: the manifest, and then the root.
 func (c *Checkpoint) WriteTo(to io.Writer) (int64, error) {
-	if c.whole != nil {
-		return c.whole.WriteTo(to)
-	}
-	first, err := to.Write(c.Set.appendManifest(nil))
+	first, err := to.Write(c.manifest)
 	if err != nil {
 		return int64(first), err
 	}
-	second, err := to.Write(c.root)
-	return int64(first + second), err
+	second, err := c.root.WriteTo(to)
+	return int64(first) + second, err
 }
 
-// Adopt makes the checkpoint the base of the state that was frozen, which may then drop from memory what it holds.
-// Only that state's goroutine calls it, and only if no other checkpoint has been adopted since the freeze.
-func (c *Checkpoint) Adopt() {
-	if c.adopt != nil {
-		c.adopt(c.Set)
+// Open reads a checkpoint's manifest, and leaves the reader at its root. For a whole snapshot it consumes nothing, and returns nil.
+func Open(from *bufio.Reader, store Store) (*Writer, error) {
+	start, err := from.Peek(len(magic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
+	if string(start) != magic {
+		return nil, nil
+	}
+	var b [memberBytes]byte
+	if _, err := io.ReadFull(from, b[:len(magic)+4]); err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	w, last := NewWriter(store), ID(0)
+	for range order.Uint32(b[len(magic):]) {
+		if _, err := io.ReadFull(from, b[:]); err != nil {
+			return nil, fmt.Errorf("read the manifest: %w", unexpected(err))
+		}
+		info := Info{ID: ID(order.Uint64(b[:])), Sum: order.Uint64(b[8:]), Bytes: order.Uint32(b[24:])}
+		c := &count{Lane(b[32]), usage{hashes: order.Uint64(b[16:]), bytes: order.Uint32(b[28:])}}
+		if info.ID <= last || c.lane >= lanes || c.bytes > info.Bytes {
+			return nil, fmt.Errorf("the manifest's segment %v is out of order or impossible", info.ID)
+		}
+		file, err := store.Open(info)
+		if err != nil {
+			return nil, err
+		}
+		w.now.sealed[info.ID], w.counts[info.ID], last = sealed{info, file}, c, info.ID
+	}
+	return w, nil
+}
+
+func unexpected(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }

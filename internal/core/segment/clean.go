@@ -1,102 +1,75 @@
 package segment
 
-import (
-	"cmp"
-	"fmt"
-	"iter"
-	"slices"
-)
+import "fmt"
 
 const (
-	// A lane is cleaned once it has a dead byte for this many live ones, and a segment's worth more.
+	// A lane is cleaned while it has a dead byte for this many live ones, and a segment's worth more.
 	livePerDeadByte = 2
-	// One checkpoint empties at most this many segments' worth of a lane, which bounds its time and memory.
-	maxVictimSegments = 16
-	// A segment is small if this many would fit in one. Once a lane has that many, they are joined.
+	// A segment is small if this many would fit in one. A lane may have as many of those, and one for each that is not.
 	smallPerSegment = 16
 )
 
-// chooseVictims takes a lane's emptiest segments, and the small ones that a quiet shard leaves.
-func (w *Writer) chooseVictims(lane Lane) {
-	var members, small []member
-	excess := -int64(w.segmentBytes)
-	for _, m := range w.set.members {
-		if m.lane != lane {
-			continue
-		}
-		members, excess = append(members, m), excess+int64(m.Bytes-m.live.bytes)-int64(m.live.bytes/livePerDeadByte)
-		if int(m.Bytes) < w.segmentBytes/smallPerSegment {
-			small = append(small, m)
-		}
-	}
-	slices.SortStableFunc(members, func(a, b member) int {
-		return cmp.Compare(uint64(a.live.bytes)*uint64(b.Bytes), uint64(b.live.bytes)*uint64(a.Bytes))
-	})
-	room := maxVictimSegments * w.segmentBytes
-	for _, m := range members {
-		if excess <= 0 || room <= 0 {
-			break
-		}
-		w.victims[m.ID] = nil
-		excess, room = excess-int64(m.Bytes-m.live.bytes), room-int(m.Bytes)
-	}
-	if len(small) >= smallPerSegment {
-		for _, m := range small {
-			w.victims[m.ID] = nil
-		}
-	}
+// A laneUse sums the sealed segments of a lane.
+type laneUse struct {
+	stored, live    uint64
+	small, large    int
+	emptiest, least ID
 }
 
-func (w *Writer) victimsOf(lane Lane) (ids []ID) {
-	for _, m := range w.set.members {
-		if _, victim := w.victims[m.ID]; victim && m.lane == lane {
-			ids = append(ids, m.ID)
+// Victim returns a segment whose live items should be put again, or 0. That is the emptiest of a lane that wastes
+// too much, or else the least of the small ones that the checkpoints of a quiet shard leave.
+func (w *Writer) Victim() (ID, Lane) {
+	var uses [lanes]laneUse
+	live := func(id ID) float64 { return float64(w.counts[id].bytes) }
+	share := func(id ID) float64 { return live(id) / float64(w.now.sealed[id].Bytes) }
+	for id, s := range w.now.sealed {
+		c := w.counts[id]
+		u := &uses[c.lane]
+		u.stored, u.live, u.emptiest = u.stored+uint64(s.Bytes), u.live+uint64(c.bytes), lower(u.emptiest, id, share)
+		if int(s.Bytes) < w.limits[c.lane]/smallPerSegment {
+			u.small, u.least = u.small+1, lower(u.least, id, live)
+		} else {
+			u.large++
 		}
 	}
-	return ids
-}
-
-// Cleaning reports whether this checkpoint tries to empty any segment of a lane. An item that is left in one only costs space.
-func (w *Writer) Cleaning(lane Lane) bool { return len(w.victimsOf(lane)) > 0 }
-
-// Moving reports whether an item is in a segment that is being emptied.
-func (w *Writer) Moving(r Ref) bool {
-	_, victim := w.victims[r.Segment]
-	return victim
-}
-
-// Keep returns the Ref by which the new root should reach a live item. If the item is Moving, it is put again and freed.
-func (w *Writer) Keep(r Ref) Ref {
-	if !w.Moving(r) {
-		return r
-	}
-	item, err := w.Read(r)
-	if err != nil {
-		return r
-	}
-	w.Free(r)
-	return w.Put(w.member(r.Segment).lane, item)
-}
-
-// Victims yields every item of a lane that is Moving, whether live or freed. The bytes must not be changed.
-func (w *Writer) Victims(lane Lane) iter.Seq2[Ref, []byte] {
-	return func(yield func(Ref, []byte) bool) {
-		for _, id := range w.victimsOf(lane) {
-			if w.victims[id] == nil && w.err == nil {
-				w.victims[id], w.err = w.set.ReadSegment(id, nil)
-			}
-			data := w.victims[id]
-			for at := headBytes; at <= len(data); at += headBytes {
-				length := int(order.Uint32(data[at-headBytes:]))
-				if length > len(data)-at {
-					w.fail(fmt.Errorf("the item at %d of segment %v runs past its end", at, id))
-					return
-				}
-				if item := data[at : at+length : at+length]; !yield(refTo(id, at, item), item) {
-					return
-				}
-				at += length
-			}
+	for lane := range lanes {
+		switch u := uses[lane]; {
+		case u.stored-u.live > u.live/livePerDeadByte+uint64(w.limits[lane]):
+			return u.emptiest, lane
+		case u.small > smallPerSegment+u.large:
+			return u.least, lane
 		}
 	}
+	return 0, 0
+}
+
+// lower breaks a tie by ID, so that a map's order does not matter.
+func lower(best, other ID, by func(ID) float64) ID {
+	if best == 0 || by(other) < by(best) || by(other) == by(best) && other < best {
+		return other
+	}
+	return best
+}
+
+// An Item is as it was put.
+type Item struct {
+	Owner uint64
+	Ref   Ref
+	Data  string
+}
+
+// Items reads all of a segment's, whether live or freed. It waits for the store.
+func (s *Set) Items(id ID) ([]Item, error) {
+	data, err := s.ReadSegment(id, nil)
+	var items []Item
+	for at := headBytes; at <= len(data); at += headBytes {
+		length := int(order.Uint32(data[at-4:]))
+		if length > len(data)-at {
+			return nil, fmt.Errorf("the item at %d of segment %v runs past its end", at, id)
+		}
+		item := data[at : at+length]
+		items = append(items, Item{order.Uint64(data[at-headBytes:]), refTo(id, at, item), string(item)})
+		at += length
+	}
+	return items, err
 }

@@ -71,11 +71,18 @@ func ParseRef[T string | []byte](data T) Ref {
 	return Ref{ID(order.Uint64(b[:])), order.Uint32(b[8:]), order.Uint32(b[12:]), order.Uint32(b[16:])}
 }
 
-// Each item follows its length, which takes this many bytes.
-const headBytes = 4
+// Each item follows its owner, a uint64, and its length, a uint32.
+const headBytes = 12
 
 func refTo(segment ID, offset int, item []byte) Ref {
 	return Ref{segment, uint32(offset), uint32(len(item)), crc32.Checksum(item, castagnoli)}
+}
+
+func (r Ref) verify(item []byte) error {
+	if refTo(r.Segment, int(r.Offset), item) != r {
+		return fmt.Errorf("%w: the item at %d of %v fails its checksum", ErrDamaged, r.Offset, r.Segment)
+	}
+	return nil
 }
 
 // Info identifies a segment's content.
@@ -93,12 +100,22 @@ func (i Info) Verify(data []byte) error {
 	return nil
 }
 
-// A Store holds segments.
+// A Store holds segments, and may keep some of their items in memory.
 type Store interface {
-	// Create stores a segment. It must not keep data.
-	Create(info Info, data []byte) (File, error)
+	// Next returns the ID of a new segment, and a size that it passes only if it has one item.
+	Next() (id ID, bytes int)
+	// Create takes a segment, which is readable at once. A replica's store writes it in the background.
+	Create(info Info, data []byte) File
 	// Open need not read anything. If the segment is absent, either it or the file's reads fail.
 	Open(info Info) (File, error)
+	Cache
+}
+
+// A Cache may forget anything. It never waits for a disk, and is safe for concurrent use.
+type Cache interface {
+	Recall(r Ref) (item string, found bool)
+	Remember(r Ref, item string)
+	Forget(r Ref)
 }
 
 // A File is a stored segment, and is safe for concurrent use. Its store keeps it readable for as long as the File is reachable.

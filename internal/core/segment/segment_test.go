@@ -8,36 +8,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
-
-// A shelf is a State of items whose first byte is their key.
-type shelf struct {
-	io.WriterTo
-	set   *Set
-	refs  map[byte]Ref
-	dirty [][]byte
-}
-
-func (s *shelf) Base() *Set { return s.set }
-
-func (s *shelf) Save(w *Writer) (func(*Set), error) {
-	refs := map[byte]Ref{}
-	maps.Copy(refs, s.refs)
-	for _, item := range s.dirty {
-		w.Free(refs[item[0]])
-		refs[item[0]] = w.Put(Pages, item)
-	}
-	for ref, item := range w.Victims(Pages) {
-		if refs[item[0]] == ref {
-			refs[item[0]] = w.Keep(ref)
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(refs)) {
-		_, _ = w.Write(refs[key].Append(nil))
-	}
-	return func(set *Set) { *s = shelf{set: set, refs: refs} }, nil
-}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -46,91 +19,98 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func reopen(c *Checkpoint, store Store) (set *Set, refs []Ref) {
+func checkpointOf(w *Writer, root string) []byte {
 	var file bytes.Buffer
-	must(c.WriteTo(&file))
-	r := bufio.NewReader(&file)
-	set = must(Open(r, store))
-	for encoded := range slices.Chunk(must(io.ReadAll(r)), RefBytes) {
-		refs = append(refs, ParseRef(encoded))
-	}
-	return set, refs
+	must(w.Checkpoint(strings.NewReader(root)).WriteTo(&file))
+	return file.Bytes()
 }
 
-func walk(refs ...Ref) func(func(Ref)) error {
-	return func(visit func(Ref)) error {
+func walk(refs ...Ref) func(func(Ref)) {
+	return func(visit func(Ref)) {
 		for _, r := range refs {
 			visit(r)
 		}
-		return nil
 	}
 }
 
-func TestCheckpointsKeepEveryItemInBoundedSpace(t *testing.T) {
-	const segmentBytes = 2048
-	random, store, s, want := rand.New(rand.NewPCG(1, 2)), NewMemory(), &shelf{}, map[byte][]byte{}
+func TestEveryItemSurvivesCleaningAndReopeningInBoundedSpace(t *testing.T) {
+	random, store := rand.New(rand.NewPCG(1, 2)), NewMemory()
+	store.SegmentBytes = 2048
+	w, refs, want := NewWriter(store), map[uint64]Ref{}, map[uint64]string{}
+	put := func(owner uint64, item string) {
+		w.Free(refs[owner])
+		refs[owner], want[owner] = w.Put(Lane(owner%2), owner, item), item
+	}
 	for round := range 500 {
-		for range random.IntN(1 + round%40) {
-			item := append([]byte{byte(random.IntN(1 + random.IntN(256)))}, bytes.Repeat([]byte{byte(round)}, random.IntN(200))...)
-			s.dirty, want[item[0]] = append(s.dirty, item), item
+		before, refsBefore, wantBefore := w.Set(), maps.Clone(refs), maps.Clone(want)
+		for range random.IntN(2 + round%40*(round/100%2)) {
+			put(random.Uint64N(1+random.Uint64N(256)), strings.Repeat(string(rune('a'+round%26)), random.IntN(200)))
 		}
-		must(Save(s, NewMemory(), Options{Seed: random.Uint64()})) // One that is not adopted changes nothing.
-		c := must(Save(s, store, Options{Seed: random.Uint64(), SegmentBytes: segmentBytes, Clean: true}))
-		c.Adopt()
-		set, refs := reopen(c, store)
-		if err := set.Check(walk(refs...)); err != nil || len(refs) != len(want) {
-			t.Fatalf("round %d: %d items of %d: %v", round, len(refs), len(want), err)
-		}
-		for _, ref := range refs {
-			if got := must(set.Read(ref)); !bytes.Equal(got, want[got[0]]) {
-				t.Fatalf("round %d: item %d is wrong", round, got[0])
+		for id, _ := w.Victim(); id != 0; id, _ = w.Victim() {
+			for _, item := range must(w.Set().Items(id)) {
+				if refs[item.Owner] == item.Ref {
+					put(item.Owner, item.Data)
+				}
 			}
 		}
-		if stored, live := set.Bytes(); stored > live*3/2+4*segmentBytes || len(set.Segments()) > 70 {
-			t.Fatalf("round %d: %d segments take %d bytes for %d", round, len(set.Segments()), stored, live)
+		if stored, live := w.Bytes(); stored > live*3/2+2*2048 || len(w.Set().Segments()) > 100 {
+			t.Fatalf("round %d: %d segments take %d bytes for %d", round, len(w.Set().Segments()), stored, live)
+		}
+		if file := bufio.NewReader(bytes.NewReader(checkpointOf(w, "root"))); round%7 == 0 {
+			if w = must(Open(file, store)); string(must(io.ReadAll(file))) != "root" {
+				t.Fatal("the root was lost")
+			}
+		}
+		put(0, "not yet sealed")
+		if err := w.Check(walk(slices.Collect(maps.Values(refs))...)); err != nil {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		for owner, ref := range refsBefore {
+			if must(before.Read(ref)) != wantBefore[owner] {
+				t.Fatalf("round %d: item %d is wrong", round, owner)
+			}
 		}
 	}
 }
 
-func twoItems(store Store) *shelf {
-	s := &shelf{dirty: [][]byte{[]byte("a one"), []byte("b two")}}
-	must(Save(s, store, Options{})).Adopt()
-	return s
+func twoItems(store Store) (w *Writer, a, b Ref) {
+	w = NewWriter(store)
+	a, b = w.Put(Pages, 1, "one"), w.Put(Pages, 2, "two")
+	w.Checkpoint(nil)
+	return w, a, b
 }
 
 func TestEveryFlippedByteIsFound(t *testing.T) {
 	store := NewMemory()
-	s := twoItems(store)
-	ref := s.refs['b']
-	for i := range store[ref.Segment] {
-		store[ref.Segment][i] ^= 1
-		if _, err := s.set.ReadSegment(ref.Segment, nil); !errors.Is(err, ErrDamaged) {
+	w, _, ref := twoItems(store)
+	data := store.Segments[ref.Segment]
+	for i := range data {
+		data[i] ^= 1
+		if _, err := w.Set().Items(ref.Segment); !errors.Is(err, ErrDamaged) {
 			t.Errorf("byte %d, in the segment: %v", i, err)
 		}
-		if _, err := s.set.Read(ref); errors.Is(err, ErrDamaged) != (i >= int(ref.Offset)) {
+		if _, err := w.Set().Read(ref); errors.Is(err, ErrDamaged) != (i >= int(ref.Offset)) {
 			t.Errorf("byte %d, in the item: %v", i, err)
 		}
-		store[ref.Segment][i] ^= 1
+		data[i] ^= 1
 	}
 }
 
 func TestFreeingOneItemTwiceDoesNotDropItsNeighbour(t *testing.T) {
-	s := twoItems(NewMemory())
-	w := newWriter(s.set, nil, Options{})
-	w.Free(s.refs['a'])
+	w, a, _ := twoItems(NewMemory())
+	w.Free(a)
 	defer func() {
 		if recover() == nil {
 			t.Error("the segment passed for empty")
 		}
 	}()
-	w.Free(s.refs['a'])
+	w.Free(a)
 }
 
 func TestCheckFindsWrongCounts(t *testing.T) {
-	s := twoItems(NewMemory())
-	a, b := s.refs['a'], s.refs['b']
-	for _, refs := range [][]Ref{{a}, {a, a}, {a, b, {Segment: 1}}} {
-		if s.set.Check(walk(refs...)) == nil {
+	w, a, b := twoItems(NewMemory())
+	for _, refs := range [][]Ref{{}, {a}, {a, a}, {a, b, {Segment: 1}}} {
+		if w.Check(walk(refs...)) == nil {
 			t.Errorf("%v passed", refs)
 		}
 	}
@@ -138,13 +118,14 @@ func TestCheckFindsWrongCounts(t *testing.T) {
 
 type anyStore struct{ Store }
 
-func (anyStore) Open(Info) (File, error) { return memoryFile{}, nil }
+func (anyStore) Open(Info) (File, error) { return FileOf(nil), nil }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(twoItems(NewMemory()).set.appendManifest(nil))
+	w, _, _ := twoItems(NewMemory())
+	f.Add(checkpointOf(w, ""))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		set, _ := Open(bufio.NewReader(bytes.NewReader(data)), anyStore{})
-		if set != nil && !bytes.HasPrefix(data, set.appendManifest(nil)) {
+		w, _ := Open(bufio.NewReader(bytes.NewReader(data)), anyStore{})
+		if w != nil && !bytes.HasPrefix(data, checkpointOf(w, "")) {
 			t.Error("the manifest is written otherwise than it was read")
 		}
 	})

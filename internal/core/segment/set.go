@@ -1,141 +1,108 @@
 package segment
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
+	"unsafe"
 )
 
-// A Set is the segments of one checkpoint. It never changes, and is safe for concurrent use. A nil Set is empty.
+// A Set reads the items that a Writer had at one moment, even once it has freed them. It never changes, and is safe
+// for concurrent use. It keeps their files on the disk, so nothing should keep it for long. A nil Set is empty.
 type Set struct {
-	members []member // By rising ID.
+	cache  Cache
+	sealed map[ID]sealed
+	open   [lanes]openSegment
 }
 
-type member struct {
+type sealed struct {
 	Info
-	lane Lane
-	live usage
 	file File
 }
 
-// usage sums some items of a segment. With the hashes, freeing one item twice cannot pass for freeing two.
-type usage struct {
-	bytes  uint32
-	hashes uint64
+// An openSegment only grows, so a copy of it stays as it was.
+type openSegment struct {
+	id   ID
+	data []byte
 }
 
-func usageOf(r Ref) usage {
-	var b [RefBytes]byte
-	return usage{headBytes + r.Length, xxhash.Sum64(r.Append(b[:0]))}
-}
-
-func (u usage) plus(v usage) usage  { return usage{u.bytes + v.bytes, u.hashes + v.hashes} }
-func (u usage) minus(v usage) usage { return usage{u.bytes - v.bytes, u.hashes - v.hashes} }
-
-func (s *Set) all() []member {
+// Cached returns an item if it is in memory.
+func (s *Set) Cached(r Ref) (item string, found bool) {
 	if s == nil {
-		return nil
+		return "", false
 	}
-	return s.members
-}
-
-func (s *Set) search(id ID) (place int, found bool) {
-	return slices.BinarySearchFunc(s.all(), id, func(m member, id ID) int { return cmp.Compare(m.ID, id) })
-}
-
-func (s *Set) find(id ID) (*member, error) {
-	place, found := s.search(id)
-	if !found {
-		return nil, fmt.Errorf("the checkpoint has no segment %v", id)
+	// An item may lie in the cache for months.
+	if item, found := s.cache.Recall(r); found && r.verify(unsafe.Slice(unsafe.StringData(item), len(item))) == nil {
+		return item, true
 	}
-	return &s.members[place], nil
-}
-
-// Segments lists the Set, by rising ID.
-func (s *Set) Segments() []Info {
-	infos := make([]Info, len(s.all()))
-	for i, m := range s.all() {
-		infos[i] = m.Info
+	for _, o := range s.open {
+		if o.id == r.Segment && r.within(len(o.data)) {
+			data := o.data[r.Offset:][:r.Length]
+			return string(data), r.verify(data) == nil
+		}
 	}
-	return infos
+	return "", false
 }
 
-// Has reports whether a segment is in the Set.
-func (s *Set) Has(id ID) bool {
-	_, found := s.search(id)
-	return found
-}
+func (r Ref) within(bytes int) bool { return uint64(r.Offset)+uint64(r.Length) <= uint64(bytes) }
 
-// Bytes returns the size of the segments, and how much of that has not been freed.
-func (s *Set) Bytes() (stored, live uint64) {
-	for _, m := range s.all() {
-		stored, live = stored+uint64(m.Bytes), live+uint64(m.live.bytes)
+// Read returns a verified item, and leaves it in the cache. It may wait for the store.
+func (s *Set) Read(r Ref) (string, error) {
+	if item, found := s.Cached(r); found {
+		return item, nil
 	}
-	return stored, live
+	item, err := s.readStored(r)
+	if err == nil {
+		s.cache.Remember(r, item)
+	}
+	return item, err
 }
 
-// Read returns a verified copy of an item. It waits for the store.
-func (s *Set) Read(r Ref) ([]byte, error) {
-	m, err := s.find(r.Segment)
+// ReadOnce is Read for a scan, which should push nothing out of the cache.
+func (s *Set) ReadOnce(r Ref) (string, error) {
+	if item, found := s.Cached(r); found {
+		return item, nil
+	}
+	return s.readStored(r)
+}
+
+func (s *Set) readStored(r Ref) (string, error) {
+	in, err := s.find(r.Segment)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	if uint64(r.Offset)+uint64(r.Length) > uint64(m.Bytes) {
-		return nil, fmt.Errorf("segment %v has no item of %d bytes at %d", m.ID, r.Length, r.Offset)
+	if !r.within(int(in.Bytes)) {
+		return "", fmt.Errorf("segment %v has no item of %d bytes at %d", in.ID, r.Length, r.Offset)
 	}
-	return m.read(make([]byte, r.Length), r.Offset, r.verify)
-}
-
-func (r Ref) verify(item []byte) error {
-	if refTo(r.Segment, int(r.Offset), item) != r {
-		return fmt.Errorf("%w: the item at %d of %v fails its checksum", ErrDamaged, r.Offset, r.Segment)
-	}
-	return nil
+	data, err := in.read(make([]byte, r.Length), r.Offset, r.verify)
+	return unsafe.String(unsafe.SliceData(data), len(data)), err
 }
 
 // ReadSegment returns a whole, verified segment. It uses the buffer if that is large enough.
 func (s *Set) ReadSegment(id ID, buffer []byte) ([]byte, error) {
-	m, err := s.find(id)
+	in, err := s.find(id)
 	if err != nil {
 		return nil, err
 	}
-	return m.read(slices.Grow(buffer[:0], int(m.Bytes))[:m.Bytes], 0, m.Verify)
+	return in.read(slices.Grow(buffer[:0], int(in.Bytes))[:in.Bytes], 0, in.Verify)
 }
 
-func (m *member) read(into []byte, offset uint32, verify func([]byte) error) ([]byte, error) {
-	n, err := m.file.ReadAt(into, int64(offset))
+func (s *Set) find(id ID) (sealed, error) {
+	if s == nil || s.sealed[id].file == nil {
+		return sealed{}, fmt.Errorf("the catalog has no sealed segment %v", id)
+	}
+	return s.sealed[id], nil
+}
+
+func (s sealed) read(into []byte, offset uint32, verify func([]byte) error) ([]byte, error) {
+	n, err := s.file.ReadAt(into, int64(offset))
 	if n == len(into) {
 		err = verify(into)
 	} else {
-		err = fmt.Errorf("read segment %v: %w", m.ID, unexpected(err))
+		err = fmt.Errorf("read segment %v: %w", s.ID, unexpected(err))
 	}
 	if err != nil {
-		m.file.Failed(err)
+		s.file.Failed(err)
 		return nil, err
 	}
 	return into, nil
-}
-
-// Check compares what the Set counts as live with the items that walk visits, which are all that the root reaches.
-func (s *Set) Check(walk func(visit func(Ref)) error) error {
-	reached := make([]usage, len(s.all()))
-	var stray error
-	err := walk(func(r Ref) {
-		if place, found := s.search(r.Segment); found {
-			reached[place] = reached[place].plus(usageOf(r))
-		} else {
-			stray = fmt.Errorf("the root reaches segment %v, which the manifest lacks", r.Segment)
-		}
-	})
-	if err := cmp.Or(err, stray); err != nil {
-		return err
-	}
-	for i, m := range s.all() {
-		if reached[i] != m.live {
-			return fmt.Errorf("segment %v of lane %d counts %d bytes as live, and the root reaches other items, of %d", m.ID, m.lane, m.live.bytes, reached[i].bytes)
-		}
-	}
-	return nil
 }

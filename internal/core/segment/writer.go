@@ -1,147 +1,157 @@
 package segment
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 const (
-	defaultSegmentBytes = 8 << 20
-	maxItemBytes        = 1 << 30
+	// DefaultBytes is a segment's size outside tests. One request uploads it, and sealing it takes under a millisecond.
+	DefaultBytes = 4 << 20
+	maxItemBytes = 1 << 30
 )
 
-// A Writer makes a checkpoint from the one before. It keeps its first error, which fails the Save.
+// A Writer has the items of one live state. One goroutine uses it, and it waits only if its store does.
 type Writer struct {
-	store        Store
-	ids          *rand.PCG
-	segmentBytes int
-
-	set  *Set
-	open [lanes]openSegment
-	root []byte
-	// victims are being emptied. Their content is nil until it is first needed.
-	victims map[ID][]byte
-	err     error
+	store Store
+	// now's map is copied before it changes, if shared says that a Set has it.
+	now    Set
+	shared bool
+	// limits are the sizes at which the open segments are sealed.
+	limits [lanes]int
+	counts map[ID]*count
 }
 
-type openSegment struct {
-	id   ID
-	data []byte
+// count is what is live in a segment.
+type count struct {
+	lane Lane
+	usage
 }
 
-func newWriter(base *Set, store Store, options Options) *Writer {
-	w := &Writer{
-		store: store, ids: rand.NewPCG(options.Seed, 0), segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes),
-		set: &Set{slices.Clone(base.all())}, victims: map[ID][]byte{},
+// usage sums some items of a segment. With the hashes, freeing one item twice cannot pass for freeing two.
+type usage struct {
+	bytes  uint32
+	hashes uint64
+}
+
+func usageOf(r Ref) usage {
+	var b [RefBytes]byte
+	return usage{headBytes + r.Length, xxhash.Sum64(r.Append(b[:0]))}
+}
+
+func (u usage) plus(v usage) usage  { return usage{u.bytes + v.bytes, u.hashes + v.hashes} }
+func (u usage) minus(v usage) usage { return usage{u.bytes - v.bytes, u.hashes - v.hashes} }
+
+// NewWriter returns one that has no items.
+func NewWriter(store Store) *Writer {
+	return &Writer{store: store, now: Set{cache: store, sealed: map[ID]sealed{}}, counts: map[ID]*count{}}
+}
+
+// Set returns the items as they are now.
+func (w *Writer) Set() *Set {
+	w.shared = true
+	return new(w.now)
+}
+
+// Cached is that of the present Set.
+func (w *Writer) Cached(r Ref) (item string, found bool) { return w.now.Cached(r) }
+
+func (w *Writer) ownSealed() map[ID]sealed {
+	if w.shared {
+		w.now.sealed, w.shared = maps.Clone(w.now.sealed), false
 	}
-	if options.Clean {
-		for lane := range lanes {
-			w.chooseVictims(lane)
-		}
-	}
-	return w
+	return w.now.sealed
 }
 
-func (w *Writer) fail(err error) { w.err = cmp.Or(w.err, err) }
-
-// Err returns the first error, so that a long Save can stop early.
-func (w *Writer) Err() error { return w.err }
-
-// Write adds to the root.
-func (w *Writer) Write(p []byte) (int, error) {
-	w.root = append(w.root, p...)
-	return len(p), w.err
-}
-
-// Put stores a copy of an item.
-func (w *Writer) Put(lane Lane, item []byte) Ref {
+// Put stores an item, and gives that very string to the cache. The owner comes back with it when its segment is cleaned.
+func (w *Writer) Put(lane Lane, owner uint64, item string) Ref {
 	if len(item) > maxItemBytes {
-		w.fail(fmt.Errorf("an item of the catalog has %d bytes, and the limit is %d", len(item), maxItemBytes))
-		item = nil
+		panic(fmt.Sprintf("segment: an item has %d bytes", len(item)))
 	}
-	o := &w.open[lane]
-	if len(o.data)+headBytes+len(item) > w.segmentBytes {
-		w.seal(o)
+	o, needed := &w.now.open[lane], headBytes+len(item)
+	if len(o.data)+needed > w.limits[lane] {
+		w.seal(lane)
 	}
-	for o.id == 0 {
-		id := ID(w.ids.Uint64())
-		if place, taken := w.set.search(id); !taken && id != 0 {
-			o.id, w.set.members = id, slices.Insert(w.set.members, place, member{Info: Info{ID: id}, lane: lane})
+	if o.id == 0 {
+		if o.id, w.limits[lane] = w.store.Next(); o.id == 0 || w.counts[o.id] != nil {
+			panic(fmt.Sprintf("segment: the ID %v is not new", o.id))
 		}
+		w.counts[o.id] = &count{lane: lane}
 	}
-	ref := refTo(o.id, len(o.data)+headBytes, item)
-	o.data = append(order.AppendUint32(o.data, ref.Length), item...)
-	m := w.member(o.id)
-	m.live = m.live.plus(usageOf(ref))
+	if len(o.data)+needed > cap(o.data) {
+		o.data = append(make([]byte, 0, max(len(o.data)+needed, min(4*cap(o.data), w.limits[lane]))), o.data...)
+	}
+	o.data = append(order.AppendUint32(order.AppendUint64(o.data, owner), uint32(len(item))), item...)
+	offset := len(o.data) - len(item)
+	ref, c := refTo(o.id, offset, o.data[offset:]), w.counts[o.id]
+	c.usage = c.plus(usageOf(ref))
+	w.store.Remember(ref, item)
 	return ref
 }
 
-func (w *Writer) member(id ID) *member {
-	m, err := w.set.find(id)
-	if err != nil {
-		panic(err)
-	}
-	return m
-}
-
-// Free says that the new root does not reach an item. Each is freed once. The zero Ref is ignored.
+// Free says that the live state no longer reaches an item. Each is freed once. The zero Ref is ignored.
 func (w *Writer) Free(r Ref) {
 	if r.IsZero() {
 		return
 	}
-	m := w.member(r.Segment)
-	left := m.live.minus(usageOf(r))
-	if left.bytes > m.live.bytes || left.bytes == 0 && left.hashes != 0 {
-		panic(fmt.Sprintf("segment: an item of %v, in lane %d, was freed twice", m.ID, m.lane))
+	c := cmp.Or(w.counts[r.Segment], &noCount)
+	left := c.minus(usageOf(r))
+	if left.bytes > c.bytes || left.bytes == 0 && left.hashes != 0 {
+		panic(fmt.Sprintf("segment: an item of %v was freed twice", r.Segment))
 	}
-	m.live = left
+	c.usage = left
+	w.store.Forget(r)
+	if left.bytes == 0 {
+		w.drop(r.Segment, c.lane)
+	}
 }
 
-// Read returns a copy of an item, whether it is the base's or was just put.
-func (w *Writer) Read(r Ref) (item []byte, err error) {
-	if data := w.inMemory(r.Segment); uint64(len(data)) >= uint64(r.Offset)+uint64(r.Length) && data != nil {
-		item = bytes.Clone(data[r.Offset:][:r.Length])
-		err = r.verify(item)
-	} else if err = w.err; err == nil {
-		item, err = w.set.Read(r)
+var noCount count
+
+func (w *Writer) drop(id ID, lane Lane) {
+	delete(w.counts, id)
+	if o := &w.now.open[lane]; o.id == id {
+		*o = openSegment{}
+	} else {
+		delete(w.ownSealed(), id)
 	}
-	if err != nil {
-		w.fail(err)
-		return nil, err
-	}
-	return item, nil
 }
 
-func (w *Writer) inMemory(id ID) []byte {
-	for _, o := range w.open {
-		if o.id == id {
-			return o.data
-		}
-	}
-	return w.victims[id]
-}
-
-func (w *Writer) seal(o *openSegment) {
+func (w *Writer) seal(lane Lane) {
+	o := w.now.open[lane]
 	if o.id == 0 {
 		return
 	}
-	m := w.member(o.id)
-	m.Bytes, m.Sum = uint32(len(o.data)), xxhash.Sum64(o.data)
-	if w.err == nil && m.live.bytes > 0 {
-		m.file, w.err = w.store.Create(m.Info, o.data)
-	}
-	o.id, o.data = 0, o.data[:0]
+	info := Info{o.id, uint32(len(o.data)), xxhash.Sum64(o.data)}
+	w.ownSealed()[o.id], w.now.open[lane] = sealed{info, w.store.Create(info, o.data)}, openSegment{}
 }
 
-func (w *Writer) finish() (*Set, error) {
-	for lane := range w.open {
-		w.seal(&w.open[lane])
+// Has reports whether a segment has a live item.
+func (w *Writer) Has(id ID) bool { return w.counts[id] != nil }
+
+// Bytes returns the size of the sealed segments, and how much of that is live.
+func (w *Writer) Bytes() (stored, live uint64) {
+	for id, s := range w.now.sealed {
+		stored, live = stored+uint64(s.Bytes), live+uint64(w.counts[id].bytes)
 	}
-	w.set.members = slices.DeleteFunc(w.set.members, func(m member) bool { return m.live.bytes == 0 })
-	return w.set, w.err
+	return stored, live
+}
+
+// Check compares what is counted as live with the items that walk visits, which are all that the state reaches.
+func (w *Writer) Check(walk func(visit func(Ref))) error {
+	reached := map[ID]usage{}
+	for id := range w.counts {
+		reached[id] = usage{}
+	}
+	walk(func(r Ref) { reached[r.Segment] = reached[r.Segment].plus(usageOf(r)) })
+	for _, id := range slices.Sorted(maps.Keys(reached)) {
+		if c := cmp.Or(w.counts[id], &noCount); reached[id] != c.usage {
+			return fmt.Errorf("segment %v of lane %d counts %d bytes as live, and the state reaches other items, of %d", id, c.lane, c.bytes, reached[id].bytes)
+		}
+	}
+	return nil
 }

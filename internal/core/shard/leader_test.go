@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -26,6 +27,8 @@ func (*lone) Send(uint64, *wire.ReplicaMessage)  {}
 func (l *lone) Write(*replica.Write)             { l.writing = true }
 func (l *lone) SaveSnapshot(uint64, io.WriterTo) { l.snapshots++ }
 func (*lone) FetchSnapshot(_, _, _ uint64)       {}
+func (*lone) Load(func() func())                 {}
+func (*lone) Segments() segment.Store            { return segment.NewMemory() }
 func (*lone) DeleteSnapshot(uint64)              {}
 
 func (l *lone) Report(_ uint64, r *wire.Report) {

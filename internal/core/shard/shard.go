@@ -25,6 +25,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/histogram"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -43,6 +44,10 @@ type Env interface {
 	replica.Env
 	// Report sends to a member's door, which may be this member's. It may be lost.
 	Report(to uint64, r *wire.Report)
+	// Segments holds the bulk of the catalog.
+	Segments() segment.Store
+	// Load runs work off the loop, beside any other, since it waits for the disk. What that returns is run as an event.
+	Load(work func() (then func()))
 }
 
 // A Shard is one member's replica of a shard.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -187,3 +188,14 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 
 // DeleteSnapshot implements replica.Env.
 func (h *host) DeleteSnapshot(file uint64) { delete(h.disk.files, file) }
+
+// Segments implements shard.Env.
+func (h *host) Segments() segment.Store { return segment.NewMemory() }
+
+// Load implements shard.Env.
+func (h *host) Load(work func() func()) {
+	h.after(0, func() {
+		work()()
+		h.wake(&h.loop)
+	})
+}

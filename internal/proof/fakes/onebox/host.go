@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -99,6 +100,10 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 }
 
 func (h *host) DeleteSnapshot(file uint64) { delete(h.folder.files, file) }
+
+func (h *host) Segments() segment.Store { return segment.NewMemory() }
+
+func (h *host) Load(work func() func()) { h.later(func() { work()() }) }
 
 // Report implements shard.Env.
 func (h *host) Report(_ uint64, r *wire.Report) {
