@@ -11,11 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/dev/port"
 )
 
 // A browser is a headless Chromium, driven through ChromeDriver.
@@ -35,7 +36,12 @@ func check(t testing.TB, err error) {
 
 func startDriver(t *testing.T) (url string) {
 	t.Helper()
-	driver := exec.Command("chromedriver", "--port=0")
+	// Left to itself, the driver takes a port that is free for IPv6, and ends if that is in use for IPv4.
+	address, held, err := port.Hold(0)
+	check(t, err)
+	t.Cleanup(func() { _ = held.Close() })
+	_, number, _ := strings.Cut(address, ":")
+	driver := exec.Command("chromedriver", "--port="+number)
 	driver.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	out, err := driver.StdoutPipe()
 	check(t, err)
@@ -46,14 +52,14 @@ func startDriver(t *testing.T) (url string) {
 		_ = syscall.Kill(-driver.Process.Pid, syscall.SIGKILL)
 		_ = driver.Wait()
 	})
-	started := regexp.MustCompile(`successfully on port (\d+)`)
+	var said []string
 	for lines := bufio.NewScanner(out); lines.Scan(); {
-		if match := started.FindStringSubmatch(lines.Text()); match != nil {
+		if said = append(said, lines.Text()); strings.Contains(lines.Text(), "started successfully") {
 			go func() { _, _ = io.Copy(io.Discard, out) }()
-			return "http://127.0.0.1:" + match[1]
+			return "http://" + address
 		}
 	}
-	t.Fatal("chromedriver ended before it named its port")
+	t.Fatalf("chromedriver ended before it listened: %q", said)
 	return ""
 }
 
