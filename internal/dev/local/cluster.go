@@ -58,6 +58,8 @@ type Config struct {
 	StoreArgs, WorkerArgs []string
 	// Executable is the build of tamp to run. Empty means this process's own.
 	Executable string
+	// Init, if set, makes the cluster of the running nodes, in place of Client.Init. Genesis then stays nil.
+	Init func(context.Context, *Cluster) error
 	// Env holds further NAME=VALUE pairs for every child.
 	Env []string
 }

@@ -148,7 +148,12 @@ func (c *Cluster) start(ctx context.Context) error {
 	if options.Restore = c.config.Restore; options.Restore != "" {
 		options.Takeover = &tampv1.TakeoverRequest{AcceptDataLoss: true}
 	}
-	if c.Genesis, err = c.Client.Init(ctx, options); err != nil {
+	if c.config.Init != nil {
+		err = c.config.Init(ctx, c)
+	} else {
+		c.Genesis, err = c.Client.Init(ctx, options)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.WaitReady(ctx); err != nil {

@@ -49,15 +49,19 @@ var burst = scenario{
 		if c.rows < 1 {
 			return errors.New("--rows must be above 0")
 		}
-		if c.killLeaderAfter > 0 && (c.cluster != "" || c.nodes < 3 || c.replicas == 1) {
-			return errors.New("--kill-leader-after needs a cluster of the lab's own, with 3 replicas or more")
-		}
 		if c.restore && c.cluster != "" {
 			return errors.New("--lose-disks needs a cluster of the lab's own")
 		}
-		return needsJobs(c)
+		return errors.Join(c.checkKillLeader(), needsJobs(c))
 	},
 	run: runBurst,
+}
+
+func (c *config) checkKillLeader() error {
+	if c.killLeaderAfter > 0 && (c.cluster != "" || c.nodes < 3 || c.replicas == 1) {
+		return errors.New("--kill-leader-after needs a cluster of the lab's own, with 3 replicas or more")
+	}
+	return nil
 }
 
 type burstReport struct {
@@ -74,8 +78,8 @@ type burstReport struct {
 	LifeFilesRetiredPerS float64 `json:"life_files_retired_per_s,omitempty"`
 }
 
-// A backfill is the real files of a burst.
-type backfill struct {
+// A burstRun is the real files of a burst.
+type burstRun struct {
 	*bench
 	store *s3store.Store
 	// uploads is by job.
@@ -115,7 +119,7 @@ func runBurst(ctx context.Context, b *bench) error {
 		return err
 	}
 	defer store.Close()
-	f := &backfill{bench: b, store: store, uploads: make([]upload, b.jobs)}
+	f := &burstRun{bench: b, store: store, uploads: make([]upload, b.jobs)}
 	for i := range f.uploads {
 		t := b.tableOf(i)
 		f.uploads[i] = upload{table: t, window: t.cells.Add(1) - 1}
@@ -163,12 +167,7 @@ func runBurst(ctx context.Context, b *bench) error {
 			life := time.Since(time.Unix(0, b.tally.began.Load())).Seconds()
 			r.LifeJobsPerS, r.LifeFilesRetiredPerS = ratio(b.tally.jobs.Load(), life), ratio(b.tally.retired.Load(), life)
 		}
-		// The outputs of an attempt that did not commit go with a later sweep.
-		err := f.checkStore(ctx)
-		for errors.Is(err, errStray) && b.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
-			err = f.checkStore(ctx)
-		}
-		if err != nil {
+		if err := f.awaitExactStore(ctx); err != nil {
 			return err
 		}
 		r.StoreExact = true
@@ -188,7 +187,7 @@ func runBurst(ctx context.Context, b *bench) error {
 }
 
 // feed uploads and commits the ith job's inputs.
-func (f *backfill) feed(ctx context.Context, i int, due time.Time) error {
+func (f *burstRun) feed(ctx context.Context, i int, due time.Time) error {
 	u := &f.uploads[i]
 	raise(&u.table.cells, u.window+1)
 	return f.inIngests(due, func(first, n int, due time.Time) error {
@@ -202,7 +201,7 @@ func (f *backfill) feed(ctx context.Context, i int, due time.Time) error {
 }
 
 // upload takes a lease, and writes n of the ith job's inputs under it.
-func (f *backfill) upload(ctx context.Context, i, first, n int) (*client.Ingest, []*tampv1.Run, error) {
+func (f *burstRun) upload(ctx context.Context, i, first, n int) (*client.Ingest, []*tampv1.Run, error) {
 	u := &f.uploads[i]
 	ingest, err := f.cluster.client(i).BeginIngest(ctx, u.table.name)
 	if err != nil {
@@ -226,13 +225,13 @@ func (f *backfill) upload(ctx context.Context, i, first, n int) (*client.Ingest,
 }
 
 // uploadAhead writes all the ith job's inputs. Their lease is renewed until commitUpload.
-func (f *backfill) uploadAhead(ctx context.Context, i int) (err error) {
+func (f *burstRun) uploadAhead(ctx context.Context, i int) (err error) {
 	u := &f.uploads[i]
 	u.ingest, u.runs, err = f.upload(ctx, i, 0, f.fanIn)
 	return err
 }
 
-func (f *backfill) commitUpload(ctx context.Context, i int, due time.Time) error {
+func (f *burstRun) commitUpload(ctx context.Context, i int, due time.Time) error {
 	u := &f.uploads[i]
 	raise(&u.table.cells, u.window+1)
 	return f.inIngests(due, func(_, n int, due time.Time) error {
@@ -241,7 +240,7 @@ func (f *backfill) commitUpload(ctx context.Context, i int, due time.Time) error
 	})
 }
 
-func (f *backfill) killLeader(ctx context.Context) error {
+func (f *burstRun) killLeader(ctx context.Context) error {
 	sleep(ctx, f.killLeaderAfter)
 	victim, err := f.cluster.find(ctx, victimLeader)
 	if err != nil {
@@ -257,7 +256,7 @@ func (f *backfill) killLeader(ctx context.Context) error {
 
 // probeStore returns the jobs a second that the store serves with nothing else to do: from as many slots,
 // it gets each input and puts one object about the size of the output, in the same folder. Those are left in written.
-func (f *backfill) probeStore(ctx context.Context) (jobsPerS float64, written []string, err error) {
+func (f *burstRun) probeStore(ctx context.Context) (jobsPerS float64, written []string, err error) {
 	uploads := f.uploads[:min(len(f.uploads), probeJobs)]
 	var inputBytes uint64
 	for _, run := range uploads[0].runs {
@@ -281,7 +280,7 @@ func (f *backfill) probeStore(ctx context.Context) (jobsPerS float64, written []
 	return ratio(len(uploads), time.Since(began).Seconds()), written, err
 }
 
-func (f *backfill) fetch(ctx context.Context, file *tampv1.File) error {
+func (f *burstRun) fetch(ctx context.Context, file *tampv1.File) error {
 	body, err := f.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))
 	if err != nil {
 		return err
@@ -291,7 +290,7 @@ func (f *backfill) fetch(ctx context.Context, file *tampv1.File) error {
 	return err
 }
 
-func (f *backfill) awaitCollector(ctx context.Context) error {
+func (f *burstRun) awaitCollector(ctx context.Context) error {
 	return parallel(ctx, 32, len(f.tables), func(ctx context.Context, i int) error {
 		t := f.tables[i]
 		err := await(ctx, func() (bool, error) {
@@ -308,8 +307,17 @@ func (f *backfill) awaitCollector(ctx context.Context) error {
 	})
 }
 
+// awaitExactStore gives the sweeps time for the outputs of attempts that did not commit.
+func (f *burstRun) awaitExactStore(ctx context.Context) error {
+	err := f.checkStore(ctx)
+	for errors.Is(err, errStray) && f.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
+		err = f.checkStore(ctx)
+	}
+	return err
+}
+
 // checkStore requires the store to hold the live files, at their sizes, and nothing else.
-func (f *backfill) checkStore(ctx context.Context) error {
+func (f *burstRun) checkStore(ctx context.Context) error {
 	// A running cluster may serve others too, so only the folders of this run's tables are judged there.
 	folders := map[string]bool{"": true}
 	if f.cluster.local == nil {
@@ -333,7 +341,8 @@ func (f *backfill) checkStore(ctx context.Context) error {
 	var stray []string
 	for folder := range folders {
 		err := f.store.Walk(ctx, folder, func(object s3store.Entry) {
-			if strings.HasPrefix(object.Path, chain.Prefix(f.cluster.settings.GetRoot())) {
+			// Another release keeps other records of its own.
+			if strings.HasPrefix(object.Path, chain.Prefix(f.cluster.settings.GetRoot())) || f.coordinator != "" && path.Ext(object.Path) != ".sst" {
 				return
 			}
 			if size, ok := live[object.Path]; !ok {

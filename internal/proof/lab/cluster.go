@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
@@ -71,6 +74,9 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 		}
 		config.MetadataOnly, config.Settings.Store, config.Credentials = true, c.distant.Config(), billedTo("coordinators")
 	}
+	if cfg.coordinator != "" {
+		config.Executable, config.Init = cfg.coordinator, cfg.initByProgram
+	}
 	c.local, err = local.Start(ctx, config)
 	if err = errors.Join(prepareErr, err); err != nil {
 		return err
@@ -80,6 +86,25 @@ func (c *cluster) start(ctx context.Context, cfg *config) (err error) {
 		c.credentials, c.workerCredentials = billedTo("writers"), billedTo("workers")
 	}
 	c.login, c.workerLogin = c.local.Admin, c.local.Worker
+	return nil
+}
+
+// initByProgram has another release make its own cluster, which this one's client would refuse to.
+func (c *config) initByProgram(ctx context.Context, started *local.Cluster) error {
+	args := []string{"init", strings.Join(started.Addresses(), ","), "--metadata-only"}
+	if store := started.Settings.GetStore(); store != nil {
+		args = append(args[:2], "--store-endpoint", store.GetEndpoint(), "--store-region", store.GetRegion(), "--bucket", store.GetBucket())
+	}
+	for name, value := range map[string]any{"shards": c.shards, "replicas": c.replicas, "lease": c.lease, "delete-delay": c.deleteDelay} {
+		if value != 0 && value != time.Duration(0) {
+			args = append(args, fmt.Sprint("--", name, "=", value))
+		}
+	}
+	cmd := exec.CommandContext(ctx, c.coordinator, args...)
+	cmd.Env = started.Credentials.Env()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s init: %w\n%s", c.coordinator, err, out)
+	}
 	return nil
 }
 
@@ -141,14 +166,14 @@ func (c *cluster) connect(ctx context.Context, s scenario, clients int) error {
 }
 
 // connect returns the ith client of some kind. They take the nodes in turn, and so do those of a node that fails.
-func connect(ctx context.Context, login local.Login, addresses []string, i int) (*client.Client, error) {
+func connect(ctx context.Context, login local.Login, addresses []string, i int, options ...grpc.DialOption) (*client.Client, error) {
 	rotate := func(list []string, by int) []string {
 		by %= max(len(list), 1)
 		return slices.Concat(list[by:], list[:by])
 	}
 	order := rotate(addresses, i)
 	order = append(order[:1], rotate(order[1:], i/len(addresses))...)
-	c, err := login.Dial(client.Config{Addresses: order, InOrder: true})
+	c, err := login.Dial(client.Config{Addresses: order, InOrder: true, DialOptions: options})
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,7 @@ type config struct {
 	startAt  int64
 
 	cluster                       string
+	coordinator                   string
 	dir                           string
 	nodes, shards, replicas       int
 	syncDelay, deleteDelay, lease time.Duration
@@ -64,6 +65,7 @@ type config struct {
 	files, bigFiles int
 	scale           float64
 	merge           mergeFlags
+	backfill        backfillFlags
 	policy          policyFlags
 	store           storeFlags
 }
@@ -78,7 +80,7 @@ func defaults(s scenario) config {
 }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"tls", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes", "store"}
+var ownClusterFlags = []string{"tls", "coordinator", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes", "store"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload (default: a fresh one)")
@@ -92,6 +94,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.StringVar(&c.login.Credential, "credential", "", "`file` of an admin credential, if --cluster names a secured cluster")
 	f.StringVar(&c.login.CA, "ca", "", "`file` of the certificates to trust, with --credential (default: the system's)")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, with TLS and credentials")
+	f.StringVar(&c.coordinator, "coordinator", "", "run this `program`, another build of tamp, as the coordinators (default: the lab's own)")
 	f.StringVar(&c.dir, "dir", "", "keep the cluster's data and logs in this new `folder` (default: a temporary one)")
 	f.IntVar(&c.nodes, "nodes", c.nodes, "coordinators to start")
 	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
@@ -175,6 +178,8 @@ func (c *config) check() error {
 		return errors.New("--nodes, --tables, --slots, --connections, --writers, --window, --duration and --scale must be above 0")
 	case c.login != local.Login{} && (c.cluster == "" || c.login.Credential == ""):
 		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
+	case c.tls && c.coordinator != "":
+		return errors.New("--coordinator makes an open cluster, so leave out --tls")
 	case c.flush < 1 || c.flush > 1 && c.runsPerIngest != 1:
 		return errors.New("--flush must be above 0, and takes one run in each ingest")
 	case c.fanIn < 2:

@@ -33,6 +33,8 @@ type load struct {
 	before func(context.Context) error
 	// during runs from the start of the clock. A load without a count of jobs goes on until it has returned.
 	during func(context.Context) error
+	// until runs once all jobs are acknowledged. The workers and the readers go on until it has returned.
+	until func(context.Context) error
 }
 
 // measure drives a load and reports its figures.
@@ -160,6 +162,9 @@ func (b *bench) runLoad(ctx context.Context, l load, began time.Time) (series []
 	group.Go(func() error {
 		defer drained()
 		err := b.awaitDrain(ctx, func() bool { return feedOver.Load() && duringOver.Load() })
+		if err == nil && l.until != nil {
+			err = l.until(ctx)
+		}
 		ended.Store(new(time.Now()))
 		return err
 	})

@@ -41,6 +41,8 @@ type bench struct {
 	// extra tables belong to the scenario: they are checked, but get none of the common load.
 	extra []*table
 	tally *tally
+	// standIns is nil if the workers are real.
+	standIns *standIns
 	// report holds what has been measured so far.
 	report report
 

@@ -22,6 +22,7 @@ import (
 	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // mergeFlags shape the scenario "merge".
@@ -173,7 +174,7 @@ func (m *mergeRun) upload(ctx context.Context, round int) (runs []*tampv1.Run, e
 	return runs, parallel(ctx, 4, count, func(ctx context.Context, i int) (err error) {
 		var file *tampv1.File
 		if names == nil {
-			file, err = m.uploadSstable(ctx, i)
+			file, err = m.uploadSstable(ctx, worker.NewTask(m.ingest.Lease.Lease, m.store, m.ingest), i)
 		} else {
 			file, err = m.uploadParquet(ctx, i, names[i])
 		}

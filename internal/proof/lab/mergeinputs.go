@@ -18,17 +18,17 @@ type rowShape struct{ keyBytes, valueBytes int }
 
 var rowShapes = map[string]rowShape{"small": {16, 8}, "wide": {24, 200}}
 
-// uploadSstable stores the ith input of the scenario "merge", made by Pebble's own writer. All inputs cover one
+// uploadSstable stores the ith input of a large merge, made by Pebble's own writer. All inputs cover one
 // range of keys, so the next row may come from any, and about one row in ten overwrites another.
-func (m *mergeRun) uploadSstable(ctx context.Context, i int) (*tampv1.File, error) {
-	shape := rowShapes[m.merge.shape]
+func (b *bench) uploadSstable(ctx context.Context, task *worker.Task, i int) (*tampv1.File, error) {
+	shape := rowShapes[b.merge.shape]
 	var data objstorage.MemObj
 	w := sstable.NewWriter(&data, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev3, BlockSize: 32 << 10})
 	row := format.Row{Key: bytes.Repeat([]byte{'k'}, shape.keyBytes), Value: make([]byte, shape.valueBytes)}
 	var rows, digest uint64
 	var minKey []byte
-	for ; rows%256 != 0 || float64(w.Raw().EstimatedSize()) < m.merge.fileMB*1e6 || rows == 0; rows++ {
-		hash := mix(m.seed, uint64(i), rows)
+	for ; rows%256 != 0 || float64(w.Raw().EstimatedSize()) < b.merge.fileMB*1e6 || rows == 0; rows++ {
+		hash := mix(b.seed, uint64(i), rows)
 		binary.BigEndian.PutUint64(row.Key[shape.keyBytes-16:], rows/100) // A series, and a time within it.
 		binary.BigEndian.PutUint64(row.Key[shape.keyBytes-8:], rows%100*50+hash%50)
 		for at := 0; at < len(row.Value); at += 8 {
@@ -51,7 +51,6 @@ func (m *mergeRun) uploadSstable(ctx context.Context, i int) (*tampv1.File, erro
 	if err := w.Close(); err != nil {
 		return nil, err
 	}
-	task := worker.NewTask(m.ingest.Lease.Lease, m.store, m.ingest)
 	file, err := task.Upload(ctx, strconv.Itoa(i)+".sst", bytes.NewReader(data.Data()), data.Size())
 	if err != nil {
 		return nil, err

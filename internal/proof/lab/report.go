@@ -63,6 +63,7 @@ type report struct {
 
 	*storeReport
 	*burstReport
+	*backfillReport
 	*mergeReport
 	*policyReport
 	*idleReport

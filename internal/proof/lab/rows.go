@@ -55,7 +55,7 @@ func (b *bench) survivors(t *table, window int64) []format.Row {
 }
 
 // checkRows scans every cell, and returns how many rows it found.
-func (f *backfill) checkRows(ctx context.Context) (uint64, error) {
+func (f *burstRun) checkRows(ctx context.Context) (uint64, error) {
 	var found atomic.Uint64
 	err := parallel(ctx, storeWidth, len(f.uploads), func(ctx context.Context, i int) error {
 		t, window := f.uploads[i].table, f.uploads[i].window

@@ -22,7 +22,7 @@ type scenario struct {
 }
 
 func scenarios() []scenario {
-	return []scenario{commit, cycle, burst, merge, policy, idle, hotTable, failover, rolling, overload, list, scale}
+	return []scenario{commit, cycle, burst, backfill, merge, policy, idle, hotTable, failover, rolling, overload, list, scale}
 }
 
 func findScenario(args []string, out io.Writer) (scenario, error) {

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -23,7 +24,7 @@ type storeFlags struct {
 }
 
 func (s *storeFlags) bind(f *flag.FlagSet) {
-	f.StringVar(&s.kind, "store", localStore, `local, which is "tamp store", or distant, a model of S3 in memory`)
+	f.StringVar(&s.kind, "store", cmp.Or(s.kind, localStore), `local, which is "tamp store", or distant, a model of S3 in memory`)
 	s.model = distant.S3()
 	s.modelFlags = s.model.Bind(f)
 }

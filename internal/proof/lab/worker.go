@@ -3,10 +3,14 @@ package lab
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -32,6 +36,9 @@ type workerSpec struct {
 	LongJobs                     float64
 	// ResultRate, if set, is how many results all the workers together send each second.
 	ResultRate float64
+
+	// standIns, if set, replace the merger and the store of a worker in the lab's own process.
+	standIns *standIns
 }
 
 // An attempt is what a worker saw of one. It has a fixed size, so that it crosses a pipe as it is.
@@ -46,6 +53,9 @@ type attempt struct {
 	// These are Unix times in nanoseconds. Ready is 0 if there was no result.
 	Due, Granted, Ready, Answered int64
 	Inputs, OutputBytes           uint64
+	Window                        int64
+	// Outputs has the hashes of the first few paths.
+	Outputs [4]uint64
 	// Removed is what the table loses by the commit.
 	Removed contents
 }
@@ -59,6 +69,8 @@ type timedWorker struct {
 	report  func(attempt)
 	results schedule
 	made    atomic.Int64
+	// mortal is nil unless the worker is to vanish.
+	mortal *mortal
 
 	mu   sync.Mutex
 	open map[*tampv1.Job]attempt
@@ -75,18 +87,27 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 		return mergeMetadata(task.Job, task.Path(fileName(task.Job.GetId())), spec.Overwrite), nil
 	})
 	var err error
-	if spec.Store != nil {
+	var options []grpc.DialOption
+	if s := spec.standIns; s != nil {
+		if w.merger = s; s.flags.killWorkersAfter > 0 && spec.Index%5 == 0 {
+			w.mortal, w.config.Logger = &mortal{doom: s.doom}, slog.New(slog.DiscardHandler)
+			options = append(options, w.mortal.dialOption())
+		}
+	} else if spec.Store != nil {
 		w.merger = format.Merger(sstables(spec.Format))
 		if w.config.Store, err = openStore(spec.Store, spec.Credentials); err != nil {
 			return nil, err
 		}
 	}
-	w.client, err = connect(ctx, spec.Login, spec.Addresses, spec.Index)
+	w.client, err = connect(ctx, spec.Login, spec.Addresses, spec.Index, options...)
 	return w, err
 }
 
 func (w *timedWorker) run(ctx context.Context, began time.Time) error {
 	w.results = schedule{began: began, rate: w.ResultRate}
+	if w.mortal != nil {
+		return w.runUntilDoom(ctx)
+	}
 	return worker.Run(ctx, w.client, w.config)
 }
 
@@ -117,17 +138,19 @@ func (w *timedWorker) Merge(ctx context.Context, task *worker.Task) (worker.Resu
 }
 
 func describe(job *tampv1.Job, result worker.Result) attempt {
-	a := attempt{Number: job.GetAttempt(), Due: latestStamp(job.GetInputs())}
+	a := attempt{Number: job.GetAttempt(), Due: latestStamp(job.GetInputs()), Window: job.GetInputs()[0].GetWindow()}
 	for _, run := range job.GetInputs() {
 		a.Inputs += uint64(len(run.GetFiles()))
 	}
-	for _, file := range result.Files {
-		a.OutputBytes += file.GetBytes()
+	for i, file := range result.Files {
+		if a.OutputBytes += file.GetBytes(); i < len(a.Outputs) {
+			a.Outputs[i] = xxhash.Sum64String(file.GetPath())
+		}
 	}
 	a.Removed = contents{
 		Files:  a.Inputs - uint64(len(result.Files)),
 		Rows:   result.Drops.GetOverwritten() + result.Drops.GetTombstones(),
-		Digest: weigh(result.Drops.GetDigest(), job.GetInputs()[0].GetWindow()),
+		Digest: weigh(result.Drops.GetDigest(), a.Window),
 	}
 	return a
 }
@@ -148,5 +171,12 @@ func (w *timedWorker) settled(lease *tampv1.Lease, err error) {
 	w.mu.Unlock()
 	a.Answered, a.Committed = answered.UnixNano(), err == nil
 	a.Invalid = err != nil && client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID)
+	if err != nil && a.Ready != 0 && w.mortal != nil && w.mortal.dead() {
+		go func() {
+			a.Committed = w.askAfter(lease.GetToken()) == nil
+			w.report(a)
+		}()
+		return
+	}
 	w.report(a)
 }

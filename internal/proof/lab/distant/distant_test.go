@@ -76,7 +76,7 @@ func TestWaitsAndBodiesTakeWhatTheModelSays(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		_, err := (&pacer{mbPerSecond: 90}).move(make([]byte, 18e6), io.Discard.Write)
+		_, err := (&pacer{model: &Model{MBPerSecond: 90}}).move(make([]byte, 18e6), io.Discard.Write)
 		if took := time.Since(began); err != nil || (took-200*time.Millisecond).Abs() > 2*time.Millisecond {
 			t.Errorf("18 MB took %v, %v", took, err)
 		}

@@ -87,6 +87,14 @@ func (m Model) wait() time.Duration {
 	return time.Duration(usual * (4 + 6*spread) / 7)
 }
 
+// transfer returns the time that a body takes on one connection.
+func (m Model) transfer(bytes int) time.Duration {
+	if m.MBPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(bytes) / m.MBPerSecond * float64(time.Microsecond))
+}
+
 const (
 	pieceBytes = 256 << 10
 	// A peer that stalled may catch up by only so much.
@@ -95,8 +103,8 @@ const (
 
 // A pacer holds one body to a connection's speed.
 type pacer struct {
-	mbPerSecond float64
-	due         time.Time
+	model *Model
+	due   time.Time
 }
 
 // move passes data to a reader's or writer's function in pieces, and returns how much that took.
@@ -107,11 +115,9 @@ func (p *pacer) move(data []byte, move func([]byte) (int, error)) (moved int, er
 		} else if earliest := now.Add(-paceSlack); p.due.Before(earliest) {
 			p.due = earliest
 		}
-		if p.mbPerSecond > 0 {
-			p.due = p.due.Add(time.Duration(float64(len(piece)) / p.mbPerSecond * float64(time.Microsecond)))
-			if rest := time.Until(p.due); rest > time.Millisecond {
-				time.Sleep(rest)
-			}
+		p.due = p.due.Add(p.model.transfer(len(piece)))
+		if rest := time.Until(p.due); rest > time.Millisecond {
+			time.Sleep(rest)
 		}
 		n, err := move(piece)
 		if moved += n; err != nil {

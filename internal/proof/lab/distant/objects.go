@@ -28,7 +28,11 @@ type object struct {
 	data []byte
 	crc  string
 	at   time.Time
+	// parts has their sizes, if it was uploaded in parts.
+	parts []int
 }
+
+func (o *object) copied() *object { return &object{o.data, o.crc, time.Now(), o.parts} }
 
 // checked returns data as an object, if it has the checksum that its request gave.
 func (c *call) checked(data []byte) (*object, error) {
@@ -36,7 +40,7 @@ func (c *call) checked(data []byte) (*object, error) {
 	if given := c.Request.Header.Get(crcHeader); given != "" && given != crc {
 		return nil, errBadDigest
 	}
-	o := &object{data, crc, time.Now()}
+	o := &object{data: data, crc: crc, at: time.Now()}
 	c.set("Etag", o.etag())
 	c.set(crcHeader, crc)
 	return o, nil
@@ -73,7 +77,7 @@ func (s *Store) copy(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.keep(c.key, &object{o.data, o.crc, time.Now()})
+	s.keep(c.key, o.copied())
 	return c.reply("CopyObjectResult", struct{ ETag string }{o.etag()})
 }
 
@@ -89,6 +93,9 @@ func (s *Store) get(c *call) error {
 		c.set(typeHeader, fullObject)
 	}
 	http.ServeContent(pacedAnswer{c.ResponseWriter, s.pacer(), &c.sent}, c.Request, "", o.at, bytes.NewReader(o.data))
+	if c.sent == len(o.data) {
+		s.tell(func(w Watcher) { w.Read(c.key, c.began, c.sent) })
+	}
 	return nil
 }
 
@@ -125,7 +132,9 @@ func (s *Store) delete(c *call) error {
 	var result struct{ Deleted []named }
 	s.mu.Lock()
 	for _, key := range c.doomed {
-		s.objects.Delete(key)
+		if _, found := s.objects.Delete(key); found {
+			s.tell(func(w Watcher) { w.Deleted(key) })
+		}
 		result.Deleted = append(result.Deleted, named{key})
 	}
 	s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -29,6 +30,8 @@ type Store struct {
 	bill    bill
 	server  http.Server
 	address string
+	watcher atomic.Pointer[Watcher]
+	joined  joinedParts
 
 	mu      sync.RWMutex
 	objects btree.Map[string, *object]
@@ -62,6 +65,7 @@ func (s *Store) Close() error { return s.server.Close() }
 type call struct {
 	http.ResponseWriter
 	*http.Request
+	began time.Time
 	key   string
 	query url.Values
 	body  []byte
@@ -92,7 +96,7 @@ var (
 
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	var refused *refusal
-	if err := s.answer(&call{ResponseWriter: w, Request: r, query: r.URL.Query()}); errors.As(err, &refused) {
+	if err := s.answer(&call{ResponseWriter: w, Request: r, began: time.Now(), query: r.URL.Query()}); errors.As(err, &refused) {
 		w.WriteHeader(refused.status)
 		_ = xml.NewEncoder(w).Encode(refused) // The caller may have gone.
 	} else if err != nil {
@@ -171,7 +175,7 @@ func (s *Store) route(c *call) (kind, func(*call) error) {
 	return "", nil
 }
 
-func (s *Store) pacer() *pacer { return &pacer{mbPerSecond: s.model.MBPerSecond} }
+func (s *Store) pacer() *pacer { return &pacer{model: &s.model} }
 
 func (c *call) set(header, value string) { c.ResponseWriter.Header().Set(header, value) }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // An upload is in parts, by number.
@@ -73,9 +74,12 @@ func (s *Store) complete(c *call) error {
 	if err != nil {
 		return err
 	}
-	whole, err := c.checked(bytes.Join(parts, nil))
+	whole, err := c.checked(s.joined.join(parts))
 	if err != nil {
 		return err
+	}
+	for _, part := range parts {
+		whole.parts = append(whole.parts, len(part))
 	}
 	err = s.withUpload(c, func(id string, u *upload) error {
 		delete(s.uploads, id)
@@ -111,4 +115,24 @@ func (s *Store) listUploads(c *call) error {
 	s.mu.RUnlock()
 	slices.SortFunc(page.Upload, func(a, b namedUpload) int { return cmp.Or(strings.Compare(a.Key, b.Key), strings.Compare(a.ID, b.ID)) })
 	return c.reply("ListMultipartUploadsResult", page)
+}
+
+// joinedParts remembers the latest few large objects, so that a fleet whose jobs are all alike fits in memory.
+type joinedParts struct{ latest atomic.Pointer[[4][]byte] }
+
+func (j *joinedParts) join(parts [][]byte) []byte {
+	latest := *cmp.Or(j.latest.Load(), new([4][]byte))
+	for _, whole := range latest {
+		rest, same := whole, true
+		for i := 0; same && i < len(parts); i++ {
+			rest, same = bytes.CutPrefix(rest, parts[i])
+		}
+		if same && len(rest) == 0 {
+			return whole
+		}
+	}
+	copy(latest[1:], latest[:])
+	latest[0] = bytes.Join(parts, nil)
+	j.latest.Store(&latest)
+	return latest[0]
 }
