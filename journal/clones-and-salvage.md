@@ -29,9 +29,13 @@ A catalog keeps each ingest's packed runs until a settled link has them. The har
 | Ask the winner's verdicts | They last ten minutes. |
 | Number the ingests of an epoch, and compare the numbers | Wrong. A copied disk can end with an entry that never committed, so the two histories have different ingests of one number, and the original's acknowledged one passes for present. |
 | Take those whose files the winner does not know, and that are still in the store | Exact while deleted files stay deleted. But a stale copy would report as lost what its original had long since merged, and a bucket that is copied without deletions would bring old rows back. |
-| **All that the winner had settled within that epoch, or up to an equal running hash, and then the test by files** | Chosen |
+| All that the winner had settled within that epoch, or up to an equal running hash, and then the test by files | Built first, on the guess that the cases left to the files were too rare to meet a copied bucket. One disaster seed in 1,500 met both, and committed rows twice. It also read a whole table in one entry. |
+| **The same counts, and the ids of all other ingests** | Chosen |
 
-An ingest that was unsettled when its winner's disks were copied, and that the two histories follow with different ones, is left to the test by files.
+The others are those that settled only after their epoch, or were committed under an earlier epoch's token. That is a few seconds' ingests for each cold start, and a shard keeps the last 262,144.
+A lost ingest carries its first epoch and count through lists and copies, so a second takeover judges it by the same rule.
+Two cases stay unknown: the winner has forgotten ids of that epoch, or the loser cannot show that its log had the winner's settled hash. Such an ingest is listed as doubtful, and a salvage refuses it unless a producer's sequence decides.
+Dropping the second kind would be right if every copy of a disk began a new epoch. A perfect image does not, so it is kept.
 
 Files are copied, not taken in place, since backups decide what they name by a file's token. The entry that commits a copy also takes the ingest off its list, so the commit needs no producer of its own, and keeps the writer's sequence.
 A copy has its original's id, and a shard remembers the ids that have left its lists. Without that, a cluster that lost again during a salvage, or a second stale disk, would list them twice.

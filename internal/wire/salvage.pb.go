@@ -75,7 +75,7 @@ func (x SalvageStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SalvageStep_Kind.Descriptor instead.
 func (SalvageStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type EarlierStep_Kind int32
@@ -128,7 +128,7 @@ func (x EarlierStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EarlierStep_Kind.Descriptor instead.
 func (EarlierStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // An ingest that has committed, with all that is needed to commit it again.
@@ -149,8 +149,13 @@ type Ingest struct {
 	// Its table's writes_sum until then.
 	WritesBefore uint64 `protobuf:"fixed64,9,opt,name=writes_before,json=writesBefore,proto3" json:"writes_before,omitempty"`
 	// The count and the hash of Unsettled, just after it.
-	Count         uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
-	Hash          uint64 `protobuf:"fixed64,11,opt,name=hash,proto3" json:"hash,omitempty"`
+	Count uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
+	Hash  uint64 `protobuf:"fixed64,11,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Where it was first committed: the first counter of the epoch, and the count just after it. A salvaged copy has its original's.
+	FirstEpoch uint64 `protobuf:"varint,12,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	FirstCount uint64 `protobuf:"varint,13,opt,name=first_count,json=firstCount,proto3" json:"first_count,omitempty"`
+	// Set if nothing shows that the history that lists it has never had it.
+	Doubtful      bool `protobuf:"varint,14,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +267,27 @@ func (x *Ingest) GetHash() uint64 {
 	return 0
 }
 
+func (x *Ingest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Ingest) GetFirstCount() uint64 {
+	if x != nil {
+		return x.FirstCount
+	}
+	return 0
+}
+
+func (x *Ingest) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
+}
+
 // What a shard remembers of the ingests that the store may lack.
 type Unsettled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -351,11 +377,12 @@ func (x *Unsettled) GetEpochs() []*IngestsOfEpoch {
 	return nil
 }
 
-// A link that is named and not yet settled, and the count of ingests at its end.
+// A link that is named and not yet settled, and the count and the hash at its end.
 type IngestsOfLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Link          uint64                 `protobuf:"varint,1,opt,name=link,proto3" json:"link,omitempty"`
 	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +431,13 @@ func (x *IngestsOfLink) GetCount() uint64 {
 	return 0
 }
 
+func (x *IngestsOfLink) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 // The count and the hash at the end of an epoch, or now.
 type IngestsOfEpoch struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -412,6 +446,7 @@ type IngestsOfEpoch struct {
 	Hash         uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// How many were settled within the epoch. Every copy of the shard that got so far in it has the same.
 	Settled       uint64 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
+	SettledHash   uint64 `protobuf:"fixed64,5,opt,name=settled_hash,json=settledHash,proto3" json:"settled_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,22 +509,136 @@ func (x *IngestsOfEpoch) GetSettled() uint64 {
 	return 0
 }
 
+func (x *IngestsOfEpoch) GetSettledHash() uint64 {
+	if x != nil {
+		return x.SettledHash
+	}
+	return 0
+}
+
+// The ingests that a history is done with, and that no count of an epoch vouches for: those that settled only after
+// their epoch, were committed under a token of an earlier one, or have left a list of Salvage.
+type KnownIngests struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Batches []*IngestIds `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	// Some have been forgotten, of epochs whose first counter is below this.
+	ForgottenBelow uint64 `protobuf:"varint,2,opt,name=forgotten_below,json=forgottenBelow,proto3" json:"forgotten_below,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *KnownIngests) Reset() {
+	*x = KnownIngests{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownIngests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownIngests) ProtoMessage() {}
+
+func (x *KnownIngests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownIngests.ProtoReflect.Descriptor instead.
+func (*KnownIngests) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KnownIngests) GetBatches() []*IngestIds {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *KnownIngests) GetForgottenBelow() uint64 {
+	if x != nil {
+		return x.ForgottenBelow
+	}
+	return 0
+}
+
+type IngestIds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// They were first committed in epochs whose first counter is below this.
+	Below         uint64 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IngestIds) Reset() {
+	*x = IngestIds{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IngestIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IngestIds) ProtoMessage() {}
+
+func (x *IngestIds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IngestIds.ProtoReflect.Descriptor instead.
+func (*IngestIds) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IngestIds) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *IngestIds) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
 // The ingests that takeovers have left out.
 type Salvage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By rising number.
-	Lists      []*LostIngests `protobuf:"bytes,1,rep,name=lists,proto3" json:"lists,omitempty"`
-	LastNumber uint64         `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	// The ids of the latest that have left the lists, oldest first.
-	Ended         []uint64 `protobuf:"fixed64,3,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	Unlisted      uint64   `protobuf:"varint,4,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Lists         []*LostIngests `protobuf:"bytes,1,rep,name=lists,proto3" json:"lists,omitempty"`
+	LastNumber    uint64         `protobuf:"varint,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	Unlisted      uint64         `protobuf:"varint,4,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[4]
+	mi := &file_internal_wire_salvage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +650,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[4]
+	mi := &file_internal_wire_salvage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +663,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Salvage) GetLists() []*LostIngests {
@@ -529,13 +678,6 @@ func (x *Salvage) GetLastNumber() uint64 {
 		return x.LastNumber
 	}
 	return 0
-}
-
-func (x *Salvage) GetEnded() []uint64 {
-	if x != nil {
-		return x.Ended
-	}
-	return nil
 }
 
 func (x *Salvage) GetUnlisted() uint64 {
@@ -561,7 +703,7 @@ type LostIngests struct {
 
 func (x *LostIngests) Reset() {
 	*x = LostIngests{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[5]
+	mi := &file_internal_wire_salvage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +715,7 @@ func (x *LostIngests) String() string {
 func (*LostIngests) ProtoMessage() {}
 
 func (x *LostIngests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[5]
+	mi := &file_internal_wire_salvage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +728,7 @@ func (x *LostIngests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostIngests.ProtoReflect.Descriptor instead.
 func (*LostIngests) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostIngests) GetNumber() uint64 {
@@ -640,7 +782,7 @@ type SalvageStep struct {
 
 func (x *SalvageStep) Reset() {
 	*x = SalvageStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[6]
+	mi := &file_internal_wire_salvage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +794,7 @@ func (x *SalvageStep) String() string {
 func (*SalvageStep) ProtoMessage() {}
 
 func (x *SalvageStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[6]
+	mi := &file_internal_wire_salvage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +807,7 @@ func (x *SalvageStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageStep.ProtoReflect.Descriptor instead.
 func (*SalvageStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SalvageStep) GetKind() SalvageStep_Kind {
@@ -754,7 +896,7 @@ type SalvageAnswer struct {
 
 func (x *SalvageAnswer) Reset() {
 	*x = SalvageAnswer{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[7]
+	mi := &file_internal_wire_salvage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +908,7 @@ func (x *SalvageAnswer) String() string {
 func (*SalvageAnswer) ProtoMessage() {}
 
 func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[7]
+	mi := &file_internal_wire_salvage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +921,7 @@ func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageAnswer.ProtoReflect.Descriptor instead.
 func (*SalvageAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SalvageAnswer) GetPage() *LostIngests {
@@ -836,7 +978,7 @@ type Earlier struct {
 
 func (x *Earlier) Reset() {
 	*x = Earlier{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	mi := &file_internal_wire_salvage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +990,7 @@ func (x *Earlier) String() string {
 func (*Earlier) ProtoMessage() {}
 
 func (x *Earlier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	mi := &file_internal_wire_salvage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1003,7 @@ func (x *Earlier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earlier.ProtoReflect.Descriptor instead.
 func (*Earlier) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Earlier) GetIncarnations() []uint32 {
@@ -920,7 +1062,7 @@ type EarlierStep struct {
 
 func (x *EarlierStep) Reset() {
 	*x = EarlierStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	mi := &file_internal_wire_salvage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1074,7 @@ func (x *EarlierStep) String() string {
 func (*EarlierStep) ProtoMessage() {}
 
 func (x *EarlierStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	mi := &file_internal_wire_salvage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1087,7 @@ func (x *EarlierStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierStep.ProtoReflect.Descriptor instead.
 func (*EarlierStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EarlierStep) GetKind() EarlierStep_Kind {
@@ -980,7 +1122,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb1\x02\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\x8f\x03\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -993,27 +1135,39 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\rwrites_before\x18\t \x01(\x06R\fwritesBefore\x12\x14\n" +
 	"\x05count\x18\n" +
 	" \x01(\x04R\x05count\x12\x12\n" +
-	"\x04hash\x18\v \x01(\x06R\x04hash\"\xdf\x01\n" +
+	"\x04hash\x18\v \x01(\x06R\x04hash\x12\x1f\n" +
+	"\vfirst_epoch\x18\f \x01(\x04R\n" +
+	"firstEpoch\x12\x1f\n" +
+	"\vfirst_count\x18\r \x01(\x04R\n" +
+	"firstCount\x12\x1a\n" +
+	"\bdoubtful\x18\x0e \x01(\bR\bdoubtful\"\xdf\x01\n" +
 	"\tUnsettled\x12+\n" +
 	"\aingests\x18\x01 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12.\n" +
 	"\x05links\x18\x05 \x03(\v2\x18.tamp.wire.IngestsOfLinkR\x05links\x121\n" +
-	"\x06epochs\x18\x06 \x03(\v2\x19.tamp.wire.IngestsOfEpochR\x06epochs\"9\n" +
+	"\x06epochs\x18\x06 \x03(\v2\x19.tamp.wire.IngestsOfEpochR\x06epochs\"M\n" +
 	"\rIngestsOfLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\x04R\x04link\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"y\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x9c\x01\n" +
 	"\x0eIngestsOfEpoch\x12#\n" +
 	"\rfirst_counter\x18\x01 \x01(\x04R\ffirstCounter\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\"\x8a\x01\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12!\n" +
+	"\fsettled_hash\x18\x05 \x01(\x06R\vsettledHash\"g\n" +
+	"\fKnownIngests\x12.\n" +
+	"\abatches\x18\x01 \x03(\v2\x14.tamp.wire.IngestIdsR\abatches\x12'\n" +
+	"\x0fforgotten_below\x18\x02 \x01(\x04R\x0eforgottenBelow\"3\n" +
+	"\tIngestIds\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x14\n" +
+	"\x05below\x18\x02 \x01(\x04R\x05below\"t\n" +
 	"\aSalvage\x12,\n" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
-	"lastNumber\x12\x14\n" +
-	"\x05ended\x18\x03 \x03(\x06R\x05ended\x12\x1a\n" +
+	"lastNumber\x12\x1a\n" +
 	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa2\x01\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
@@ -1077,7 +1231,7 @@ func file_internal_wire_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_salvage_proto_goTypes = []any{
 	(SalvageStep_Kind)(0),     // 0: tamp.wire.SalvageStep.Kind
 	(EarlierStep_Kind)(0),     // 1: tamp.wire.EarlierStep.Kind
@@ -1085,40 +1239,43 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*Unsettled)(nil),         // 3: tamp.wire.Unsettled
 	(*IngestsOfLink)(nil),     // 4: tamp.wire.IngestsOfLink
 	(*IngestsOfEpoch)(nil),    // 5: tamp.wire.IngestsOfEpoch
-	(*Salvage)(nil),           // 6: tamp.wire.Salvage
-	(*LostIngests)(nil),       // 7: tamp.wire.LostIngests
-	(*SalvageStep)(nil),       // 8: tamp.wire.SalvageStep
-	(*SalvageAnswer)(nil),     // 9: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),           // 10: tamp.wire.Earlier
-	(*EarlierStep)(nil),       // 11: tamp.wire.EarlierStep
-	(*v1.Cells)(nil),          // 12: tamp.v1.Cells
-	(*v1.TableSpec)(nil),      // 13: tamp.v1.TableSpec
-	(*v1.Token)(nil),          // 14: tamp.v1.Token
-	(*v1.Table)(nil),          // 15: tamp.v1.Table
-	(*v1.TableSalvage)(nil),   // 16: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 17: tamp.v1.EarlierUploads
+	(*KnownIngests)(nil),      // 6: tamp.wire.KnownIngests
+	(*IngestIds)(nil),         // 7: tamp.wire.IngestIds
+	(*Salvage)(nil),           // 8: tamp.wire.Salvage
+	(*LostIngests)(nil),       // 9: tamp.wire.LostIngests
+	(*SalvageStep)(nil),       // 10: tamp.wire.SalvageStep
+	(*SalvageAnswer)(nil),     // 11: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),           // 12: tamp.wire.Earlier
+	(*EarlierStep)(nil),       // 13: tamp.wire.EarlierStep
+	(*v1.Cells)(nil),          // 14: tamp.v1.Cells
+	(*v1.TableSpec)(nil),      // 15: tamp.v1.TableSpec
+	(*v1.Token)(nil),          // 16: tamp.v1.Token
+	(*v1.Table)(nil),          // 17: tamp.v1.Table
+	(*v1.TableSalvage)(nil),   // 18: tamp.v1.TableSalvage
+	(*v1.EarlierUploads)(nil), // 19: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
-	12, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
+	14, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
 	2,  // 1: tamp.wire.Unsettled.ingests:type_name -> tamp.wire.Ingest
 	4,  // 2: tamp.wire.Unsettled.links:type_name -> tamp.wire.IngestsOfLink
 	5,  // 3: tamp.wire.Unsettled.epochs:type_name -> tamp.wire.IngestsOfEpoch
-	7,  // 4: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
-	13, // 5: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
-	2,  // 6: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
-	0,  // 7: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
-	14, // 8: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
-	7,  // 9: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	15, // 10: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
-	16, // 11: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	17, // 12: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	1,  // 13: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	17, // 14: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 4: tamp.wire.KnownIngests.batches:type_name -> tamp.wire.IngestIds
+	9,  // 5: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
+	15, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
+	2,  // 7: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
+	0,  // 8: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
+	16, // 9: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
+	9,  // 10: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
+	17, // 11: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	18, // 12: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	19, // 13: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	1,  // 14: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	19, // 15: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }
@@ -1132,7 +1289,7 @@ func file_internal_wire_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_salvage_proto_rawDesc), len(file_internal_wire_salvage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	case result.Rare.GetReplaces() != "":
 		fault = c.commitReplacement(l, result, from)
 	default:
-		fault = c.commitIngest(l, result, from, idOfIngest(from))
+		fault = c.commitIngest(l, result, from, nil)
 	}
 	if fault != nil {
 		return fault

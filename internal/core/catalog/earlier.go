@@ -61,7 +61,7 @@ func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
 
 func (c *Catalog) forgetUnlisted() {
 	if had := salvage.get(c); had.GetUnlisted() > 0 {
-		salvage.set(c, &wire.Salvage{Lists: had.Lists, LastNumber: had.LastNumber, Ended: had.Ended})
+		salvage.set(c, &wire.Salvage{Lists: had.Lists, LastNumber: had.LastNumber})
 	}
 }
 

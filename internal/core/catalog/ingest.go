@@ -25,8 +25,8 @@ func (c *Catalog) closeIngests(t *Table) {
 	}
 }
 
-// commitIngest returns nil if it added the result's runs, and otherwise the answer. The id is that of wire.Ingest.
-func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, id uint64) *wire.Outcome {
+// commitIngest returns nil if it added the result's runs, and otherwise the answer. Only a salvaged copy has an original.
+func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original *wire.Ingest) *wire.Outcome {
 	t := l.table
 	replay := req.Producer != "" && req.Sequence <= t.Sequence(req.Producer)
 	for run := range runstore.Each(req.Runs) {
@@ -59,7 +59,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, id uint6
 		return c.endLate(l, reason)
 	}
 	c.noteIngest(l.counter)
-	c.rememberIngest(t, req, from, id)
+	c.rememberIngest(t, req, from, original)
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)

@@ -155,6 +155,8 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		}
 	}
 	switch _, missing := slices.BinarySearch(p.missing, in.Id); {
+	case in.Doubtful && in.Producer == "":
+		return false, `the table may have had it already. If its rows are missing, fetch the upload and add them with "tamp put". Then give this up`
 	case in.Replaced != nil:
 		return false, "it replaced cells, which may have changed since they were read: give it up, and have its writer repeat it"
 	case in.Sequence > last+1:
@@ -247,7 +249,7 @@ func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire
 		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
 	}
 	result := resultOfLost(in)
-	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in.Id); fault != nil {
+	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in); fault != nil {
 		return fault
 	}
 	c.closeLease(l, committedVerdict(t.version, wholeFingerprint(result)))

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -15,7 +16,7 @@ const (
 	maxUnsettledBytes = 16 << 20
 	// Past this, the last link stands for those between, whose ingests are then remembered for longer.
 	maxUnsettledLinks = 64
-	// Histories that parted so many epochs ago are compared only by their files.
+	// Histories that parted so many epochs ago can no longer be compared.
 	maxIngestEpochs = 64
 )
 
@@ -69,7 +70,9 @@ func sizeOfAll(ingests []*wire.Ingest) (bytes int) {
 func (u *unsettledIngests) epochsNow() []*wire.IngestsOfEpoch {
 	epochs := slices.Clone(u.epochs)
 	if n := len(epochs) - 1; n >= 0 {
-		epochs[n] = &wire.IngestsOfEpoch{FirstCounter: epochs[n].FirstCounter, Count: u.count, Hash: u.hash, Settled: epochs[n].Settled}
+		epochs[n] = &wire.IngestsOfEpoch{
+			FirstCounter: epochs[n].FirstCounter, Count: u.count, Hash: u.hash, Settled: epochs[n].Settled, SettledHash: epochs[n].SettledHash,
+		}
 	}
 	return epochs
 }
@@ -79,14 +82,26 @@ func (u *unsettledIngests) lastIsIn(epoch *wire.Epoch) bool {
 	return len(u.epochs) > 0 && u.epochs[len(u.epochs)-1].FirstCounter == epoch.GetFirstCounter()
 }
 
-// rememberIngest precedes the commit of an ingest. One under a token of an earlier epoch is acknowledged only once it is settled.
-func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, id uint64) {
+// rememberIngest precedes the commit of an ingest, or of the salvaged copy of an original.
+func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, original *wire.Ingest) {
 	u, epoch := unsettled.of(c), c.chain.GetEpoch()
-	if !c.HasStore() || from.Counter < epoch.GetFirstCounter() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
+	if !c.HasStore() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
+		return
+	}
+	id, firstEpoch, firstCount := mix(uint64(from.Incarnation), from.Counter), epoch.GetFirstCounter(), u.count+1
+	if original != nil {
+		id, firstEpoch, firstCount = original.Id, original.FirstEpoch, original.FirstCount
+	}
+	// Under a token of an earlier epoch it is acknowledged only once it is settled, so no takeover leaves it out.
+	if from.Counter < epoch.GetFirstCounter() {
+		c.knowIngests(from.Counter, id)
 		return
 	}
 	if !u.lastIsIn(epoch) {
-		u.epochs = u.epochsNow()[max(0, len(u.epochs)+1-maxIngestEpochs):]
+		if u.epochs = u.epochsNow(); len(u.epochs) == maxIngestEpochs {
+			c.forgetIngests(u.epochs[0].FirstCounter)
+			u.epochs = u.epochs[1:]
+		}
 		u.epochs = append(u.epochs, &wire.IngestsOfEpoch{FirstCounter: epoch.GetFirstCounter()})
 	}
 	u.count, u.hash = u.count+1, mix(u.hash, id, from.Counter, req.Fingerprint)
@@ -94,44 +109,42 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, id uin
 		in := &wire.Ingest{
 			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: []byte(req.Runs), Producer: strings.Clone(req.Producer),
 			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
+			FirstEpoch: firstEpoch, FirstCount: firstCount,
 		}
 		u.ingests, u.bytes = append(u.ingests, in), u.bytes+in.SizeVT()
 	}
 }
 
-func idOfIngest(from Origin) uint64 { return mix(uint64(from.Incarnation), from.Counter) }
-
 // ingestsAtCut ends the entry that names a link.
 func (c *Catalog) ingestsAtCut() {
 	u := unsettled.of(c)
 	if n := len(u.links); u.count > u.settled && (n == 0 || u.count > u.links[n-1].Count) {
-		u.links = append(slices.Clip(u.links[:min(n, maxUnsettledLinks-1)]), &wire.IngestsOfLink{Link: c.chain.GetNamed(), Count: u.count})
+		u.links = append(slices.Clip(u.links[:min(n, maxUnsettledLinks-1)]), &wire.IngestsOfLink{Link: c.chain.GetNamed(), Count: u.count, Hash: u.hash})
 	}
 }
 
 func (c *Catalog) ingestsAtSettle() {
 	u, before := unsettled.of(c), unsettled.of(c).settled
+	var hash uint64
 	for len(u.links) > 0 && c.chain.IsSettled(u.links[0].Link) {
-		u.settled, u.links = u.links[0].Count, u.links[1:]
+		u.settled, hash, u.links = u.links[0].Count, u.links[0].Hash, u.links[1:]
 	}
 	if u.settled == before {
 		return
 	}
+	c.knowLateIngests(before, u.settled)
 	gone := u.after(u.settled)
 	u.ingests, u.bytes = slices.Clone(u.ingests[gone:]), u.bytes-sizeOfAll(u.ingests[:gone])
 	// After a cold start the log may end with entries that no other copy of the shard has committed.
 	if u.lastIsIn(c.chain.GetEpoch()) {
 		u.epochs = slices.Clone(u.epochs)
-		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: c.chain.GetEpoch().GetFirstCounter(), Settled: u.settled}
+		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: c.chain.GetEpoch().GetFirstCounter(), Settled: u.settled, SettledHash: hash}
 	}
 }
 
 // after returns the index of the first ingest with a higher count.
 func (u *unsettledIngests) after(count uint64) int {
-	if i := slices.IndexFunc(u.ingests, func(in *wire.Ingest) bool { return in.Count > count }); i >= 0 {
-		return i
-	}
-	return len(u.ingests)
+	return sort.Search(len(u.ingests), func(i int) bool { return u.ingests[i].Count > count })
 }
 
 // epochsInALink is epochsNow for a state that a link ends with. That link has all the ingests of the present epoch.
@@ -139,7 +152,8 @@ func (c *Catalog) epochsInALink() []*wire.IngestsOfEpoch {
 	u := unsettled.of(c)
 	epochs := u.epochsNow()
 	if u.lastIsIn(c.chain.GetEpoch()) {
-		epochs[len(epochs)-1].Settled = u.count
+		last := epochs[len(epochs)-1]
+		last.Settled, last.SettledHash = u.count, u.hash
 	}
 	return epochs
 }

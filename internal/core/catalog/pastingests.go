@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A takeover must know whether the history that it adopts ever had an ingest. Files cannot tell: they are merged and
+// deleted, and a copy of a bucket may bring them back. So a history vouches by a count for what settled within each
+// epoch, and knows the few others by their ids.
+
+const (
+	idsPerBatch     = 1 << 12
+	maxKnownBatches = 64
+)
+
+var knownIngests = registerRecord[wire.KnownIngests]("known ingests", nil)
+
+// knowIngests notes ingests that were first committed in the epoch that has a counter, or in an earlier one.
+func (c *Catalog) knowIngests(counter uint64, ids ...uint64) {
+	had := knownIngests.get(c)
+	next := &wire.KnownIngests{Batches: slices.Clone(had.GetBatches()), ForgottenBelow: had.GetForgottenBelow()}
+	for len(ids) > 0 {
+		if n := len(next.Batches); n == 0 || len(next.Batches[n-1].Ids) == idsPerBatch {
+			next.Batches = append(next.Batches, &wire.IngestIds{})
+		}
+		last := next.Batches[len(next.Batches)-1]
+		n := min(len(ids), idsPerBatch-len(last.Ids))
+		// Snapshots share the array, and see none of what is added to it.
+		next.Batches[len(next.Batches)-1] = &wire.IngestIds{Ids: append(last.Ids, ids[:n]...), Below: max(last.Below, counter+1)}
+		if ids = ids[n:]; len(next.Batches) > maxKnownBatches {
+			next.ForgottenBelow, next.Batches = max(next.ForgottenBelow, next.Batches[0].Below), next.Batches[1:]
+		}
+	}
+	knownIngests.set(c, next)
+}
+
+// forgetIngests notes that not all are known of the epoch that has a counter, or of earlier ones.
+func (c *Catalog) forgetIngests(counter uint64) {
+	had := knownIngests.get(c)
+	knownIngests.set(c, &wire.KnownIngests{Batches: had.GetBatches(), ForgottenBelow: max(had.GetForgottenBelow(), counter+1)})
+}
+
+// knowLateIngests notes those after one count, and up to another, whose epoch ended before they settled.
+func (c *Catalog) knowLateIngests(after, upTo uint64) {
+	u := unsettled.of(c)
+	for _, epoch := range u.epochsNow() {
+		end := min(upTo, epoch.Count)
+		if end <= after || epoch.FirstCounter == c.chain.GetEpoch().GetFirstCounter() {
+			continue
+		}
+		var ids []uint64
+		for _, in := range u.ingests[u.after(after):u.after(end)] {
+			ids = append(ids, in.Id)
+		}
+		if c.knowIngests(epoch.FirstCounter, ids...); uint64(len(ids)) < end-after {
+			c.forgetIngests(epoch.FirstCounter)
+		}
+		after = end
+	}
+}
+
+// pastIngests is what a history knows of the ingests that it has had.
+type pastIngests struct {
+	ids            map[uint64]bool
+	epochs         map[uint64]*wire.IngestsOfEpoch
+	forgottenBelow uint64
+}
+
+// pastIngests is for a state that is being adopted.
+func (c *Catalog) pastIngests() pastIngests {
+	u := unsettled.of(c)
+	c.knowLateIngests(u.settled, u.count)
+	known := knownIngests.get(c)
+	past := pastIngests{map[uint64]bool{}, map[uint64]*wire.IngestsOfEpoch{}, known.GetForgottenBelow()}
+	for _, batch := range known.GetBatches() {
+		for _, id := range batch.Ids {
+			past.ids[id] = true
+		}
+	}
+	for _, epoch := range c.epochsInALink() {
+		past.epochs[epoch.FirstCounter] = epoch
+	}
+	return past
+}
+
+// has reports whether the history surely has had an ingest, or else it was never acknowledged.
+func (p pastIngests) has(in *wire.Ingest) bool {
+	return p.ids[in.Id] || in.FirstCount <= p.epochs[in.FirstEpoch].GetSettled()
+}
+
+// lacks reports whether the history surely never had an ingest of another, for which has is false.
+func (p pastIngests) lacks(in *wire.Ingest, other *unsettledIngests) bool {
+	if in.FirstEpoch < p.forgottenBelow {
+		return false
+	}
+	// A copied disk can end with entries that its original committed in another order, and so by other counts.
+	epoch := p.epochs[in.FirstEpoch]
+	i := other.after(epoch.GetSettled()) - 1
+	return epoch.GetSettled() <= other.settled || i >= 0 && other.ingests[i].Hash == epoch.SettledHash
+}
