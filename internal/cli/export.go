@@ -41,11 +41,15 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 				return fmt.Errorf("nothing was exported: %w. If nothing will read the files, add --unpaused", err)
 			}
 		}
+		shared, err := sharesFiles(ctx, conn)
+		if err != nil {
+			return fmt.Errorf("nothing was exported: %w", err)
+		}
 		w := manifest.NewWriter(out.stdout)
 		var files uint64
 		var changed []*tampv1.Table
 		for _, t := range tables {
-			exported, err := exportTable(ctx, conn, t.Spec.Name, w)
+			exported, err := exportTable(ctx, conn, t.Spec.Name, shared || c.Unpaused, w)
 			if err != nil {
 				return fmt.Errorf("the manifest is incomplete: table %q: %w", t.Spec.Name, err)
 			}
@@ -81,6 +85,14 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 	return nil
 }
 
+// sharesFiles reports whether the cluster has promised files to a clone or to a backup's export, and so cannot hand them over.
+func sharesFiles(ctx context.Context, conn *connection) (bool, error) {
+	ctx, cancel := conn.bound(ctx)
+	defer cancel()
+	held, err := conn.HeldBackups(ctx)
+	return slices.ContainsFunc(held.GetBackups(), func(b *tampv1.Backup) bool { return b.GetUses().GetExported() || len(b.GetUses().GetClones()) > 0 }), err
+}
+
 func sameVersion(a, b *tampv1.Table) bool {
 	return a.GetId() == b.GetId() && a.GetIncarnation() == b.GetIncarnation() && a.GetVersion() == b.GetVersion()
 }
@@ -103,14 +115,14 @@ func settleVersions(ctx context.Context, conn *connection, listed []*tampv1.Tabl
 }
 
 // exportTable takes the listing whole, so that a slow reader of the output or a failover cannot break it off.
-func exportTable(ctx context.Context, conn *connection, name string, w *manifest.Writer) (*tampv1.Table, error) {
+func exportTable(ctx context.Context, conn *connection, name string, lent bool, w *manifest.Writer) (*tampv1.Table, error) {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true})
 	if err != nil {
 		return nil, err
 	}
-	err = w.Table(listing.GetTable(), listing.GetSequences())
+	err = w.ExportedTable(listing.GetTable(), listing.GetSequences(), lent || listing.GetTable().GetBorrowed())
 	for _, run := range listing.GetRuns() {
 		err = w.Run(name, run)
 	}

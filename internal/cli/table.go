@@ -257,6 +257,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	if policy.GetOwnPlanner() {
 		g.row("planner", "own")
 	}
+	if t.Borrowed {
+		g.row("imported files", "borrowed from another cluster, so never deleted here")
+	}
 	if t.UnneededFiles > 0 {
 		g.row("unneeded", plural(t.UnneededFiles, "imported file")+`; see "tamp unneeded"`)
 	}

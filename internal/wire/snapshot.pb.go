@@ -436,6 +436,7 @@ type TableHeader struct {
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
 	ImportName   string `protobuf:"bytes,33,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	Borrowed     bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// How many KeptRuns end the table.
 	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	Retention *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
@@ -615,6 +616,13 @@ func (x *TableHeader) GetReleased() uint64 {
 		return x.Released
 	}
 	return 0
+}
+
+func (x *TableHeader) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
 }
 
 func (x *TableHeader) GetKept() uint64 {
@@ -1093,7 +1101,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x81\t\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x9d\t\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1115,7 +1123,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1f\n" +
 	"\vimport_name\x18! \x01(\tR\n" +
 	"importName\x12\x1a\n" +
-	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
+	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
+	"\bborrowed\x18\" \x01(\bR\bborrowed\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +

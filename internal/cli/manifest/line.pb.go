@@ -43,7 +43,9 @@ type Line struct {
 	// Goes with folder. Of files that share keys, the one whose name sorts last is the newest.
 	NewestByName bool `protobuf:"varint,12,opt,name=newest_by_name,json=newestByName,proto3" json:"newest_by_name,omitempty"`
 	// Goes with a retention. It was running, and is paused here only because the manifest is a backup's.
-	WasRunning    bool `protobuf:"varint,13,opt,name=was_running,json=wasRunning,proto3" json:"was_running,omitempty"`
+	WasRunning bool `protobuf:"varint,13,opt,name=was_running,json=wasRunning,proto3" json:"was_running,omitempty"`
+	// Goes with a spec. See ImportRequest.
+	Borrowed      *bool `protobuf:"varint,14,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *Line) GetNewestByName() bool {
 func (x *Line) GetWasRunning() bool {
 	if x != nil {
 		return x.WasRunning
+	}
+	return false
+}
+
+func (x *Line) GetBorrowed() bool {
+	if x != nil && x.Borrowed != nil {
+		return *x.Borrowed
 	}
 	return false
 }
@@ -366,7 +375,7 @@ var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xa5\x03\n" +
+	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xd3\x03\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -382,7 +391,9 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\x06folder\x18\v \x01(\bR\x06folder\x12$\n" +
 	"\x0enewest_by_name\x18\f \x01(\bR\fnewestByName\x12\x1f\n" +
 	"\vwas_running\x18\r \x01(\bR\n" +
-	"wasRunning\"\xd3\x03\n" +
+	"wasRunning\x12\x1f\n" +
+	"\bborrowed\x18\x0e \x01(\bH\x00R\bborrowed\x88\x01\x01B\v\n" +
+	"\t_borrowed\"\xd3\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -446,6 +457,7 @@ func file_internal_cli_manifest_line_proto_init() {
 	if File_internal_cli_manifest_line_proto != nil {
 		return
 	}
+	file_internal_cli_manifest_line_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_cli_manifest_line_proto_msgTypes[1].OneofWrappers = []any{
 		(*Object_MinKeyText)(nil),
 		(*Object_MinKeyBase64)(nil),

@@ -51,6 +51,16 @@ func (m *Line) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Borrowed != nil {
+		i--
+		if *m.Borrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.WasRunning {
 		i--
 		if m.WasRunning {
@@ -427,6 +437,9 @@ func (m *Line) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WasRunning {
+		n += 2
+	}
+	if m.Borrowed != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -924,6 +937,27 @@ func (m *Line) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasRunning = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Borrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Borrowed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,6 +43,8 @@ type Table struct {
 	Sequences []*tampv1.Sequence
 	// WasRunning is set if the retention is paused only because the manifest is a backup's.
 	WasRunning bool
+	// Borrowed is as in an ImportRequest.
+	Borrowed *bool
 	// Whole is set if the manifest is an export, and so has all the runs that the table had.
 	Whole bool
 	// Folder is set if it was made from a folder's files, of which only their names, and only with NewestByName, say which is newer.
@@ -197,12 +199,14 @@ func (r *reader) add(line *Line) error {
 	switch {
 	case kinds != 1:
 		return errors.New(`a line is either a run, {"table":…,"files":[…]}, or a table's spec, {"spec":{…}}`)
+	case line.Borrowed != nil && line.GetSpec() == nil:
+		return errors.New(`"borrowed" is said of a whole table, on the line of its spec`)
 	case isRun:
 		return r.addRun(line)
 	case isState:
 		return r.addState(line)
 	case line.GetSpec() != nil:
-		return r.addSpec(line.GetSpec())
+		return r.addSpec(line.GetSpec(), line.Borrowed)
 	case line.GetEnd() && r.begun == 0 && !r.edited:
 		return errors.New("the manifest ends here, but its beginning is lost: export it again")
 	case line.GetEnd():
@@ -249,7 +253,7 @@ func (r *reader) table(name string) (*Table, error) {
 	return t, nil
 }
 
-func (r *reader) addSpec(spec *tampv1.TableSpec) error {
+func (r *reader) addSpec(spec *tampv1.TableSpec, borrowed *bool) error {
 	if err := catalog.CheckCommand(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
 		return err
 	}
@@ -261,6 +265,9 @@ func (r *reader) addSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("table %q already has another spec", t.Name)
 	}
 	t.Spec = spec
+	if borrowed != nil && (t.Borrowed == nil || *borrowed) {
+		t.Borrowed = borrowed
+	}
 	return nil
 }
 

@@ -44,16 +44,21 @@ func newWriter(to io.Writer, begin *Line) *Writer {
 
 // Table writes all of a table but its runs.
 func (w *Writer) Table(table *tampv1.Table, sequences []*tampv1.Sequence) error {
-	return w.table(table, sequences, false)
+	return w.table(table, sequences, nil, false)
 }
 
-// TableOfBackup pauses the retention. Its period may have been lengthened since the backup, so it waits for an operator, as after a restore.
+// ExportedTable is Table for an export, which says whether the files are only lent.
+func (w *Writer) ExportedTable(table *tampv1.Table, sequences []*tampv1.Sequence, lent bool) error {
+	return w.table(table, sequences, &lent, false)
+}
+
+// TableOfBackup lends the files, and pauses the retention. Its period may have been lengthened since the backup, so it waits for an operator, as after a restore.
 func (w *Writer) TableOfBackup(table *tampv1.Table, sequences []*tampv1.Sequence) error {
-	return w.table(table, sequences, !table.GetRetention().GetPaused())
+	return w.table(table, sequences, new(true), !table.GetRetention().GetPaused())
 }
 
-func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, pause bool) error {
-	name, err := table.GetSpec().GetName(), w.write(&Line{Spec: table.GetSpec()})
+func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *bool, pause bool) error {
+	name, err := table.GetSpec().GetName(), w.write(&Line{Spec: table.GetSpec(), Borrowed: lent})
 	if r := proto.CloneOf(table.GetRetention()); r != nil {
 		r.Paused = r.Paused || pause
 		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})

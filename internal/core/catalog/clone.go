@@ -9,8 +9,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A clone has its parent's files as imported ones, which no collector is given until an operator releases them. In a
-// clone they never become unneeded, so there is nothing to release, and it deletes only what it has named under its own root.
+// A clone has its parent's files as imported ones that are borrowed, and borrows whatever else it imports.
+// So it deletes only what it has named under its own root.
 
 var ancestry = registerRecord[wire.Ancestry]("ancestry", nil)
 
@@ -59,7 +59,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 		for _, f := range run.GetFiles() {
 			c.ledger.set(f.GetPath(), e)
 		}
-		t.importedRuns++
+		t.importedRuns, t.borrowed = t.importedRuns+1, true
 		c.addRuns(t, rules.PackImported(run), imported)
 		err = rules.CheckOutsideRoot(c.Settings().GetRoot(), run)
 		return err == nil

@@ -113,7 +113,11 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	}
 	before := t.garbage.Totals()
 	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
-	t.garbage.Collect(req, func(r garbage.Record) { c.keepUnneeded(t, r) })
+	t.garbage.Collect(req, func(r garbage.Record) {
+		if t.importedRuns > 0 && !t.borrowed {
+			c.keepUnneeded(t, r)
+		}
+	})
 	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
 	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)
 	c.indexGarbage(t)

@@ -28,6 +28,8 @@ const UnknownImport = "begun by an earlier release"
 type imports struct {
 	importedRuns uint64
 	importName   string // That of the unfinished import.
+	// Another cluster may still use some imported objects. Nothing says which, so none becomes unneeded.
+	borrowed bool
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -162,6 +164,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.importName = req.GetName()
 	}
 	t.importedRuns += uint64(len(fresh))
+	t.borrowed = t.borrowed || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
 	c.addRuns(t, rules.PackImported(fresh...), imported)
 	outcome.Table = t.Info()
 	return outcome
@@ -177,7 +180,7 @@ func (s *imports) writeUnneeded(w *snapshotWriter) {
 }
 
 func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
-	t.importedRuns, t.importing, t.importName = h.GetImportedRuns(), h.GetImporting(), h.GetImportName()
+	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
 	t.unneeded = garbage.Resume(h.GetReleased(), nil)
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {

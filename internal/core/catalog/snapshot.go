@@ -180,7 +180,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
-		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Released: t.unneeded.Collected(),
+		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, Released: t.unneeded.Collected(),
 		Kept:      uint64(len(t.kept)),
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),

@@ -209,7 +209,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes,
 		GarbageFiles: t.garbage.Totals().Files, HeldFiles: t.garbage.Totals().HeldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
-		Importing:          t.importing, ImportName: t.importName, UnneededFiles: t.unneeded.Totals().Files,
+		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
 	}
 }

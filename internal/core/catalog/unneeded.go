@@ -22,9 +22,6 @@ func init() {
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
 func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
-	if t.importedRuns == 0 || c.isClone() {
-		return
-	}
 	var files uint64
 	c.buf = garbage.AppendHead(c.buf[:0], record)
 	for from, path := range record.Files {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -75,6 +77,20 @@ func CheckOutsideRoot(root string, run *tampv1.Run) error {
 		}
 	}
 	return nil
+}
+
+// Borrows reports whether an import's objects may still be in use in another cluster.
+func Borrows(req *tampv1.ImportRequest) bool {
+	if req.Borrowed != nil {
+		return req.GetBorrowed()
+	}
+	return slices.ContainsFunc(req.GetRuns(), func(run *tampv1.Run) bool { return slices.ContainsFunc(run.GetFiles(), namedByTamp) })
+}
+
+// namedByTamp reports whether a cluster with any root could have issued a file's path.
+func namedByTamp(f *tampv1.File) bool {
+	_, named := ParsePath(path.Dir(path.Dir(path.Dir(f.GetPath()))), f.GetPath())
+	return named
 }
 
 // CheckRootsApart refuses a clone a root that is, contains or lies in that of a cluster whose files it has.

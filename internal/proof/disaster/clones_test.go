@@ -82,7 +82,7 @@ func (o operator) dropAll(tables ...string) {
 	}
 	o.awaitNoGarbage()
 	if listed := o.tamp("unneeded"); listed != "" {
-		o.t.Errorf("a clone offers to delete %s", listed)
+		o.t.Errorf("the cluster offers to delete %s", listed)
 	}
 	o.tamp("unneeded", "release", "--yes")
 	o.awaitNoGarbage()

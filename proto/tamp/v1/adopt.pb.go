@@ -44,8 +44,11 @@ type ImportRequest struct {
 	// Makes an unfinished import of another name this one's, if the table is still at this version.
 	// With no runs and without `more`, that gives up its rest.
 	TakeOverVersion *uint64 `protobuf:"varint,9,opt,name=take_over_version,json=takeOverVersion,proto3,oneof" json:"take_over_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether another cluster may still use the objects. If so, none of the table's imported objects ever becomes unneeded.
+	// Unset, they count as borrowed if a Tamp cluster named any of them.
+	Borrowed      *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -139,6 +142,13 @@ func (x *ImportRequest) GetTakeOverVersion() uint64 {
 		return *x.TakeOverVersion
 	}
 	return 0
+}
+
+func (x *ImportRequest) GetBorrowed() bool {
+	if x != nil && x.Borrowed != nil {
+		return *x.Borrowed
+	}
+	return false
 }
 
 type ImportResponse struct {
@@ -475,7 +485,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xa4\x02\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xd2\x02\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -485,8 +495,11 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\tsequences\x18\x06 \x03(\v2\x11.tamp.v1.SequenceR\tsequences\x12\x12\n" +
 	"\x04undo\x18\a \x01(\bR\x04undo\x12\x12\n" +
 	"\x04name\x18\b \x01(\tR\x04name\x12/\n" +
-	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01B\x14\n" +
-	"\x12_take_over_version\"P\n" +
+	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01\x12\x1f\n" +
+	"\bborrowed\x18\n" +
+	" \x01(\bH\x01R\bborrowed\x88\x01\x01B\x14\n" +
+	"\x12_take_over_versionB\v\n" +
+	"\t_borrowed\"P\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +

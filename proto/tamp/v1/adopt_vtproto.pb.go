@@ -48,6 +48,16 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Borrowed != nil {
+		i--
+		if *m.Borrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.TakeOverVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TakeOverVersion))
 		i--
@@ -468,6 +478,9 @@ func (m *ImportRequest) SizeVT() (n int) {
 	if m.TakeOverVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.TakeOverVersion))
 	}
+	if m.Borrowed != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -841,6 +854,27 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakeOverVersion = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Borrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Borrowed = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

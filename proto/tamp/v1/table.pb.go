@@ -377,6 +377,8 @@ type Table struct {
 	ImportName string `protobuf:"bytes,23,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	// Imported objects that the table no longer needs. They stay until an operator releases them.
 	UnneededFiles uint64 `protobuf:"varint,21,opt,name=unneeded_files,json=unneededFiles,proto3" json:"unneeded_files,omitempty"`
+	// It has imported objects that another cluster may still use, so none becomes unneeded.
+	Borrowed bool `protobuf:"varint,24,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// When the newest backup that holds files which have left the table was made, in Unix ms. 0 if none does.
 	// Their rows stay in the store until that backup has expired.
 	HeldByBackupUnixMs uint64 `protobuf:"varint,100,opt,name=held_by_backup_unix_ms,json=heldByBackupUnixMs,proto3" json:"held_by_backup_unix_ms,omitempty"`
@@ -551,6 +553,13 @@ func (x *Table) GetUnneededFiles() uint64 {
 		return x.UnneededFiles
 	}
 	return 0
+}
+
+func (x *Table) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
 }
 
 func (x *Table) GetHeldByBackupUnixMs() uint64 {
@@ -1320,7 +1329,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xc2\a\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xde\a\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1341,7 +1350,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\timporting\x18\x14 \x01(\bR\timporting\x12\x1f\n" +
 	"\vimport_name\x18\x17 \x01(\tR\n" +
 	"importName\x12%\n" +
-	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x122\n" +
+	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x12\x1a\n" +
+	"\bborrowed\x18\x18 \x01(\bR\bborrowed\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +

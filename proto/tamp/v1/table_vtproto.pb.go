@@ -287,6 +287,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
+	if m.Borrowed {
+		i--
+		if m.Borrowed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ImportName) > 0 {
 		i -= len(m.ImportName)
 		copy(dAtA[i:], m.ImportName)
@@ -1123,6 +1135,9 @@ func (m *Table) SizeVT() (n int) {
 	l = len(m.ImportName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Borrowed {
+		n += 3
 	}
 	if m.Incarnation != 0 {
 		n += 6
@@ -2336,6 +2351,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Borrowed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Borrowed = bool(v != 0)
 		case 60:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
