@@ -64,6 +64,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} is not deleting its garbage.", runbook: "runbook.md#garbage-piles-up"}
 
+      - alert: TampDeletingFallsBehind
+        expr: max by (job, shard) (max_over_time(tamp_garbage_lag_seconds[5m])) > 120
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} makes garbage faster than it is checked and deleted.", runbook: "runbook.md#garbage-piles-up"}
+
       - alert: TampGarbageIsHeld
         expr: max by (job, shard) (tamp_held_files) > 0
         for: 5m

@@ -12,6 +12,7 @@ tests:
       - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
       - {series: 'tamp_ready_jobs{job="tamp",instance="n1",shard="0",format="f"}', values: 5000-1x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
+      - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n1",shard="0"}', values: 9x105 3000 9x14}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
       - {series: 'tamp_committed_jobs_total{job="tamp-idle",instance="n1",shard="0"}', values: 7x120}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp-idle",instance="n1",shard="0"}', values: 0x120}
@@ -50,6 +51,8 @@ tests:
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
+      - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n1",shard="0"}', values: 0+60x104 stale}
+      - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n2",shard="0"}', values: _x105 0+60x15}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 110m
@@ -61,6 +64,7 @@ tests:
           - {labels: '{alertname="TampJobKeepsFailing"}', value: 1}
           - {labels: '{alertname="TampBacklogGrows"}', value: 1}
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
+          - {labels: '{alertname="TampDeletingFallsBehind"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
           - {labels: '{alertname="TampChangesAreNotSaved"}', value: 1}
           - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}

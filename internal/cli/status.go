@@ -166,6 +166,9 @@ func printCatalog(g *grid, t *tampv1.ShardStatus, counted bool) {
 	}
 	g.row("Jobs", fmt.Sprintf("%s running, %s waiting, %s committed, %s a second",
 		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
+	if t.GarbageLagMs >= 1000 {
+		garbage += fmt.Sprintf("; the oldest has been due for %v", time.Duration(t.GarbageLagMs/1000)*time.Second)
+	}
 	g.row("Garbage", garbage)
 }
 

@@ -149,6 +149,15 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 	return overdue
 }
 
+// OldestDue returns when the oldest garbage that waits only for the collector was removed, and the latest such time that is due.
+func (c *Catalog) OldestDue() (removedMs, dueBeforeMs int64, found bool) {
+	for t := range c.dueTables {
+		head, _ := t.garbageHead()
+		return head.timeMs, c.dueBeforeMs(), true
+	}
+	return 0, c.dueBeforeMs(), false
+}
+
 // HeldGarbage returns the tables that have held garbage. One whose deleting is paused is among them until the causes are mended.
 func (c *Catalog) HeldGarbage() []*Garbage {
 	var held []*Garbage

@@ -65,6 +65,7 @@ type Shard struct {
 	batches                                         histogram.Sizes
 	startDelays                                     histogram.Durations
 	replay                                          replay
+	garbageLag                                      garbageLag
 	census                                          census
 }
 
@@ -188,6 +189,8 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
 		s.census.describe(status)
+		removedMs, dueBeforeMs, found := s.catalog.OldestDue()
+		status.GarbageLagMs = s.garbageLag.measure(s.now, removedMs, dueBeforeMs, found)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		s.dispatcher.DescribeReady(status)

@@ -150,6 +150,7 @@ func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
 	total := &tampv1.ShardStatus{}
 	sum := total.ProtoReflect()
 	for _, shard := range shards {
+		total.GarbageLagMs = max(total.GarbageLagMs, shard.GetGarbageLagMs())
 		for f, v := range shard.ProtoReflect().Range {
 			switch {
 			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index", "seat", "seat_epoch"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):

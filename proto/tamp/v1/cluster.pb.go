@@ -820,6 +820,8 @@ type ShardStatus struct {
 	ReadyFormats []string `protobuf:"bytes,36,rep,name=ready_formats,json=readyFormats,proto3" json:"ready_formats,omitempty"`
 	// How long the oldest garbage has been past its delete delay. In shard time, which stops in an idle shard. Held garbage is not counted.
 	GarbageOverdueMs uint64 `protobuf:"varint,37,opt,name=garbage_overdue_ms,json=garbageOverdueMs,proto3" json:"garbage_overdue_ms,omitempty"`
+	// How far deleting is behind: the same in real time, of garbage that no pin or pause keeps. Only the leader knows. A cluster's total has the longest.
+	GarbageLagMs uint64 `protobuf:"varint,400,opt,name=garbage_lag_ms,json=garbageLagMs,proto3" json:"garbage_lag_ms,omitempty"`
 	// Tables whose retention waits for an operator, because the clock is far ahead of their cutoffs. Only the leader knows.
 	StalledRetentions uint64 `protobuf:"varint,38,opt,name=stalled_retentions,json=stalledRetentions,proto3" json:"stalled_retentions,omitempty"`
 	// The members whose replicas were found to differ from the others. While there is one, the shard deletes nothing.
@@ -1272,6 +1274,13 @@ func (x *ShardStatus) GetReadyFormats() []string {
 func (x *ShardStatus) GetGarbageOverdueMs() uint64 {
 	if x != nil {
 		return x.GarbageOverdueMs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetGarbageLagMs() uint64 {
+	if x != nil {
+		return x.GarbageLagMs
 	}
 	return 0
 }
@@ -2624,7 +2633,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x87\x12\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xae\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2693,7 +2702,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"diskWaitMs\x12\x15\n" +
 	"\x06age_ms\x18# \x01(\x04R\x05ageMs\x12#\n" +
 	"\rready_formats\x18$ \x03(\tR\freadyFormats\x12,\n" +
-	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12-\n" +
+	"\x12garbage_overdue_ms\x18% \x01(\x04R\x10garbageOverdueMs\x12%\n" +
+	"\x0egarbage_lag_ms\x18\x90\x03 \x01(\x04R\fgarbageLagMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12\x1a\n" +
 	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +

@@ -552,6 +552,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GarbageLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageLagMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.EarlierUploadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierUploadBytes))
 		i--
@@ -2707,6 +2714,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.EarlierUploadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierUploadBytes))
+	}
+	if m.GarbageLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5948,6 +5958,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierUploadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageLagMs", wireType)
+			}
+			m.GarbageLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageLagMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package distant
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"math/rand/v2"
@@ -63,10 +64,10 @@ func (s StandIn) Write(ctx context.Context, original, key string) (time.Duration
 	return took, nil
 }
 
-// Fetch is the request for a whole object. It does not wait for the answer.
+// Fetch is a worker's two requests for a large input: for its index, and for all of it. It does not wait for the answers.
 func (s StandIn) Fetch(ctx context.Context, key string) error {
 	_, err := s.fetch(ctx, key)
-	return err
+	return cmp.Or(err, s.request(ctx, kindGet, key, 0))
 }
 
 func (s StandIn) fetch(ctx context.Context, key string) (*object, error) {

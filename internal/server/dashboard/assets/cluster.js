@@ -120,6 +120,7 @@ export function totals({ totals: t, shards, unknown_shards, uncounted_shards }) 
     "Write amplification": known(amplification(t)),
     "Garbage files": known(count(t.garbage_files)),
     "Garbage size": counted(bytes(t.garbage_bytes)),
+    "Deleting is behind by": counted(t.garbage_lag_ms > 0 ? seconds(t.garbage_lag_ms / 1000) : "nothing"),
     "Kept for backups": counted(bytes(t.backup_bytes)),
     "Held files": known(count(t.held_files)),
     "Quarantined runs": known(count(t.quarantined_runs)),
