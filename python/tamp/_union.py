@@ -87,7 +87,24 @@ def _wider(a: pa.Field, b: pa.Field) -> pa.Field | None:
         [both] = pa.unify_schemas([pa.schema([a]), pa.schema([b])], promote_options="permissive")
     except pa.ArrowException:
         return None
-    return both if _holds(both.type, a.type) and _holds(both.type, b.type) else None
+    return _loosened(_loosened(both, a), b) if _holds(both.type, a.type) and _holds(both.type, b.type) else None
+
+
+def _loosened(wide: pa.Field, narrow: pa.Field) -> pa.Field:
+    """Arrow leaves a struct's member required though one side lacks it."""
+    kind = wide.type
+    if kind == narrow.type or not narrow.type.num_fields:
+        return wide
+    if pa.types.is_struct(kind):
+        own = {member.name: member for member in narrow.type}
+        members = [_loosened(m, own[m.name]) if m.name in own else m.with_nullable(True) for m in kind]
+        return wide.with_type(pa.struct(members))
+    item = _loosened(kind.field(0), narrow.type.field(0))
+    if pa.types.is_map(kind):
+        return wide.with_type(pa.map_(*item.type, keys_sorted=kind.keys_sorted))
+    if pa.types.is_fixed_size_list(kind):
+        return wide.with_type(pa.list_(item, kind.list_size))
+    return wide.with_type(pa.list_(item) if pa.types.is_list(kind) else pa.large_list(item))
 
 
 def _holds(wide: pa.DataType, narrow: pa.DataType) -> bool:

@@ -113,6 +113,20 @@ def test_a_union_matches_columns_by_name(client: tamp.Client, table: str) -> Non
         assert both.duckdb().sql("SELECT k FROM two WHERE a IS NULL").fetchall() == [(BIG,)]
 
 
+@pytest.mark.parametrize("listed", [False, True])
+def test_a_union_has_nulls_for_a_required_member_that_a_table_lacks(
+    client: tamp.Client, table: str, listed: bool
+) -> None:
+    table, snapshots = table.replace("[", "-").strip("]"), []
+    for member in "xy":
+        kind = pa.struct([pa.field(member, pa.int64(), nullable=False)])
+        column = pa.array([[{member: BIG}]], pa.list_(kind)) if listed else pa.array([{member: BIG}], kind)
+        snapshots.append(snapshot_of(client, table + member, pa.table({"k": [1], "s": column})))
+    wanted = [{"x": BIG, "y": None}, {"x": None, "y": BIG}]
+    with tamp.union(snapshots) as both:
+        assert both.dataset().to_table()["s"].to_pylist() == [[row] if listed else row for row in wanted]
+
+
 @pytest.mark.parametrize(
     "kinds",
     [
