@@ -26,6 +26,6 @@ func garbageWarnings(all []*tampv1.ShardStatus) []string {
 	if len(late) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf(`Deleting is up to %v behind in %s, with %s of garbage. See "Garbage piles up" in the runbook.`,
+	return []string{fmt.Sprintf(`Deleting is behind: by up to %v in %s, with %s of garbage. See "Garbage piles up" in the runbook.`,
 		lag.Round(time.Second), shards(late), humanize.IBytes(bytes))}
 }

@@ -12,7 +12,7 @@ func TestStatusWarnsOnceDeletingIsAMinuteBehind(t *testing.T) {
 	if got := garbageWarnings(all[:1]); got != nil {
 		t.Errorf("garbage that a pin keeps gave %q", got)
 	}
-	if got := strings.Join(garbageWarnings(all), ""); !strings.Contains(got, "1m30s behind in shard 1, with 1.0 GiB") || Sum(all).GetGarbageLagMs() != 90_000 {
+	if got := strings.Join(garbageWarnings(all), ""); !strings.Contains(got, "1m30s in shard 1, with 1.0 GiB") || Sum(all).GetGarbageLagMs() != 90_000 {
 		t.Errorf("got %q, and the totals %v", got, Sum(all))
 	}
 }
