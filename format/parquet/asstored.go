@@ -56,7 +56,11 @@ func (j *job) outputSchema() (*schema, error) {
 			return nil, err
 		}
 	}
-	return targetOf(table, j.inputs, kept)
+	target, err := targetOf(table, j.inputs, kept)
+	if err != nil {
+		return nil, err
+	}
+	return target, p.checkRounding(target, j.inputs)
 }
 
 func (j *job) columnsToWrite(inputs []*input, kept habits) *columns.Schema {

@@ -30,6 +30,7 @@ type input struct {
 	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
 	isOlderOutput bool
 	isDuckDBs     bool
+	isTamps       bool
 	// rehashed is set if a merge gives its rows other digests than they have in it.
 	rehashed bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
@@ -48,7 +49,7 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 		return nil, err
 	}
 	in := &input{schema: like, data: data, size: size, isOlderOutput: strings.HasPrefix(metadata.CreatedBy, olderCreatedBy)}
-	in.isDuckDBs = strings.HasPrefix(metadata.CreatedBy, "DuckDB")
+	in.isDuckDBs, in.isTamps = strings.HasPrefix(metadata.CreatedBy, "DuckDB"), metadata.CreatedBy == createdBy
 	// Ordered categories are part of a schema, and are not in the footer.
 	if like == nil || !like.isOf(metadata) || slices.ContainsFunc(like.leaves, (*node).hasOrderedCategories) {
 		if in.schema, err = newSchema(metadata.Schema, metadata.KeyValues); err != nil {

@@ -147,8 +147,8 @@ func (p *pass) scaleOf(in *input, leaf *node) (s scale, _ error) {
 
 // visit reads all of one leaf of a file, some whole rows at a time.
 func (p *pass) visit(in *input, leaf *node, each func(*column.Vector)) error {
-	if p.reserve != nil {
-		costs, err := in.surveyLeaf(leaf)
+	if source := newAdapter(in.schema, leaf).source; p.reserve != nil && source != nil {
+		costs, err := in.surveyLeaf(source)
 		if err != nil {
 			return in.blame(err)
 		}

@@ -13,6 +13,10 @@
 **polars.** A model found that `scan_pyarrow_dataset` loses NaN rows in the same way: `f > 5` gave 25 rows for 50. A filter that comes from polars is now refused if it names a column that has a NaN, which costs a read of that column (`test_polars_loses_no_nan_by_a_filter`).
 Only the caller's module tells polars from others. A model then found three more filters that differ, which are refused too: a list of floats, a comparison with NaN, and a negated list on a column with nulls (`test_polars_is_refused_the_lists_that_pyarrow_reads_otherwise`).
 
+The look at the caller's stack was later removed, and those refusals and tests with it, so the rows were lost again. polars hands over a plain pyarrow expression and does not apply it again, so no answer is right for both it and a program that means pyarrow's.
+But it always calls `to_batches` with `columns` and `filter` by name. That form of call now refuses those filters, for any caller, and names a call for each meaning. Of 21 filters tried, two more differed: a list's test that is compared with false, or tested for null.
+The test is `test_polars_keeps_rows_that_its_filters_lose_in_any_dataset`.
+
 **Still open.** A union of datasets is pyarrow's own class, and never calls its children's Python methods when it is scanned. So DuckDB's filters are not refused (`test_duckdb_finds_nan_in_a_union_of_datasets`), and `UnionDataset` itself drops the filter that holds a range of keys (`test_a_union_that_is_made_by_hand_keeps_a_range_of_keys`).
 Both happen to any dataset of pyarrow's.
 

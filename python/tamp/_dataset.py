@@ -4,7 +4,7 @@ import copy
 import functools
 import itertools
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -244,6 +244,35 @@ class _Guarded:
     sort_by = _guarded(ds.Dataset.sort_by)
     join = _guarded(ds.Dataset.join)
     join_asof = _guarded(ds.Dataset.join_asof)
+
+    def to_batches(self: ds.Dataset, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
+        """polars hands its filters to this method, with columns by name too, and does not apply them again.
+
+        Nothing tells its call from a program's own, so a filter that would mean other rows to polars is refused for both.
+        """
+        filter = options.get("filter") if "columns" in options else None
+        for field in () if filter is None else _fields_in(self.schema, filter):
+            if _polars_differs(self, field, str(filter)):
+                raise Error(
+                    f"pyarrow and polars mean different rows by this filter on column {field.name!r}, as with a NaN or "
+                    "a null. For polars' meaning query the snapshot's polars(lazy=True), or give scan_pyarrow_dataset "
+                    "allow_pyarrow_filter=False. For pyarrow's call scanner(...).to_batches()"
+                )
+        batches: Iterator[pa.RecordBatch] = self.scanner(*arguments, **options).to_batches()
+        return batches
+
+
+# Any use of a test's outcome other than "and" and "or".
+_TELLS_FALSE_FROM_NULL = re.compile(r"(invert|is_null|is_valid)\(|\) [=!<>]|[=<>] (\(|is_in)")
+
+
+def _polars_differs(dataset: ds.Dataset, field: pa.Field, filter: str) -> bool:
+    """To polars NaN is above every number, -0.0 is in a list that has 0.0, and whether a null is in a list is unknown."""
+    column, has_list = ds.field(field.name), "is_in(" in filter
+    if pa.types.is_floating(field.type):
+        is_nan = column.cast(pa.float64()).is_nan()
+        return bool(has_list or re.search(r"\bnan\b", filter) or dataset.count_rows(filter=is_nan))
+    return bool(has_list and _TELLS_FALSE_FROM_NULL.search(filter) and dataset.count_rows(filter=column.is_null()))
 
 
 class _GuardedRows(_Guarded, ds.InMemoryDataset):  # type: ignore[misc]

@@ -121,7 +121,7 @@ class Drawer:
         if kind.num_fields:
             return [self._value(kind.value_type, nulls) for _ in range(getattr(kind, "list_size", pick.randrange(4)))]
         if types.is_integer(kind):
-            # pandas.read_parquet rounds larger ones that are nested, which is a known issue.
+            # Files with larger ones that are nested would stay unmerged beside a null.
             bits = min(kind.bit_width, 52) if is_nested else kind.bit_width
             least = -(1 << bits - 1) if types.is_signed_integer(kind) else 0
             return least + pick.choice([0, (1 << bits) - 1, pick.getrandbits(bits)])

@@ -2,31 +2,15 @@
 
 import base64
 import contextlib
-import io
 from collections.abc import Callable
 
-import pandas as pd
 import pyarrow as pa
 import pytest
 from test_ranges import Gateway, run_apart, serving
-from test_readable import stored
-from test_types import merged
-from test_values import create
 
 import tamp
 
 Command = Callable[..., str]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="pandas has no exact type for nested integers beside a null"
-)
-def test_pandas_reads_the_same_nested_integers_after_a_merge(client: tamp.Client, table: str) -> None:
-    create(client, table)
-    client.append(table, pa.table({"k": [1], "s": [{"id": 2**60 + 1}]}))
-    client.append(table, pa.table({"k": [2], "s": [{"other": "a"}]}))
-    merged(client, table)
-    assert int(pd.read_parquet(io.BytesIO(stored(client, table)[0]))["s"][0]["id"]) == 2**60 + 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its relay is a thread, which needs the GIL")

@@ -1,7 +1,9 @@
 """pandas(), polars() and union() give the values that were stored, where the libraries' own ways do not."""
 
 import decimal
+import io
 import pickle
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
+from test_readable import stored
 from test_types import merged
 from test_values import create
 
@@ -37,14 +40,54 @@ def test_pandas_keeps_integers_that_it_rounds_in_unmerged_files(
     assert BIG not in (int(own["n"][0]), int(own["l"][0][0]))
     assert int(pq.read_table(tmp_path).combine_chunks().to_pandas()["s"][0]["id"]) != BIG
     create(client, table)
-    for row in rows[:1], rows[1:]:
-        client.append(table, row)
-    merged(client, table)
+    client.append(table, rows)
     with client.snapshot(table) as snapshot:
         frame = snapshot.pandas()
         assert (frame["n"][0], frame["s"][0], frame["l"][0]) == (BIG, {"id": BIG}, [BIG])
         assert pa.table(frame).to_pylist() == snapshot.polars().to_dicts() == rows.to_pylist()
         assert list(snapshot.pandas(["s", "k"])) == snapshot.polars(["s", "k"]).columns == ["s", "k"]
+
+
+ID, MAP = pa.struct({"id": pa.int64()}), pa.map_(pa.string(), pa.uint64())
+# A large integer, and a neighbour.
+NESTED = {
+    "null_field": (pa.array([{"id": BIG}]), pa.array([{"id": None}], ID)),
+    "null_struct": (pa.array([{"id": BIG}]), pa.nulls(1, ID)),
+    "absent_field": (pa.array([{"id": BIG}]), pa.array([{"other": "a"}])),
+    "required_field": (pa.array([{"id": BIG}, None], pa.struct([ID[0].with_nullable(False)])), pa.array([{"id": 1}])),
+    "null_element": (pa.array([[BIG]]), pa.array([[1, None]])),
+    "null_list": (pa.array([[BIG]]), pa.array([None, [], [1]])),
+    "null_struct_in_a_list": (pa.array([[{"id": BIG}]]), pa.array([[None]], pa.list_(ID))),
+    "list_in_a_null_struct": (pa.array([{"l": [BIG]}]), pa.array([None, {"l": [1]}])),
+    "null_in_a_map": (pa.array([[("a", 2**64 - 1)]], MAP), pa.array([[("a", None)]], MAP)),
+    "rounded_already": (pa.array([{"id": BIG}, None]), pa.nulls(1, ID)),
+}
+
+
+@pytest.mark.parametrize("case", NESTED)
+def test_files_merge_only_if_pandas_then_reads_the_same_nested_integers(
+    client: tamp.Client, command: Callable[..., str], case: str
+) -> None:
+    def first_value(file: bytes) -> str:
+        return repr(pd.read_parquet(io.BytesIO(file))["v"][0])
+
+    create(client, case)
+    command("pause", case)
+    parts = [pa.table({"k": [k] * len(values), "v": values}) for k, values in enumerate(NESTED[case])]
+    for rows in parts:
+        client.append(case, rows)
+    before, joined = first_value(stored(client, case)[0]), io.BytesIO()
+    with client.snapshot(case) as snapshot:
+        pq.write_table(snapshot.dataset().to_table(), joined)
+    command("resume", case)
+    if first_value(joined.getvalue()) == before:
+        merged(client, case)
+    else:
+        deadline = time.monotonic() + 120
+        while "pandas would then round them" not in command("jobs", "--failing", case):
+            assert len(stored(client, case)) == 2 and time.monotonic() < deadline
+            time.sleep(0.05)
+    assert first_value(stored(client, case)[0]) == before
 
 
 def test_polars_keeps_rows_that_its_filters_lose_in_any_dataset(
@@ -55,10 +98,22 @@ def test_polars_keeps_rows_that_its_filters_lose_in_any_dataset(
     create(client, table)
     client.append(table, rows)
     with client.snapshot(table) as snapshot:
-        for test in pl.col("f") > 5, pl.col("f").is_in([0.0]), ~pl.col("s").is_in(["a"]):
+        f, listed = pl.col("f"), pl.col("s").is_in(["a"])
+        for test in f > 5, f < NAN, f.is_in([0.0]), ~listed, listed.eq(False), listed.is_null():
             wanted = pl.DataFrame(rows).filter(test)["k"].to_list()
             assert own.filter(test).collect()["k"].to_list() != wanted
             assert snapshot.polars(lazy=True).filter(test).collect()["k"].to_list() == wanted
+            for dataset in snapshot.dataset(), snapshot.dataset().sort_by("k"):
+                with pytest.raises((tamp.Error, pl.exceptions.ComputeError), match="allow_pyarrow_filter"):
+                    pl.scan_pyarrow_dataset(dataset).filter(test).collect()
+        for alike in listed & (pl.col("k") > 0), ~pl.col("k").is_in([2, 3]):
+            assert pl.scan_pyarrow_dataset(snapshot.dataset()).filter(alike).collect()["k"].to_list() == [1]
+        above = ds.field("f") > 5
+        for batches in (
+            snapshot.dataset().to_batches(filter=above),
+            snapshot.dataset().scanner(["k"], above).to_batches(),
+        ):
+            assert pa.Table.from_batches(batches)["k"].to_pylist() == [3]
         assert snapshot.polars(["s", "k"], lazy=True).collect().rows() == [("a", 1), ("b", 2), (None, 3)]
 
 
