@@ -23,10 +23,18 @@ None of the options below was measured. They fell to argument, or to a test.
 
 The plain way is to take the state at the entry that names the next link. That link may never be written, so the tag is taken again at each one until the store's head has passed it.
 
-That is wrong for an epoch's tag. An image can drop a table in the 10 s before its first link, and the tag would be empty. So that one holds files from its own entry, and is loaded by replaying up to there.
-If a Raft snapshot has cut that log off from the store's head, each replica freezes the state at the epoch's entry, and the first link is that checkpoint followed by its log. Without this the dropped table's files were held, but no state listed them.
-One case is open: if that state is lost too before any link, by a further restart, the tag has a later one. Refusing drops until the tag is settled would narrow it, but they would then fail whenever the store is down after a start.
-Using this for all tags was considered. It makes a link's own checkpoint useless to its tag, and fails whenever a link has no parent, so ordinary backups keep the simpler way.
+That is wrong for an epoch's tag. An image can drop a table in the 10 s before its first link, and the tag would be empty. So that one holds files from the epoch's start. What lists them took two tries.
+
+| Option | Verdict |
+| --- | --- |
+| Replay the chain up to the epoch's entry. If a snapshot has cut that log off, freeze the state there, and ship it with the log since. | Built first. Both lived in memory, so a second restart or a full outbox before the first link gave the tag a later state, without what a rehearsal had dropped. It also needed a second kind of checkpoint. |
+| Refuse drops until the tag is settled | They would fail whenever the store is down after a start, and overwrites remove rows too |
+| Take no Raft snapshot until then | The log has no bound while the store is down |
+| Tag the store's head, as a takeover does | It lacks the last seconds' commits, and some of its files are already garbage |
+| Save the frozen tables in the snapshot | It doubles the catalog |
+| **Keep each header and run as it was before its first change, in the replicated state** | Chosen. Any later link then leads back, so the outbox, the shipper and the chain's paths know nothing of epochs. New runs cost nothing, and it is dropped once the tag is settled. |
+
+Ordinary backups keep the simpler way, since nothing is promised of one before it is complete.
 
 Epochs' backups do not count towards those that are kept. If they did, a day of restarts would take every good backup.
 
@@ -36,7 +44,7 @@ Epochs' backups do not count towards those that are kept. If they did, a day of 
   The registrar now asks again, and a tag is matched by its request too, since an id can recur.
 - The registrar skipped a register that it had seen with no backup running, but a later read had replaced what it had seen. A backup that began in between was never finished. The simulator found that too.
 - A cold start during a move settled its tag in the store that was being left, after the last look at the new one. The simulator found the backup missing there. A tag now waits for the arrival.
-- After two epochs with no link between, the first link may have only the later one's state. The earlier tag then named files that only the later one held, and the simulator deleted that one. Each epoch now takes every unsettled hold again.
+- After two epochs with no link between, the first link may have only the later one's state. The earlier tag then named files that only the later one held, and the simulator deleted that one. Each epoch now has its own way back.
 - A command with no cluster refused a sealed store, and not one with only the note of a move. Its link would have hidden the note.
 - Mending the first made shard 0 take its own unregistered tag for a running backup. Every scenario passed, because their table was in another shard. A test of the catalog alone caught it.
 

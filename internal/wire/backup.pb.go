@@ -454,10 +454,9 @@ func (x *BackupHold) GetUses() *v1.BackupUses {
 // Finds a tag's state in a shard's chain.
 type TagLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The state is that after this link's last entry, unless first is set.
+	// The state is that after this link's last entry.
 	Link string `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
-	// If set, it is that after the entry in which the shard took the hold with this number, and this link was the first to be named after that.
-	First         string `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	// If not 0, it is then taken back to the start of the epoch whose hold has this number.
 	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,13 +495,6 @@ func (*TagLink) Descriptor() ([]byte, []int) {
 func (x *TagLink) GetLink() string {
 	if x != nil {
 		return x.Link
-	}
-	return ""
-}
-
-func (x *TagLink) GetFirst() string {
-	if x != nil {
-		return x.First
 	}
 	return ""
 }
@@ -823,10 +815,9 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"old_layout\x18\f \x01(\bR\toldLayout\x12(\n" +
 	"\x05parts\x18\r \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
-	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\"K\n" +
+	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\"5\n" +
 	"\aTagLink\x12\x12\n" +
-	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\tR\x05first\x12\x16\n" +
+	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\"\x99\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +

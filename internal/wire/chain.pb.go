@@ -566,9 +566,7 @@ type Cut struct {
 	Head string `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	// Only the leader of this Raft term logs it. If a door could resend it to the next, one name could end two different
 	// logs: a copy of a disk may hold the first try, which never committed.
-	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// It has no parent, but it has the log since an epoch began, and its checkpoint is of the state then.
-	FromEpoch     bool `protobuf:"varint,6,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,13 +634,6 @@ func (x *Cut) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
-}
-
-func (x *Cut) GetFromEpoch() bool {
-	if x != nil {
-		return x.FromEpoch
-	}
-	return false
 }
 
 type Settled struct {
@@ -919,7 +910,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
 	"\acompare\x18\f \x01(\bH\x00R\acompareB\x06\n" +
-	"\x04step\"\x98\x01\n" +
+	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1e\n" +
@@ -927,9 +918,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x12\n" +
 	"\x04head\x18\x04 \x01(\tR\x04head\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1d\n" +
-	"\n" +
-	"from_epoch\x18\x06 \x01(\bR\tfromEpoch\"3\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"3\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"3\n" +

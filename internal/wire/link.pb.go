@@ -45,11 +45,9 @@ type LinkHeader struct {
 	// How often the writer's shard 0 writes a link, even when idle.
 	BeatMs uint64 `protobuf:"varint,240,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`
 	// With no parent: the head that it took the place of, if any. The log between the two is not in the store.
-	Previous string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
-	// With no parent: its checkpoint is of the state before its first entry, and not after its last.
-	CheckpointFirst bool `protobuf:"varint,20,opt,name=checkpoint_first,json=checkpointFirst,proto3" json:"checkpoint_first,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Previous      string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkHeader) Reset() {
@@ -166,24 +164,15 @@ func (x *LinkHeader) GetPrevious() string {
 	return ""
 }
 
-func (x *LinkHeader) GetCheckpointFirst() bool {
-	if x != nil {
-		return x.CheckpointFirst
-	}
-	return false
-}
-
 // A shard's state after the last entry of a link, or before its first.
 type Manifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Link     string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
 	LinkHash []byte                 `protobuf:"bytes,2,opt,name=link_hash,json=linkHash,proto3" json:"link_hash,omitempty"`
 	// Together, in order, they are the catalog's snapshot.
-	Pieces []*Piece `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	// As in the link's header.
-	CheckpointFirst bool `protobuf:"varint,4,opt,name=checkpoint_first,json=checkpointFirst,proto3" json:"checkpoint_first,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Pieces        []*Piece `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -235,13 +224,6 @@ func (x *Manifest) GetPieces() []*Piece {
 		return x.Pieces
 	}
 	return nil
-}
-
-func (x *Manifest) GetCheckpointFirst() bool {
-	if x != nil {
-		return x.CheckpointFirst
-	}
-	return false
 }
 
 type Piece struct {
@@ -310,7 +292,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xf5\x02\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xca\x02\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -327,13 +309,11 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\x06age_ms\x18\n" +
 	" \x01(\x03R\x05ageMs\x12\x18\n" +
 	"\abeat_ms\x18\xf0\x01 \x01(\x04R\x06beatMs\x12\x1a\n" +
-	"\bprevious\x18\v \x01(\tR\bprevious\x12)\n" +
-	"\x10checkpoint_first\x18\x14 \x01(\bR\x0fcheckpointFirst\"\x90\x01\n" +
+	"\bprevious\x18\v \x01(\tR\bprevious\"e\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +
 	"\tlink_hash\x18\x02 \x01(\fR\blinkHash\x12(\n" +
-	"\x06pieces\x18\x03 \x03(\v2\x10.tamp.wire.PieceR\x06pieces\x12)\n" +
-	"\x10checkpoint_first\x18\x04 \x01(\bR\x0fcheckpointFirst\"I\n" +
+	"\x06pieces\x18\x03 \x03(\v2\x10.tamp.wire.PieceR\x06pieces\"I\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +

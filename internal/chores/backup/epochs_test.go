@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -115,8 +114,8 @@ func TestAColdStartInAMoveHasItsBackupInTheNewStore(t *testing.T) {
 	})
 }
 
-// The epoch's first state is then neither in a log nor in memory. Its files are held all the same.
-func TestKnownBugARehearsalThatRestartsBeforeItReachesTheStoreHasNoBackupOfWhatItDropped(t *testing.T) {
+// The epoch's first state is then neither in a log nor in memory.
+func TestARehearsalThatRestartsBeforeItReachesTheStoreHasABackupOfWhatItDropped(t *testing.T) {
 	inWorld(t, func(t *testing.T, w world) {
 		w.backUp() // No other is due for a day.
 		files := w.Ingest(2)
@@ -131,7 +130,6 @@ func TestKnownBugARehearsalThatRestartsBeforeItReachesTheStoreHasNoBackupOfWhatI
 		w.Store.Before(nil)
 		w = w.in(w.Image().Start(t))
 		w.wantAfterAWhile(kept, files...)
-		_, err := w.alone().LoadTable(t.Context(), w.find(w.epochs()[0]), w.Name)
-		known.Bug(t, err)
+		w.wantBackup(w.epochs()[0], files...)
 	})
 }

@@ -36,7 +36,7 @@ func (c Checkpoint) Bytes() int64 {
 // PutCheckpoint writes the state after a link's last entry, or if its header says so, before its first. It holds one piece in memory at a time.
 // The manifest comes last, so a failure leaves only pieces, which trimming removes.
 func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo) (Checkpoint, error) {
-	m := &wire.Manifest{Link: string(link.Name), LinkHash: link.Hash, CheckpointFirst: link.Header.GetCheckpointFirst()}
+	m := &wire.Manifest{Link: string(link.Name), LinkHash: link.Hash}
 	w := &pieceWriter{put: func(plain []byte) error {
 		data := encoder().EncodeAll(plain, nil)
 		sum := sha256.Sum256(data)

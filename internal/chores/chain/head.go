@@ -77,7 +77,7 @@ func (s *search) pathTo(ctx context.Context, g goal) (Path, error) {
 		if err != nil {
 			return Path{}, err
 		}
-		if c.Manifest != nil && (g.mayStartAt(name) || c.CheckpointFirst) {
+		if c.Manifest != nil && g.mayStartAt(name) {
 			slices.Reverse(links)
 			return Path{c, links}, nil
 		}

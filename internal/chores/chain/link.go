@@ -33,8 +33,6 @@ func (f Folder) checkHeader(h *wire.LinkHeader, want Name) error {
 		return fmt.Errorf("%q is not the name of a link", name)
 	case name.Number() > 1 && parent != name.previous():
 		return errors.New("only a turn's first link may follow another than the one before it")
-	case h.GetCheckpointFirst() && parent != "":
-		return errors.New("only a link with no parent may follow its own checkpoint")
 	case before != "" && (!before.Valid() || before.Number() == 0 || before >= name):
 		return fmt.Errorf("%q cannot come before it", before)
 	}

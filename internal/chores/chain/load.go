@@ -69,18 +69,16 @@ func TagsOf(c *catalog.Catalog) (tags []*wire.TagLink) {
 	return tags
 }
 
-func goalOf(tag *wire.TagLink) goal { return goal{Name(tag.GetLink()), Name(tag.GetFirst())} }
-
-// LoadTag is Load for the state of a tag.
-func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink, load Loader) (c *catalog.Catalog, err error) {
-	taken := func(c *catalog.Catalog, _ Link, _ *wire.EntryReader) bool {
-		return tag.GetFirst() != "" && c.Backups().GetLast() >= tag.GetNumber()
+// LoadTag is Load for the state of a tag. An epoch's is good only for what catalog.BackToEpoch says.
+func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink, load Loader) (*catalog.Catalog, error) {
+	c, _, err := f.Load(ctx, Name(tag.GetLink()), load)
+	if err == nil && tag.GetNumber() != 0 {
+		err = c.BackToEpoch(tag.GetNumber())
 	}
-	err = f.search(ctx, func(s *search) (err error) {
-		c, _, err = s.load(ctx, goalOf(tag), load, taken)
-		return err
-	})
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // TagSizes returns how many bytes LoadTag would read for each of some tags, or 0 for one that is not whole.
@@ -89,7 +87,7 @@ func (f Folder) TagSizes(ctx context.Context, tags []*wire.TagLink) (sizes []int
 	err = f.search(ctx, func(s *search) error {
 		sizes = make([]int64, len(tags))
 		for i, tag := range tags {
-			p, err := s.pathTo(ctx, goalOf(tag))
+			p, err := s.pathTo(ctx, goal{end: Name(tag.GetLink())})
 			if err != nil {
 				return err
 			}
@@ -108,7 +106,7 @@ var ErrOutOfReach = errors.New("the store does not have the state of that time")
 // An entry is dated back from its link by the age clock, which stands still while the shard has no leader. So the
 // state has no later change, and may lack those that a leader made just before it was lost.
 func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catalog.Catalog, err error) {
-	later := func(_ *catalog.Catalog, link Link, entry *wire.EntryReader) bool {
+	later := func(link Link, entry *wire.EntryReader) bool {
 		return link.Header.GetTimeMs()-max(0, link.Header.GetAgeMs()-max(entry.AgeMs, entry.TimeMs)) > timeMs
 	}
 	err = f.search(ctx, func(s *search) error {

@@ -28,22 +28,17 @@ type readLink struct {
 }
 
 // A stopper says whether a replay ends before an entry of a link.
-type stopper func(*catalog.Catalog, Link, *wire.EntryReader) bool
+type stopper func(Link, *wire.EntryReader) bool
 
 // replay verifies every object of a path that it comes to, and returns the last link that it read. stop may be nil.
 func (f Folder) replay(ctx context.Context, p Path, load Loader, stop stopper) (*catalog.Catalog, Link, error) {
-	last, entries, err := f.Entries(ctx, p.Checkpoint.Name())
+	last, err := f.Link(ctx, p.Checkpoint.Name())
 	if err != nil {
 		return nil, Link{}, err
 	}
 	c, err := f.loadCheckpoint(ctx, p.Checkpoint, last, load)
 	if err != nil {
 		return nil, Link{}, err
-	}
-	if last.Header.GetCheckpointFirst() {
-		if stopped, err := f.apply(c, readLink{last, entries}, stop); stopped || err != nil {
-			return c, last, err
-		}
 	}
 	for rest := p.links[1:]; len(rest) > 0; {
 		links, err := f.readAhead(ctx, rest)
@@ -81,7 +76,7 @@ func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped 
 	for _, data := range link.entries {
 		entry, err := wire.ReadEntry(data)
 		if err == nil {
-			if stop != nil && stop(c, link.Link, &entry) {
+			if stop != nil && stop(link.Link, &entry) {
 				return true, nil
 			}
 			_, err = c.Replay(&entry)

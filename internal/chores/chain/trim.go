@@ -67,8 +67,8 @@ func (s *search) below(ctx context.Context, floor Name, tags []*wire.TagLink) (p
 	// Of a tag that is not whole, someone may put back what is missing. So all that could be its past stays.
 	var brokenTag Name
 	for _, tag := range tags {
-		g := goalOf(tag)
-		if g.end >= floor && g.mayStartAt(floor) {
+		g := goal{end: Name(tag.GetLink())}
+		if g.end >= floor {
 			continue
 		}
 		p, err := s.pathTo(ctx, g)

@@ -23,9 +23,8 @@ type draft struct {
 	parent  chain.Link
 	header  *wire.LinkHeader
 	entries [][]byte
-	// The state at its end, if it is to have a checkpoint. With fromEpoch, that is the state at its start.
-	state     io.WriterTo
-	fromEpoch bool
+	// The state at its end, if it is to have a checkpoint.
+	state io.WriterTo
 	// Set once the store has it.
 	link chain.Link
 }
@@ -46,8 +45,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 			if !o.HasLogAfter(string(d.parent.Name)) {
 				d.parent, checkpoint = chain.Link{}, true
 			}
-			d.fromEpoch = d.parent.Name == "" && o.StateAtEpoch() != nil
-			prepared = !checkpoint || d.fromEpoch || c.Prepare()
+			prepared = !checkpoint || c.Prepare()
 		})
 		if err != nil {
 			return err
@@ -58,7 +56,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return errTurnOver
 	}
 	s.cutAt = s.env.Now()
-	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint && !d.fromEpoch, FromEpoch: d.fromEpoch, Term: t.term}
+	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint, Term: t.term}
 	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: cut}})
 	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
 		err = errTurnOver
@@ -86,11 +84,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 		if d.state = o.TakeState(string(d.name)); d.parent.Name != "" {
 			d.entries, whole = o.Log(string(d.parent.Name), string(d.name))
 		}
-		if d.fromEpoch {
-			d.state, d.header.CheckpointFirst = o.StateAtEpoch(), true
-			d.entries, whole = o.Log(outbox.EpochStart, string(d.name))
-		}
-		whole = (whole || d.parent.Name == "" && !d.fromEpoch) && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
+		whole = (whole || d.parent.Name == "") && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
 		d.header.AgeMs = o.AgeMsAt(string(d.name))
 		s.header(c, d.header)
 	})

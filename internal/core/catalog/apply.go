@@ -113,7 +113,6 @@ func (c *Catalog) endEntry() {
 	c.followMove()
 	c.tidy()
 	c.slabPool.Sweep()
-	c.tagsAtEnd()
 	if c.cut != nil {
 		c.linkNamed(c.cut)
 	}

@@ -147,6 +147,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 			e := c.entryOf(t, run)
 			for _, f := range run.GetFiles() {
 				c.ledger.set(f.GetPath(), e)
+				undoing.of(c).noteImport(f.GetPath())
 			}
 		}
 	}
@@ -180,7 +181,6 @@ func (s *imports) writeUnneeded(w *snapshotWriter) {
 }
 
 func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
-	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
 	t.unneeded = garbage.Resume(h.GetReleased(), nil)
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {

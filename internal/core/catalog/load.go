@@ -78,6 +78,29 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	if last, _, _ := c.tablesInOrder.Max(); TableID(h.GetId()) <= last || TableID(h.GetId()) > c.tableID(c.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
+	t := c.addSavedTable(h)
+	for data := r.item(); len(data) > 0; data = r.item() {
+		t.runs.Load(string(data))
+	}
+	if err := c.countRuns(t, h); err != nil {
+		return err
+	}
+
+	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
+	for packed := r.item(); len(packed) > 0; packed = r.item() {
+		record := garbage.Parse(string(packed))
+		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
+	}
+	c.gauges.garbage += int64(t.garbage.Totals().Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
+	c.indexGarbage(t)
+	c.loadImports(t, h, r)
+	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
+	return nil
+}
+
+// addSavedTable leaves out the runs, and what has left the table.
+func (c *Catalog) addSavedTable(h *wire.TableHeader) *Table {
 	t := c.addTable(TableID(h.GetId()), h.GetSpec())
 	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
@@ -99,28 +122,20 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	for _, p := range h.GetProducers() {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
-	for data := r.item(); len(data) > 0; data = r.item() {
-		t.runs.Load(string(data))
-	}
 	t.writesSum = h.GetWritesSum()
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
+	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
+	return t
+}
+
+// countRuns follows addSavedTable, once the table has its runs.
+func (c *Catalog) countRuns(t *Table, h *wire.TableHeader) error {
 	c.loadMarks(t, h.GetMarks())
 	if err := t.checkOrder(); err != nil {
 		return err
 	}
 	size, pairs := t.measure()
 	c.setSize(t, size, pairs)
-
-	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
-	for packed := r.item(); len(packed) > 0; packed = r.item() {
-		record := garbage.Parse(string(packed))
-		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
-	}
-	c.gauges.garbage += int64(t.garbage.Totals().Files)
-	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
-	c.indexGarbage(t)
-	c.loadImports(t, h, r)
-	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
 	return nil
 }
 

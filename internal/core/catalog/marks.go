@@ -119,6 +119,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			gone := string(packed)
 			runs := c.leavingRuns.read(gone, holds[:named])
 			c.discard(t, runs, m.Successor)
+			undoing.of(c).noteDrop(t, gone)
 			t.runs.Splice(first, last, "")
 			c.noteDropped(t, gone)
 			runs.overlaidRows = counter.OverlaidRows

@@ -71,6 +71,9 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 	}
 	if len(inputs) == 0 {
 		req.Runs = []*tampv1.Run{s.run(prefix), s.run(prefix)}[:s.IntN(3)]
+		if s.paths%3 == 0 {
+			req.Producer, req.Sequence = "p", uint64(s.paths)
+		}
 		if s.IntN(8) == 0 {
 			req.Replace = &tampv1.Replacement{TableId: uint64(t.table), Incarnation: s.c.Incarnation(), Cells: s.cells(), Version: new(uint64(t.version))}
 			for _, v := range t.scanCells(req.Replace.Cells, 1000, 1000).versions {

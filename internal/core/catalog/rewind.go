@@ -80,11 +80,14 @@ type fileID struct {
 func (c *Catalog) revive(old *Table) {
 	t := c.tables.Get(old.table)
 	if t == nil {
+		// It was dropped and forgotten, and a tag that is unsettled must not find it back.
+		undoing.of(c).noteTable(&Table{tableState: tableState{folder: old.folder, spec: old.spec, dropped: true, producers: newProducers()}})
 		t = c.addTable(old.table, old.spec)
 	}
 	c.touch(t)
 	live := map[fileID]bool{}
 	for run := range old.Runs {
+		undoing.of(c).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
 			live[fileID{f.Origin, f.Name}] = true
 		}

@@ -189,13 +189,17 @@ func (t *tableState) header() *wire.TableHeader {
 	}
 }
 
-func (w *snapshotWriter) table(im *Image) {
-	header := im.header()
-	im.eachProducer(func(name string, p producer) bool {
+func (t *tableState) wholeHeader() *wire.TableHeader {
+	header := t.header()
+	t.eachProducer(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))
 		return true
 	})
-	w.message(header)
+	return header
+}
+
+func (w *snapshotWriter) table(im *Image) {
+	w.message(im.wholeHeader())
 	w.runs(&im.runs)
 	w.string("")
 	for _, body := range im.garbage.Packed {

@@ -256,8 +256,9 @@ func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 	return t
 }
 
-// touch precedes every change to a table's state.
+// touch precedes every change to a table's state. All replicas must call it alike: see undo.go.
 func (c *Catalog) touch(t *Table) {
+	undoing.of(c).noteTable(t)
 	t.image = nil
 	if !t.undigested {
 		t.undigested = true
@@ -316,6 +317,7 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 			rest = runs[len(runs)-1].Cut(rest)
 		}
 	}
+	undoing.of(c).noteSwap(t, old[first:end], runs[first:])
 	runs = append(runs, old[end:]...)
 	sizeBefore, pairsBefore := t.measureRuns(old)
 	sizeAfter, pairsAfter := t.measureRuns(runs)

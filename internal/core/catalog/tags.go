@@ -13,14 +13,12 @@ import (
 //
 // A backup's tag takes the state at the next cut. A link that is named may never be written, so until its link is in the
 // store, the tag takes the state again at each cut. An epoch's tag cannot wait, since the new epoch may be a rehearsal that
-// drops a table at once. So it holds files from the epoch's own entry, and its state is found by replaying up to there.
+// drops a table at once. So it holds files from the epoch's start, and its link's state leads back there, as undo.go says.
 //
 // A hold that is taken again keeps all that it kept before, so a later hold still names every live file that an earlier one does.
 
 type backups struct {
 	*wire.Backups // Replaced, never changed.
-	// The entry being applied has begun an epoch.
-	newEpoch bool
 }
 
 // Backups returns the shard's tags. They never change.
@@ -65,17 +63,11 @@ func (c *Catalog) takeHolds(from uint64) {
 	b.WaitingFrom = 0
 }
 
-// takeUnsettled follows a change, at the start of an epoch. The store may get this state in place of an earlier epoch's.
-func (c *Catalog) takeUnsettled() {
-	if i := slices.IndexFunc(c.backups.Holds, func(h *wire.BackupHold) bool { return !h.Settled && !h.OldLayout }); i >= 0 {
-		c.takeHolds(c.backups.Holds[i].Number)
-	}
-}
-
 // endHolds follows a change.
 func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	b, before := c.backups.Backups, len(c.backups.Holds)
 	b.Holds = slices.DeleteFunc(b.Holds, ends)
+	undoing.of(c).forget(b.Holds)
 	if len(b.Holds) < before && c.gauges.kept > 0 {
 		b.ReleaseFrom = uint64(c.tableID(1))
 	}
@@ -110,23 +102,8 @@ func (c *Catalog) tagsAtEpoch() {
 	case c.HasStore() && c.HasFiles():
 		b := c.backups.change()
 		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
-		c.takeUnsettled()
-		c.backups.newEpoch = true
-	}
-}
-
-// EpochTagAwaitsLink reports whether the newest tag is of an epoch's first state, and no link has been named since.
-func (c *Catalog) EpochTagAwaitsLink() bool {
-	holds := c.backups.Holds
-	return len(holds) > 0 && holds[len(holds)-1].At.GetNumber() != 0 && holds[len(holds)-1].At.GetLink() == ""
-}
-
-// tagsAtEnd ends each entry. An epoch's tag is of the state then.
-func (c *Catalog) tagsAtEnd() {
-	if c.backups.newEpoch {
-		c.backups.change()
-		c.takeUnsettled()
-		c.backups.newEpoch = false
+		c.takeHolds(b.Last)
+		undoing.of(c).begin(b.Last, c.tableID(c.lastTable))
 	}
 }
 
@@ -158,13 +135,8 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 		case c.chain.GetStage() == chainstate.Sealed:
 			// This link is for a store that the shard is leaving. No table changes until its first in the next.
 			h.At = &wire.TagLink{Number: at.GetNumber()}
-		case at.GetFirst() != "" && at.GetFirst() <= head:
-			at.Link = head // An earlier link has landed late.
-		case at.GetNumber() != 0 && (cut.GetParent() != "" || cut.GetFromEpoch()):
-			at.Link, at.First = cut.GetName(), cmp.Or(at.First, cut.GetName())
 		default:
-			// A link that has no log cannot give an epoch's first state either.
-			h.At = &wire.TagLink{Link: cut.GetName()}
+			h.At = &wire.TagLink{Link: cut.GetName(), Number: at.GetNumber()}
 		}
 	}
 }
@@ -179,5 +151,6 @@ func (c *Catalog) tagsAtSettle(link string) {
 		for _, h := range c.backups.change().Holds {
 			h.Settled = h.Settled || settles(h)
 		}
+		undoing.of(c).forget(c.backups.Holds)
 	}
 }

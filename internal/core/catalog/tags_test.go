@@ -21,8 +21,12 @@ func (c *backedUp) coldStart(life uint64) *wire.Command {
 	return &wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{life}}}}
 }
 
+func (*backedUp) dropCommand() *wire.Command {
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{}}}}
+}
+
 func (c *backedUp) dropAll() {
-	c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{}}}})
+	c.do(c.dropCommand())
 	c.finishTidying()
 }
 
@@ -62,17 +66,17 @@ func TestAnEpochsTagHoldsItsFilesBeforeAnyLinkIsNamed(t *testing.T) {
 	c.do(c.cutNext())
 	c.do(c.beginIngest(2))
 	late := c.beginIngest(1)
-	c.do(c.coldStart(1), late)
+	c.do(late, c.coldStart(1), c.dropCommand())
 	if c.dropAll(); c.gauges.kept != 3 || c.GarbageFiles() != 0 {
 		t.Fatalf("%d files are kept and %d are garbage", c.gauges.kept, c.GarbageFiles())
 	}
 	c.do(c.cutNext())
-	c.wantTag(t, &wire.TagLink{Link: linkName(2), First: linkName(2), Number: 1})
+	c.wantTag(t, &wire.TagLink{Link: linkName(2), Number: 1})
 	c.do(c.cutAfter(linkName(1), linkName(1)))
-	c.wantTag(t, &wire.TagLink{Link: linkName(3), First: linkName(2), Number: 1})
+	c.wantTag(t, &wire.TagLink{Link: linkName(3), Number: 1})
 	// The first of the two lands late, and the second never.
 	c.do(c.cutAfter(linkName(2), linkName(2)))
-	c.wantTag(t, &wire.TagLink{Link: linkName(2), First: linkName(2), Number: 1})
+	c.wantTag(t, &wire.TagLink{Link: linkName(4), Number: 1})
 }
 
 func (c *backedUp) ids() (ids []uint64) {
@@ -193,24 +197,5 @@ func TestAShardTagsTheBackupsOfARegisterThatHasGoneBack(t *testing.T) {
 	follow(register, true)
 	if tags := follow(register, true); len(tags) != 1 || tags[0].Request != 9 || tags[0].Number != 2 {
 		t.Errorf("the shard's tags of running backups are %v", tags)
-	}
-}
-
-// The first link may be written with only the later epoch's state, which the earlier one's tag then stands for too.
-func TestAnEpochsTagThatHasNoLinkHoldsTheNextEpochsFilesToo(t *testing.T) {
-	t.Parallel()
-	c := newBackedUp()
-	c.do(c.beginIngest(1))
-	c.do(c.coldStart(1))
-	c.do(c.beginIngest(1))
-	c.do(c.coldStart(2))
-	c.dropAll()
-	for id := uint64(1); id <= 2; id++ {
-		begin := stepOf(wire.BackupStep_KIND_BEGIN, id)
-		begin.GetBackup().Epoch = true
-		c.do(begin, stepOf(wire.BackupStep_KIND_COMPLETE, id))
-	}
-	if c.end(2); c.gauges.kept != 2 {
-		t.Errorf("%d files are kept", c.gauges.kept)
 	}
 }

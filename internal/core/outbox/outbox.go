@@ -35,10 +35,7 @@ type Outbox struct {
 	kept uint64
 
 	// The catalog's counts, as of the last entry.
-	named, epoch, activity uint64
-	// The state at EpochStart, until the first link that follows it, which has this count, is settled.
-	atEpoch   io.WriterTo
-	epochLink uint64
+	named, activity uint64
 	// The state at the last cut, if that asked for it and this replica led.
 	frozen io.WriterTo
 	// Referee is the shipper's latest word on a link whose digest the replicas could not agree.
@@ -84,7 +81,7 @@ func New(shards uint32) *Outbox {
 
 // Reset follows the replacement of the catalog, and so of all that led up to it.
 func (o *Outbox) Reset(c *catalog.Catalog) {
-	*o = Outbox{limit: o.limit, Term: o.Term, named: c.Chain().GetNamed(), epoch: c.Chain().GetEpoch().GetNumber(), activity: c.Activity()}
+	*o = Outbox{limit: o.limit, Term: o.Term, named: c.Chain().GetNamed(), activity: c.Activity()}
 }
 
 // Applied takes each entry just after the catalog has applied it. The data must never change.
@@ -105,13 +102,6 @@ func (o *Outbox) Applied(now time.Duration, data []byte, c *catalog.Catalog, lea
 			o.frozen = c.Freeze()
 		}
 	}
-	if chain.GetEpoch().GetNumber() != o.epoch {
-		o.epoch = chain.GetEpoch().GetNumber()
-		o.markEpoch(c)
-	}
-	if o.atEpoch != nil && chain.IsSettled(o.epochLink) {
-		o.atEpoch = nil
-	}
 	for len(o.cut) > 1 && chain.IsSettled(o.cut[1].count) {
 		o.drop(&o.cut[0])
 		o.cut = slices.Delete(o.cut, 0, 1)
@@ -120,33 +110,6 @@ func (o *Outbox) Applied(now time.Duration, data []byte, c *catalog.Catalog, lea
 		o.drop(&o.cut[0])
 		o.cut[0].bytes, o.cut[0].changed = 0, false
 	}
-}
-
-// EpochStart stands for a parent in HasLogAfter and Log. It is the end of the entry that began an epoch.
-const EpochStart = "the start of an epoch"
-
-// markEpoch keeps the state in which an epoch began, if no log leads there from the store. Its tag would otherwise
-// have only the state at the first link, by when a rehearsal may have dropped a table.
-func (o *Outbox) markEpoch(c *catalog.Catalog) {
-	if !c.EpochTagAwaitsLink() || o.HasLogAfter(c.Chain().GetSettledName()) || o.StateAtEpoch() != nil {
-		return
-	}
-	for i := range o.cut {
-		if o.cut[i].name == EpochStart {
-			o.cut[i].name += ", which is out of reach"
-		}
-	}
-	o.atEpoch, o.epochLink = c.Freeze(), c.Chain().Next()
-	o.open.name, o.open.count = EpochStart, o.epochLink
-	o.cut, o.open = append(o.cut, o.open), stretch{whole: true, changed: o.open.changed, changedAt: o.open.changedAt}
-}
-
-// StateAtEpoch returns the state at EpochStart, or nil unless all the log since is here.
-func (o *Outbox) StateAtEpoch() io.WriterTo {
-	if !o.HasLogAfter(EpochStart) {
-		return nil
-	}
-	return o.atEpoch
 }
 
 func (o *Outbox) keep(data []byte) {

@@ -24,8 +24,6 @@ type link struct {
 	by     *world
 	putAt  time.Duration
 	sealed bool
-	// checkpointFirst is set if its checkpoint is of the state before its entries.
-	checkpointFirst bool
 	// pieces are the paths of its checkpoint's pieces.
 	pieces []string
 	state  *linkState
@@ -125,7 +123,6 @@ func (w *world) noteChainObject(shard uint32, object string, data []byte) {
 			w.fail("%v does not decode: %w", l, err)
 		}
 		l.parent, l.sealed = w.links[folder+header.GetParent()], header.GetSealedFor() != nil
-		l.checkpointFirst = header.GetCheckpointFirst()
 	}
 }
 

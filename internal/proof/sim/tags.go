@@ -25,7 +25,7 @@ type promisedTag struct {
 
 // stateOfTag loads one shard of a backup from the archive.
 func (u *universe) stateOfTag(shard uint32, at *wire.TagLink) *catalog.Catalog {
-	key := fmt.Sprint(shard, at.GetLink(), at.GetFirst(), at.GetNumber())
+	key := fmt.Sprint(shard, at.GetLink(), at.GetNumber())
 	if u.tagStates[key] == nil {
 		u.atOnce(func() {
 			var err error
@@ -117,14 +117,7 @@ func (s *store) checkExpiry(tag promisedTag, head *link) {
 
 func (s *store) hasLinksOf(tag promisedTag) bool {
 	for shard, at := range tag.GetParts() {
-		l := s.links[s.chainFolder(uint32(shard))+at.GetLink()]
-		// An epoch's state lies inside a link, so it takes all from before that, back to a checkpoint of an earlier state.
-		for ; l != nil && at.GetFirst() != "" && l.name >= at.GetFirst() && !l.checkpointFirst; l = l.parent {
-			if len(s.own[l.path()]) == 0 {
-				return false
-			}
-		}
-		if !s.isWhole(l) {
+		if !s.isWhole(s.links[s.chainFolder(uint32(shard))+at.GetLink()]) {
 			return false
 		}
 	}

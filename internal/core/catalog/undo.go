@@ -1,0 +1,279 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/intact"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// An epoch's tag is of the tables as they were when it began, but the store may first hear of the shard much later, and
+// from replicas that have restarted since. So until that tag is settled, the state carries the way back: whatever a table's
+// header or a run was before it first changed. Any link will then do for the tag, with or without the log that led to it.
+//
+// New runs cost nothing here, since the old header's last position tells them apart. So it never outgrows the state
+// in which the epoch began, and is usually what a few seconds have replaced.
+
+var undoing = registerPart("undo", func() *undoLog { return &undoLog{} })
+
+type undoLog struct {
+	// Oldest first. Each leads from the start of the next, or from the present, back to its own. Snapshots share their lists,
+	// so those are only appended to.
+	epochs []*wire.EpochUndo
+	sum    uint64
+	// What the last epoch has.
+	tables map[TableID]*notedTable
+}
+
+type notedTable struct {
+	lastPosition Position
+	positions    map[Position]bool
+}
+
+// begin follows the taking of an epoch's hold.
+func (u *undoLog) begin(hold uint64, lastTable TableID) {
+	u.epochs, u.tables = append(u.epochs, &wire.EpochUndo{Hold: hold, LastTable: uint64(lastTable)}), map[TableID]*notedTable{}
+	u.sum += mix(hold, uint64(lastTable))
+}
+
+func (u *undoLog) last() *wire.EpochUndo { return u.epochs[len(u.epochs)-1] }
+
+// noteTable precedes every change to a table.
+func (u *undoLog) noteTable(t *Table) {
+	if len(u.epochs) > 0 && u.tables[t.table] == nil && uint64(t.table) <= u.last().LastTable {
+		u.addTable(t.wholeHeader())
+	}
+}
+
+func (u *undoLog) addTable(h *wire.TableHeader) {
+	u.last().Tables = append(u.last().Tables, h)
+	u.tables[TableID(h.GetId())] = &notedTable{Position(h.GetLastPosition()), map[Position]bool{}}
+	u.sum += new(digests).hash(h)
+}
+
+// noteRun follows noteTable, and precedes every change to a place that is not new. The record is "" if no run is there.
+func (u *undoLog) noteRun(t *Table, at Place, record string) {
+	if noted := u.tables[t.table]; noted != nil && at.Position <= noted.lastPosition && !noted.positions[at.Position] {
+		u.addRun(&wire.FormerRun{Table: uint64(t.table), PlaceAndRecord: append(runstore.AppendPlace(nil, at), record...)}, at)
+	}
+}
+
+func (u *undoLog) addRun(run *wire.FormerRun, at Place) {
+	u.last().Runs = append(u.last().Runs, run)
+	u.tables[TableID(run.Table)].positions[at.Position] = true
+	u.sum += hashOfFormer(run)
+}
+
+// noteSwap is noteRun for some runs that go, and others that come.
+func (u *undoLog) noteSwap(t *Table, going, coming []Run) {
+	if len(u.epochs) == 0 {
+		return
+	}
+	for i := range going {
+		u.noteRun(t, going[i].Place, going[i].Record)
+	}
+	for i := range coming {
+		u.noteRun(t, coming[i].Place, "")
+	}
+}
+
+// noteDrop is noteRun for packed runs.
+func (u *undoLog) noteDrop(t *Table, packed string) {
+	if len(u.epochs) == 0 {
+		return
+	}
+	for run := range runstore.Each(packed) {
+		u.noteRun(t, run.Place, run.Record)
+	}
+}
+
+// noteImport follows a path's entry in the ledger.
+func (u *undoLog) noteImport(path string) {
+	if len(u.epochs) > 0 {
+		u.addImport(xxhash.Sum64String(path))
+	}
+}
+
+func (u *undoLog) addImport(hash uint64) {
+	u.last().Imports = append(u.last().Imports, hash)
+	u.sum += hash
+}
+
+func hashOfFormer(run *wire.FormerRun) uint64 {
+	return mix(run.Table, xxhash.Sum64(run.PlaceAndRecord))
+}
+
+func parseFormer(run *wire.FormerRun) (at Place, record string) {
+	r := runstore.NewReader(string(run.PlaceAndRecord))
+	at = r.Place()
+	return at, r.Rest()
+}
+
+func sumOfUndo(epochs []*wire.EpochUndo) (sum uint64) {
+	var d digests
+	for _, e := range epochs {
+		sum += mix(e.Hold, e.LastTable)
+		for _, h := range e.Tables {
+			sum += d.hash(h)
+		}
+		for _, run := range e.Runs {
+			sum += hashOfFormer(run)
+		}
+		for _, hash := range e.Imports {
+			sum += hash
+		}
+	}
+	return sum
+}
+
+// forget drops what no unsettled tag needs.
+func (u *undoLog) forget(holds []*wire.BackupHold) {
+	first := slices.IndexFunc(u.epochs, func(e *wire.EpochUndo) bool {
+		i, found := findHold(holds, e.Hold)
+		return found && !holds[i].Settled
+	})
+	if first < 0 {
+		*u = undoLog{}
+		return
+	}
+	u.sum -= sumOfUndo(u.epochs[:first])
+	u.epochs = slices.Delete(u.epochs, 0, first)
+}
+
+// A savedUndo is checked as it is written, which is off the shard's loop.
+type savedUndo struct {
+	*wire.Undo
+	sum uint64
+}
+
+func (s savedUndo) MarshalVT() ([]byte, error) {
+	intact.Check("the way back to the start of an epoch", sumOfUndo(s.Epochs), s.sum)
+	return s.Undo.MarshalVT()
+}
+
+func (u *undoLog) save() savedMessage {
+	if len(u.epochs) == 0 {
+		return nil
+	}
+	epochs, e := slices.Clone(u.epochs), u.last()
+	epochs[len(epochs)-1] = &wire.EpochUndo{Hold: e.Hold, LastTable: e.LastTable, Tables: e.Tables, Runs: e.Runs, Imports: e.Imports}
+	return savedUndo{&wire.Undo{Epochs: epochs}, u.sum}
+}
+
+func (u *undoLog) load(_ *Catalog, saved []byte) error {
+	var m wire.Undo
+	if err := m.UnmarshalVT(saved); err != nil {
+		return err
+	}
+	for _, e := range m.Epochs {
+		u.begin(e.Hold, TableID(e.LastTable))
+		for _, h := range e.Tables {
+			u.addTable(h)
+		}
+		for _, run := range e.Runs {
+			if u.tables[TableID(run.Table)] == nil {
+				return fmt.Errorf("it has a run of table %d, and no header", run.Table)
+			}
+			at, _ := parseFormer(run)
+			u.addRun(run, at)
+		}
+		for _, hash := range e.Imports {
+			u.addImport(hash)
+		}
+	}
+	return nil
+}
+
+func (u *undoLog) digest(*digests) uint64 { return u.sum }
+
+func (u *undoLog) check(*Catalog) error {
+	if sumOfUndo(u.epochs) != u.sum {
+		return errors.New("it does not match its sum")
+	}
+	return nil
+}
+
+// BackToEpoch sets the tables to what they were when an epoch's hold was taken. The catalog must not be a replica's.
+// Afterwards its tables and their live files may be read, cloned or given to Rewind, and it is fit for nothing else.
+func (c *Catalog) BackToEpoch(hold uint64) error {
+	u := undoing.of(c)
+	epochs := u.epochs
+	first := slices.IndexFunc(epochs, func(e *wire.EpochUndo) bool { return e.Hold == hold })
+	if first < 0 {
+		return fmt.Errorf("the state has no way back to tag %d", hold)
+	}
+	*u = undoLog{}
+	for _, e := range slices.Backward(epochs[first:]) {
+		if err := c.undo(e); err != nil {
+			return fmt.Errorf("going back to tag %d: %w", hold, err)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) undo(e *wire.EpochUndo) error {
+	for _, t := range slices.Collect(c.TablesAfter(TableID(e.LastTable))) {
+		c.takeOut(t)
+	}
+	lists := map[TableID]runstore.List{}
+	for _, h := range e.Tables {
+		if t := c.tables.Get(TableID(h.Id)); t != nil {
+			lists[t.table] = c.takeOut(t)
+		}
+	}
+	for _, h := range e.Tables {
+		t := c.addSavedTable(h)
+		if runs, had := lists[t.table]; had {
+			t.runs = runs
+			t.dropLaterRuns()
+		}
+	}
+	for _, run := range e.Runs {
+		at, record := parseFormer(run)
+		c.tables.Get(TableID(run.Table)).runs.Put(at, record)
+	}
+	for _, h := range e.Tables {
+		if err := c.countRuns(c.tables.Get(TableID(h.Id)), h); err != nil {
+			return err
+		}
+	}
+	for _, hash := range e.Imports {
+		c.ledger.entries.Delete(hash)
+	}
+	return nil
+}
+
+// takeOut removes a table from all that readers use, and returns its stored runs.
+func (c *Catalog) takeOut(t *Table) runstore.List {
+	c.setSize(t, size{}, 0)
+	c.tables.Delete(t.table)
+	c.tablesInOrder.Delete(t.table)
+	c.tidying.Delete(t.table)
+	if c.byName[t.spec.GetName()] == t {
+		delete(c.byName, t.spec.GetName())
+	}
+	t.runs.FlushAll()
+	t.runs.Marks = nil
+	return t.runs
+}
+
+func (t *Table) dropLaterRuns() {
+	var later []Span
+	for run := range t.runs.Stored(firstPlace) {
+		switch n := len(later); {
+		case run.Position <= t.lastPosition:
+		case n > 0 && later[n-1].Cell == run.Cell:
+			later[n-1].Last = run.Position
+		default:
+			later = append(later, Span{Cell: run.Detached(), First: run.Position, Last: run.Position})
+		}
+	}
+	for _, s := range later {
+		t.runs.Splice(s.FirstPlace(), s.LastPlace(), "")
+	}
+}
