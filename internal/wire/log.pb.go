@@ -109,6 +109,7 @@ type Command struct {
 	//	*Command_Narrow
 	//	*Command_RecordLives
 	//	*Command_MergeStep
+	//	*Command_Tidy
 	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
@@ -313,6 +314,15 @@ func (x *Command) GetMergeStep() *MergeStep {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetTidy() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Tidy); ok {
+			return x.Tidy
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetCondemn() *Condemn {
@@ -609,6 +619,11 @@ type Command_MergeStep struct {
 	MergeStep *MergeStep `protobuf:"bytes,70,opt,name=merge_step,json=mergeStep,proto3,oneof"`
 }
 
+type Command_Tidy struct {
+	// Makes garbage of some dropped runs of the table with this id.
+	Tidy uint64 `protobuf:"varint,71,opt,name=tidy,proto3,oneof"`
+}
+
 type Command_Condemn struct {
 	// From the collector.
 	Condemn *Condemn `protobuf:"bytes,201,opt,name=condemn,proto3,oneof"`
@@ -753,6 +768,8 @@ func (*Command_Narrow) isCommand_Op() {}
 func (*Command_RecordLives) isCommand_Op() {}
 
 func (*Command_MergeStep) isCommand_Op() {}
+
+func (*Command_Tidy) isCommand_Op() {}
 
 func (*Command_Condemn) isCommand_Op() {}
 
@@ -1102,7 +1119,7 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\xec\x11\n" +
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\"\x82\x12\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1122,7 +1139,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x06narrow\x18\v \x01(\v2\x11.tamp.wire.NarrowH\x00R\x06narrow\x12;\n" +
 	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x125\n" +
 	"\n" +
-	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12/\n" +
+	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12\x14\n" +
+	"\x04tidy\x18G \x01(\x04H\x00R\x04tidy\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
@@ -1306,6 +1324,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Narrow)(nil),
 		(*Command_RecordLives)(nil),
 		(*Command_MergeStep)(nil),
+		(*Command_Tidy)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),

@@ -436,6 +436,7 @@ type TableHeader struct {
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
 	ImportName   string `protobuf:"bytes,33,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	Borrowed     bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// How many KeptRuns end the table.
 	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	Retention *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
@@ -457,6 +458,8 @@ type TableHeader struct {
 	ForgottenWritten uint64         `protobuf:"varint,162,opt,name=forgotten_written,json=forgottenWritten,proto3" json:"forgotten_written,omitempty"`
 	// The table's version when the shard rose to level 2. No cell that was emptied until then is listed.
 	Level1Version uint64 `protobuf:"varint,163,opt,name=level1_version,json=level1Version,proto3" json:"level1_version,omitempty"`
+	// Only in a checkpoint: the table's totals, and where its runs are saved.
+	Stored        []byte `protobuf:"bytes,400,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +620,13 @@ func (x *TableHeader) GetReleased() uint64 {
 	return 0
 }
 
+func (x *TableHeader) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
+}
+
 func (x *TableHeader) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
@@ -706,6 +716,13 @@ func (x *TableHeader) GetLevel1Version() uint64 {
 		return x.Level1Version
 	}
 	return 0
+}
+
+func (x *TableHeader) GetStored() []byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
 }
 
 // A cell that lost its last run, and with it the version of its last write.
@@ -1093,7 +1110,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x81\t\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xb6\t\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1115,7 +1132,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1f\n" +
 	"\vimport_name\x18! \x01(\tR\n" +
 	"importName\x12\x1a\n" +
-	"\breleased\x18  \x01(\x04R\breleased\x12\x12\n" +
+	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
+	"\bborrowed\x18\" \x01(\bR\bborrowed\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
@@ -1128,7 +1146,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rlowest_window\x18@ \x01(\x12R\flowestWindow\x121\n" +
 	"\aemptied\x18\xa1\x01 \x03(\v2\x16.tamp.wire.EmptiedCellR\aemptied\x12,\n" +
 	"\x11forgotten_written\x18\xa2\x01 \x01(\x04R\x10forgottenWritten\x12&\n" +
-	"\x0elevel1_version\x18\xa3\x01 \x01(\x04R\rlevel1Version\"\xa6\x01\n" +
+	"\x0elevel1_version\x18\xa3\x01 \x01(\x04R\rlevel1Version\x12\x17\n" +
+	"\x06stored\x18\x90\x03 \x01(\fR\x06stored\"\xa6\x01\n" +
 	"\vEmptiedCell\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x12R\x06window\x12\x18\n" +

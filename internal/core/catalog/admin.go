@@ -76,7 +76,7 @@ func overlay[M any, P interface {
 
 func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
-	t := c.byName[spec.GetName()]
+	t := c.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.spec, overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
@@ -97,7 +97,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 }
 
 func (c *Catalog) name(t *Table) {
-	c.byName[t.spec.GetName()] = t
+	c.byName[t.spec.GetName()] = t.table
 	c.formats[t.spec.GetFormat()]++
 }
 
@@ -111,7 +111,7 @@ func (c *Catalog) tableChanged(t *Table) {
 }
 
 func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
-	t := c.byName[req.GetTable()]
+	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
@@ -165,8 +165,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.epoch++
 	c.leaveIncarnation()
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
-	for t := range c.TablesAfter(0) {
-		c.touch(t)
+	c.changeEachTable(func(t *Table) {
 		t.incarnation = req.GetIncarnation()
 		t.deletingPaused = !t.dropped
 		if t.retention != nil {
@@ -174,7 +173,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 			t.retention.Paused = true
 		}
 		t.revision++
-	}
+	})
 	if req.GetSuspendCredentials() {
 		c.credentials.Suspend(c.Incarnation())
 	}

@@ -21,7 +21,7 @@ const (
 func init() {
 	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
 		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, work: (*Catalog).workOfAlter,
+		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
 			return c.alterTable(req, cmd.GetExtends())
 		},
@@ -30,7 +30,7 @@ func init() {
 
 // alterTable carries out all of a request or none.
 func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision) *wire.Outcome {
-	t := c.byName[req.GetTable()]
+	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}

@@ -111,9 +111,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 
 func (c *Catalog) endEntry() {
 	c.followMove()
-	c.tidy()
 	c.slabPool.Sweep()
-	c.tagsAtEnd()
 	if c.cut != nil {
 		c.linkNamed(c.cut)
 	}

@@ -149,7 +149,7 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lea
 	if token.Counter == b.counter || token.Table == 0 {
 		return nil, invalid("the token is a block's own, or is from a block and names no table")
 	}
-	t := c.tables.Get(token.Table)
+	t := c.table(token.Table)
 	c.spending = lease{counter: token.Counter, kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
 	var reason string
 	switch {

@@ -6,6 +6,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -36,6 +37,8 @@ type Observer interface {
 	TableChanged(t *Table)
 	// Forced reports an operator's request to merge some cells.
 	Forced(t *Table, cells *tampv1.Cells)
+	// Uses is asked between entries. If it says no, the table may fall asleep, and is another Table when it wakes.
+	Uses(t *Table) bool
 }
 
 // Catalog is the state of one shard.
@@ -60,8 +63,9 @@ type Catalog struct {
 	divergence     *wire.Divergence // Replaced, never changed.
 	epoch          uint64           // See Epoch.
 
-	tables   flatmap.Map[TableID, *Table] // Dropped ones too.
-	byName   map[string]*Table
+	tables   flatmap.Map[TableID, *Table] // Those that are awake, dropped ones too.
+	shelves  shelves
+	byName   map[string]TableID
 	leases   leaseSet
 	blocks   blockSet
 	waiting  map[JobID]*Job
@@ -85,12 +89,12 @@ type Catalog struct {
 	formats        map[string]int       // How many tables have each.
 	droppedIDs     map[string]TableID   // The last dropped table of each name.
 	dueGarbage     *btree.BTreeG[timed]
-	blockedGarbage *btree.BTreeG[timed]       // Taken out of dueGarbage until a pause or a pin ends.
-	holding        btree.Map[TableID, *Table] // Tables with held garbage.
-	withUnneeded   btree.Map[TableID, *Table] // Tables with unneeded objects.
-	retaining      btree.Map[TableID, *Table] // Tables with a retention.
-	tidying        btree.Map[TableID, *Table] // Tables with marks.
-	tidyBudget     int                        // What is left of it in the entry being applied.
+	blockedGarbage *btree.BTreeG[timed] // Taken out of dueGarbage until a pause or a pin ends.
+	holding        btree.Set[TableID]   // Tables with held garbage.
+	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
+	retaining      btree.Set[TableID]   // Tables with a retention.
+	tidying        btree.Set[TableID]   // Tables with marks.
+	tidyBudget     int                  // What is left of it in the entry being applied.
 	slabPool       runstore.Pool
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
@@ -102,6 +106,12 @@ type Catalog struct {
 	cut            *wire.Cut // The link that the last entry named, if any.
 	compare        bool      // The last entry asked for a digest.
 
+	pager     *pager.Pager
+	sleepers  sleepers
+	shedding  shedding
+	unsaved   []*Table // They may have changed since the last checkpoint.
+	rootSteps int      // Since then.
+
 	adoptions  uint64 // See Adoptions.
 	entries    uint64 // Applied by this process.
 	followed   followed
@@ -109,7 +119,7 @@ type Catalog struct {
 	hiddenWork int  // See HiddenWork.
 	replaying  bool // Nobody reads the outcomes of the entry being applied.
 	scratch
-	ranking ranking
+	ranking *btree.BTreeG[timed] // See rankOf.
 }
 
 // scratch is the buffers that the apply reuses. Nothing in them outlasts a command.
@@ -141,8 +151,11 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 		incarnations:   []uint32{incarnation},
 		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
+		pager:          &pager.Pager{},
+		shelves:        shelves{shard: shard},
+		ranking:        newTimedSet(),
 		parts:          newParts(),
-		byName:         map[string]*Table{},
+		byName:         map[string]TableID{},
 		droppedIDs:     map[string]TableID{},
 		formats:        map[string]int{},
 		blocks:         newBlockSet(),
@@ -187,23 +200,14 @@ func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnation
 func (c *Catalog) Settings() *tampv1.Settings { return c.cluster.Settings }
 
 // Table returns the table of that name, or nil.
-func (c *Catalog) Table(name string) *Table { return c.byName[name] }
+func (c *Catalog) Table(name string) *Table { return c.table(c.byName[name]) }
 
 // TableByID returns a table, dropped or not, or nil.
-func (c *Catalog) TableByID(id TableID) *Table { return c.tables.Get(id) }
-
-// TablesAfter yields the tables with higher ids, dropped ones too, by rising id.
-func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {
-	return func(yield func(*Table) bool) {
-		c.tablesInOrder.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
-	}
-}
+func (c *Catalog) TableByID(id TableID) *Table { return c.table(id) }
 
 // RetainingAfter is TablesAfter for the tables that have a retention.
 func (c *Catalog) RetainingAfter(id TableID) func(yield func(*Table) bool) {
-	return func(yield func(*Table) bool) {
-		c.retaining.Ascend(id+1, func(_ TableID, t *Table) bool { return yield(t) })
-	}
+	return c.tablesOf(&c.retaining, id)
 }
 
 // GarbageFiles returns the number of replaced files that are not yet deleted.
@@ -244,3 +248,4 @@ func (Nobody) AttemptEnded(*Job, AttemptEnd)         {}
 func (Nobody) RoundEnded(*Merge)                     {}
 func (Nobody) TableChanged(*Table)                   {}
 func (Nobody) Forced(*Table, *tampv1.Cells)          {}
+func (Nobody) Uses(*Table) bool                      { return false }

@@ -27,6 +27,8 @@ type command[R any] struct {
 	gate func(*Catalog) *wire.Outcome
 	// grows marks a request for more files or tables, which waits while coordinators are short of memory or disk.
 	grows bool
+	// needs reads all that applying it may, apart from the runs that jobs hold: see needs.go.
+	needs func(*Catalog, R)
 	// work estimates what applying it now would cost beyond its size: see work.go.
 	work func(*Catalog, R) int
 
@@ -47,6 +49,9 @@ func register[O, R any](get func(*wire.Command) R, k command[R]) {
 	entry := &command[*wire.Command]{
 		check: after(get, k.check), table: after(get, k.table), tableID: after(get, k.tableID), shard: after(get, k.shard),
 		frequent: k.frequent, grows: k.grows, gate: k.gate,
+	}
+	if k.needs != nil {
+		entry.needs = func(c *Catalog, cmd *wire.Command) { k.needs(c, get(cmd)) }
 	}
 	if k.work != nil {
 		entry.work = func(c *Catalog, cmd *wire.Command) int { return k.work(c, get(cmd)) }
@@ -129,9 +134,7 @@ func TableNameOf(cmd *wire.Command) string {
 func (c *Catalog) TableOf(cmd *wire.Command) TableID {
 	switch k := kindOf(cmd); {
 	case k.table != nil:
-		if t := c.byName[k.table(cmd)]; t != nil {
-			return t.table
-		}
+		return c.byName[k.table(cmd)]
 	case k.tableID != nil:
 		return TableID(k.tableID(cmd))
 	}

@@ -53,7 +53,7 @@ func (c *Catalog) dueThrough(t *Table, limit uint64) uint64 {
 }
 
 func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
-	t := c.tables.Get(TableID(req.GetTable()))
+	t := c.table(TableID(req.GetTable()))
 	if t == nil || req.GetIncarnation() != c.Incarnation() || t.deletingPaused || c.deletingStopped() || !c.mayCondemnMore(t) {
 		return &wire.Outcome{}
 	}

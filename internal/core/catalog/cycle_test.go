@@ -61,7 +61,7 @@ func (c *cycle) step(ingests int) {
 		i := c.random.IntN(len(c.cells))
 		if c.cells[i] == nil {
 			c.windows++
-			c.cells[i] = &cycleCell{table: c.tables.Get(c.tableID(1 + c.zipf.Uint64())), window: 1_800_000_000 + c.windows}
+			c.cells[i] = &cycleCell{table: c.table(c.tableID(1 + c.zipf.Uint64())), window: 1_800_000_000 + c.windows}
 		}
 		cell := c.cells[i]
 		t := cell.table

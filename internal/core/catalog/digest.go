@@ -14,7 +14,8 @@ import (
 // compares with the others'.
 //
 // The digest is made of sums, of a hash of each run, garbage record, producer, lease and verdict. So it is kept up
-// as they come and go, and a replica that loads a snapshot works out the same one from scratch. It is never stored.
+// as they come and go, and a replica that loads a snapshot works out the same one from scratch.
+// A checkpoint stores only the sums of runs, which are checked against each page that is read.
 //
 // It covers all that a snapshot has. What is small, or soon gone, is hashed each time in the form in which it is
 // saved. Replicas of different releases compare it, so it may change only with the level.
@@ -114,28 +115,36 @@ func (l *lease) digest() uint64 {
 func (c *Catalog) visitChanged() {
 	d := &c.digests
 	for _, t := range d.changed {
-		c.ranking.update(t)
-		d.tables -= t.digested
-		t.digested, t.undigested = 0, false
-		if !c.forgotten(t.table) {
-			t.digested = c.digestOf(t)
-		}
-		d.tables += t.digested
+		c.visit(t)
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
+}
+
+func (c *Catalog) visit(t *Table) {
+	if !t.undigested {
+		return
+	}
+	c.rank(t)
+	c.digests.tables -= t.digested
+	t.digested, t.undigested = 0, false
+	if !c.forgotten(t.table) {
+		t.digested = c.digestOf(t)
+	}
+	c.digests.tables += t.digested
 }
 
 // revisit follows visitChanged.
 func (c *Catalog) revisit() {
 	d, left := &c.digests, revisitedTables
-	for t := range c.TablesAfter(d.revisited) {
+	c.tablesInOrder.Ascend(d.revisited+1, func(_ TableID, t *Table) bool {
 		digest := c.digestOf(t)
 		d.tables, t.digested, d.revisited = d.tables-t.digested+digest, digest, t.table
-		if left--; left == 0 {
-			return
-		}
+		left--
+		return left > 0
+	})
+	if left > 0 {
+		d.revisited = 0
 	}
-	d.revisited = 0
 }
 
 // Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and every lease and job.

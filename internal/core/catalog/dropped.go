@@ -23,7 +23,7 @@ func init() {
 	register[*wire.Command_DropTable]((*wire.Command).GetDropTable, command[*tampv1.DropTableRequest]{
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.DropTableRequest], table: (*tampv1.DropTableRequest).GetTable,
-		work: (*Catalog).workOfDrop, apply: (*Catalog).dropTable,
+		needs: (*Catalog).needsOfDropTable, work: (*Catalog).workOfDrop, apply: (*Catalog).dropTable,
 	})
 }
 
@@ -31,7 +31,7 @@ func init() {
 func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()
 	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
-	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
+	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.Table(name) == nil {
 		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
 		outcome.NameDropped = c.droppedIDs[name] != 0
@@ -43,7 +43,7 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.
 // Pins stay open.
 func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
-	t := c.tables.Get(TableID(req.GetId()))
+	t := c.table(TableID(req.GetId()))
 	if t == nil || t.spec.GetName() != req.GetTable() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
@@ -101,11 +101,9 @@ func (c *Catalog) forgetSpentTables() {
 			return
 		}
 		c.spent.Delete(next)
-		t := c.tables.Get(TableID(next.id))
+		t := c.table(TableID(next.id))
 		c.touch(t)
-		c.tables.Delete(t.table)
-		c.tablesInOrder.Delete(t.table)
-		c.images.Delete(t.table)
+		c.removeTable(t)
 		c.forgottenTable = max(c.forgottenTable, t.table)
 		if name := t.spec.GetName(); c.droppedIDs[name] == t.table {
 			delete(c.droppedIDs, name)
@@ -113,14 +111,21 @@ func (c *Catalog) forgetSpentTables() {
 	}
 }
 
+func (c *Catalog) removeTable(t *Table) {
+	c.tables.Delete(t.table)
+	c.tablesInOrder.Delete(t.table)
+	c.images.Delete(t.table)
+	c.shelves.set(t.table, "", false)
+}
+
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
 func (c *Catalog) forgotten(id TableID) bool {
-	return c.tables.Get(id) == nil && rules.ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
+	return !c.hasTable(id) && rules.ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
 func (c *Catalog) imageOf(id TableID) *Image {
-	if t := c.tables.Get(id); t != nil {
+	if t := c.table(id); t != nil {
 		return t.Image()
 	}
 	if c.forgotten(id) {
@@ -130,5 +135,5 @@ func (c *Catalog) imageOf(id TableID) *Image {
 }
 
 func (c *Catalog) emptyImage(id TableID) *Image {
-	return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList()}}
+	return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList(nil)}}
 }

@@ -82,7 +82,7 @@ func (c *Catalog) deletingStopped() bool { return !c.chain.MayDelete() || len(c.
 
 // DeletingWaits reports whether a table's files must stay for now, even those that an earlier view called garbage.
 func (c *Catalog) DeletingWaits(id TableID) bool {
-	t := c.tables.Get(id)
+	t := c.peek(id)
 	return c.deletingStopped() || t != nil && t.deletingPaused
 }
 
@@ -109,7 +109,7 @@ func (c *Catalog) dueTables(yield func(*Table) bool) {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
-		t := c.tables.Get(TableID(head.id))
+		t := c.table(TableID(head.id))
 		if t.garbageBlocked() {
 			blocked = append(blocked, head)
 			return true
@@ -149,10 +149,19 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 	return overdue
 }
 
+// OldestDue returns when the oldest garbage that waits only for the collector was removed, and the latest such time that is due.
+func (c *Catalog) OldestDue() (removedMs, dueBeforeMs int64, found bool) {
+	for t := range c.dueTables {
+		head, _ := t.garbageHead()
+		return head.timeMs, c.dueBeforeMs(), true
+	}
+	return 0, c.dueBeforeMs(), false
+}
+
 // HeldGarbage returns the tables that have held garbage. One whose deleting is paused is among them until the causes are mended.
 func (c *Catalog) HeldGarbage() []*Garbage {
 	var held []*Garbage
-	for _, t := range c.holding.Values() {
+	for t := range c.tablesOf(&c.holding, 0) {
 		if (!t.deletingPaused || t.garbage.Totals().HeldFiles > 0) && !c.deletingStopped() {
 			held = append(held, c.garbageOf(t))
 		}

@@ -24,7 +24,7 @@ func (c *Catalog) indexGarbage(t *Table) {
 		c.dueGarbage.Set(head)
 	}
 	if t.garbage.Holds() {
-		c.holding.Set(t.table, t)
+		c.holding.Insert(t.table)
 	} else {
 		c.holding.Delete(t.table)
 	}
@@ -99,7 +99,7 @@ func (c *Catalog) addGarbage(t *Table, names []byte, files, bytes uint64, by Suc
 }
 
 func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
-	t := c.tables.Get(TableID(req.GetTable()))
+	t := c.table(TableID(req.GetTable()))
 	if t == nil && !c.forgotten(TableID(req.GetTable())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
@@ -113,7 +113,11 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	}
 	before := t.garbage.Totals()
 	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
-	t.garbage.Collect(req, func(r garbage.Record) { c.keepUnneeded(t, r) })
+	t.garbage.Collect(req, func(r garbage.Record) {
+		if t.importedRuns > 0 && !t.borrowed {
+			c.keepUnneeded(t, r)
+		}
+	})
 	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
 	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)
 	c.indexGarbage(t)

@@ -28,6 +28,8 @@ const UnknownImport = "begun by an earlier release"
 type imports struct {
 	importedRuns uint64
 	importName   string // That of the unfinished import.
+	// Another cluster may still use some imported objects. Nothing says which, so none becomes unneeded.
+	borrowed bool
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -35,7 +37,8 @@ type imports struct {
 func init() {
 	register[*wire.Command_Import]((*wire.Command).GetImport, command[*tampv1.ImportRequest]{
 		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true, apply: (*Catalog).importRuns,
+		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true,
+		needs: (*Catalog).needsOfImport, apply: (*Catalog).importRuns,
 	})
 }
 
@@ -48,7 +51,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fencedReason)
 	}
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
-	t := c.byName[req.GetTable()]
+	t := c.Table(req.GetTable())
 	switch {
 	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
@@ -133,7 +136,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if req.GetUndo() {
 		return c.undoImport(outcome.GetTable())
 	}
-	t := c.tables.Get(TableID(req.GetId()))
+	t := c.table(TableID(req.GetId()))
 	if !t.mayEndImport(req) { // A repeat, during another import.
 		return outcome
 	}
@@ -145,6 +148,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 			e := c.entryOf(t, run)
 			for _, f := range run.GetFiles() {
 				c.ledger.set(f.GetPath(), e)
+				undoing.of(c).noteImport(f.GetPath())
 			}
 		}
 	}
@@ -162,6 +166,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.importName = req.GetName()
 	}
 	t.importedRuns += uint64(len(fresh))
+	t.borrowed = t.borrowed || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
 	c.addRuns(t, rules.PackImported(fresh...), imported)
 	outcome.Table = t.Info()
 	return outcome
@@ -176,9 +181,7 @@ func (s *imports) writeUnneeded(w *snapshotWriter) {
 	}
 }
 
-func (c *Catalog) loadImports(t *Table, h *wire.TableHeader, r *snapshotReader) {
-	t.importedRuns, t.importing, t.importName = h.GetImportedRuns(), h.GetImporting(), h.GetImportName()
-	t.unneeded = garbage.Resume(h.GetReleased(), nil)
+func (c *Catalog) loadImports(t *Table, r *snapshotReader) {
 	if t.importedRuns > 0 {
 		for body := r.item(); len(body) > 0; body = r.item() {
 			c.keepUnneeded(t, garbage.Parse(string(body)))
@@ -191,7 +194,7 @@ func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
 	if files := t.unneeded.Measure().Files; files != t.unneeded.Totals().Files {
 		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.Totals().Files)
 	}
-	if _, indexed := c.withUnneeded.Get(t.table); indexed != (t.unneeded.Totals().Files > 0) {
+	if c.withUnneeded.Contains(t.table) != (t.unneeded.Totals().Files > 0) {
 		return errors.New("the index of tables with unneeded files is wrong about it")
 	}
 	for _, body := range t.unneeded.Packed {

@@ -6,11 +6,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
 // Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
-func (c *Catalog) Check() error {
+func (c *Catalog) Check() (err error) {
+	defer pager.Catch(&err)
+	c.pager.Aside(func() { err = c.check() })
+	if err == nil && c.pager.HasDisk() {
+		err = c.pager.Writer().Check(c.EachRef)
+	}
+	return err
+}
+
+func (c *Catalog) check() error {
 	var sum gauges
 	for t := range c.TablesAfter(0) {
 		if err := c.checkTable(t); err != nil {
@@ -41,7 +51,7 @@ func (c *Catalog) Check() error {
 }
 
 func (c *Catalog) checkTable(t *Table) error {
-	if err := t.checkOrder(); err != nil {
+	if err := cmp.Or(t.checkOrder(), t.runs.Verify()); err != nil {
 		return err
 	}
 	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {
@@ -63,7 +73,7 @@ func (c *Catalog) checkTable(t *Table) error {
 			return fmt.Errorf("its garbage is indexed as due (%v) and as blocked (%v)", due, blocked)
 		}
 	}
-	if _, indexed := c.retaining.Get(t.table); indexed != (t.retention != nil) {
+	if indexed := c.retaining.Contains(t.table); indexed != (t.retention != nil) {
 		return fmt.Errorf("its retention is %v, but being indexed is %v", t.retention, indexed)
 	}
 	if err := c.checkKept(t); err != nil {

@@ -135,7 +135,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	if earlier := c.Granted(owner, claim); earlier != nil {
 		return earlier
 	}
-	t := c.tables.Get(TableID(g.GetTable()))
+	t := c.table(TableID(g.GetTable()))
 	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) || g.GetCapability() != t.NeededOfWorkers() {
 		return NoJob()
 	}

@@ -161,6 +161,9 @@ func (c *Catalog) releaseKept() {
 		if budget <= 0 {
 			return
 		}
+		if len(t.kept) > 0 {
+			t = c.wakeBriefly(t.table)
+		}
 		released, done := c.releaseOf(t, budget)
 		if !done {
 			return

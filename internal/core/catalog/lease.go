@@ -228,7 +228,7 @@ func notOwner() *wire.Outcome {
 }
 
 func (c *Catalog) beginIngest(owner uint64, req *tampv1.BeginIngestRequest) *wire.Outcome {
-	if t := c.byName[req.GetTable()]; t != nil {
+	if t := c.Table(req.GetTable()); t != nil {
 		if reason := cmp.Or(t.noWrites(), t.unfitWriter(req.GetCapabilities())); reason != "" {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
@@ -237,7 +237,7 @@ func (c *Catalog) beginIngest(owner uint64, req *tampv1.BeginIngestRequest) *wir
 }
 
 func (c *Catalog) leaseTable(owner uint64, name string, kind wire.LeaseKind) *wire.Outcome {
-	t := c.byName[name]
+	t := c.Table(name)
 	if t == nil {
 		return noTable(name)
 	}

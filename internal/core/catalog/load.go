@@ -11,19 +11,31 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // No item of a snapshot comes near this size.
 const maxSnapshotItemBytes = 1 << 30
 
+// LoadOnto keeps about this much in memory.
+const loadingBytes = 16 << 20
+
 // ErrNewerFormat means that a later release wrote the snapshot or the log. It is not damage.
 var ErrNewerFormat = errors.New("the state was written by a newer release: upgrade this node")
 
 // Load reads what a frozen catalog wrote, to its end, and checks it. For what an earlier level may have written, use legacy.Load.
-func Load(from io.Reader) (*Catalog, error) {
-	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10)}
+func Load(from io.Reader) (*Catalog, error) { return load(from, nil, false) }
+
+// LoadOnto is Load for a catalog that need not fit in memory.
+func LoadOnto(from io.Reader, disk *segment.Writer) (*Catalog, error) { return load(from, disk, false) }
+
+func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err error) {
+	defer pager.Catch(&err)
+	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10), isRoot: isRoot}
 	switch version := r.length(); {
 	case r.err != nil:
 	case version > SnapshotVersion:
@@ -49,7 +61,13 @@ func Load(from io.Reader) (*Catalog, error) {
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}
+	if disk != nil {
+		c.UseDisk(disk)
+	}
 	r.repeat(h.GetTables(), c.loadTable)
+	if isRoot {
+		r.fail(c.loadShelves(r))
+	}
 	r.fail(c.loadMerges(h.GetMerges()))
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
@@ -66,6 +84,12 @@ func Load(from io.Reader) (*Catalog, error) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
 	slices.SortFunc(c.verdicts.full, timed.compare)
+	for t := range c.AwakeTables {
+		for s := range t.heldSpans {
+			t.runs.Touch(s)
+		}
+	}
+	c.pager.ResetCounts()
 	return c, nil
 }
 
@@ -75,52 +99,107 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	if err := rules.CheckSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
-	if last, _, _ := c.tablesInOrder.Max(); TableID(h.GetId()) <= last || TableID(h.GetId()) > c.tableID(c.lastTable) {
+	if TableID(h.GetId()) <= r.lastTable || TableID(h.GetId()) > c.tableID(c.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
+	c.ShedAtOnce(loadingBytes)
+	t := c.addSavedTable(h)
+	r.lastTable = t.table
+	if r.isRoot {
+		t.runs = runstore.OpenList(c.pager, t.loadStored(h))
+		c.loadMarks(t, h.GetMarks())
+	} else {
+		for data := r.item(); len(data) > 0; data = r.item() {
+			c.loadPage(t, string(data))
+		}
+	}
+	for packed := r.item(); len(packed) > 0; packed = r.item() {
+		record := garbage.Parse(string(packed))
+		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
+	}
+	c.indexTable(t)
+	c.loadImports(t, r)
+	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
+	if r.isRoot {
+		return nil
+	}
+	return c.countRuns(t, h)
+}
+
+// loadPage adds a page after a table's last.
+func (c *Catalog) loadPage(t *Table, packed string) {
+	if t.runs.Load(packed); c.pager.HasDisk() && c.pager.DirtyBytes() > loadingBytes {
+		c.pager.Aside(func() { c.save(t, math.MaxInt) })
+	}
+}
+
+// indexTable enters a loaded table in the catalog's indexes and gauges.
+func (c *Catalog) indexTable(t *Table) {
+	if t.forgetMs != 0 {
+		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
+	}
+	c.setRetention(t, t.retention)
+	if name := t.spec.GetName(); t.dropped {
+		c.droppedIDs[name] = max(c.droppedIDs[name], t.table)
+	} else {
+		c.name(t)
+	}
+	c.gauges.files += int64(t.size.files)
+	c.gauges.pairs += t.pairs
+	c.gauges.garbage += int64(t.garbage.Totals().Files)
+	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
+	c.indexGarbage(t)
+}
+
+// addSavedTable leaves out the runs, what has left the table, and the indexes.
+func (c *Catalog) addSavedTable(h *wire.TableHeader) *Table {
 	t := c.addTable(TableID(h.GetId()), h.GetSpec())
+	t.load(h, c.common())
+	return t
+}
+
+// common is what every table has a copy of.
+type common struct {
+	root        string
+	incarnation uint32
+	builds      []string
+}
+
+func (c *Catalog) common() common {
+	return common{c.Settings().GetRoot(), c.Incarnation(), c.builds.names}
+}
+
+// load fills an empty table from a whole header.
+func (t *tableState) load(h *wire.TableHeader, of common) {
+	t.folder, t.incarnation, t.producers = folder{of.root, TableID(h.GetId())}, of.incarnation, newProducers()
+	t.setSpec(h.GetSpec())
+	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
+	t.unneeded, t.retention = garbage.Resume(h.GetReleased(), nil), h.GetRetention()
 	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
-	t.revision, t.builds = h.GetRevision(), c.builds.names
+	t.revision, t.builds = h.GetRevision(), of.builds
 	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
 	t.forgetMs, t.emptied.forgotten, t.emptied.level1 = h.GetForgetMs(), Version(h.GetForgottenWritten()), Version(h.GetLevel1Version())
 	for _, cell := range h.GetEmptied() {
 		t.emptied.add(cell)
 	}
-	if t.forgetMs != 0 {
-		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
-	}
-	c.setRetention(t, h.GetRetention())
-	if t.dropped {
-		c.droppedIDs[t.spec.GetName()] = t.table
-	} else {
-		c.name(t)
-	}
 	for _, p := range h.GetProducers() {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
-	for data := r.item(); len(data) > 0; data = r.item() {
-		t.runs.Load(string(data))
-	}
 	t.writesSum = h.GetWritesSum()
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
+	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
+}
+
+// countRuns follows addSavedTable, once the table has its runs.
+func (c *Catalog) countRuns(t *Table, h *wire.TableHeader) error {
 	c.loadMarks(t, h.GetMarks())
-	if err := t.checkOrder(); err != nil {
+	frozen := t.imageWith(t.runs.Frozen()) // Reading it holds nothing.
+	if err := frozen.checkOrder(); err != nil {
 		return err
 	}
-	size, pairs := t.measure()
+	size, pairs := frozen.measure()
 	c.setSize(t, size, pairs)
-
-	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
-	for packed := r.item(); len(packed) > 0; packed = r.item() {
-		record := garbage.Parse(string(packed))
-		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
-	}
-	c.gauges.garbage += int64(t.garbage.Totals().Files)
-	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
-	c.indexGarbage(t)
-	c.loadImports(t, h, r)
-	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
 	return nil
 }
 
@@ -129,7 +208,7 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 	r.message(saved)
 	var j *Job
 	m, _ := c.merges.Get(JobID(saved.GetMerge()))
-	switch t := c.tables.Get(TableID(saved.GetTable())); {
+	switch t := c.table(TableID(saved.GetTable())); {
 	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
 	case m != nil:
 		if r.merge != m {
@@ -153,7 +232,7 @@ func (c *Catalog) loadLease(r *snapshotReader) error {
 	saved := &wire.SavedLease{}
 	r.message(saved)
 	l := &lease{
-		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.tables.Get(TableID(saved.GetTable())), owner: saved.GetOwner(),
+		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.table(TableID(saved.GetTable())), owner: saved.GetOwner(),
 		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
 		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
 		job: c.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
@@ -192,6 +271,9 @@ type snapshotReader struct {
 	in  *bufio.Reader
 	buf []byte
 	err error
+
+	isRoot    bool // See checkpoint.go.
+	lastTable TableID
 	// The runs of the last merge whose part was loaded.
 	merge  *Merge
 	drafts []draft

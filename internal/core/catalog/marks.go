@@ -11,7 +11,8 @@ import (
 // A drop can cover millions of runs, and other tables must not wait for it. So it takes effect by a mark, which
 // names some cells and the table's last position at that moment. From then on the runs under the mark are in no
 // listing, plan or backup, and their jobs are late. They stay in the pages, where the orphan sweep takes them for
-// live, until tidying makes them garbage. Each entry tidies a bounded amount, so a small drop is over in its own entry.
+// live, until tidying makes them garbage. A drop tidies a bounded amount itself, so a small one is over at once.
+// The leader logs a command for each further step.
 //
 // Later runs have higher positions, so the marked runs of a cell are always its oldest. A table's marks are tidied in
 // order, and never withdrawn. totals.go keeps their runs out of what readers are told.
@@ -28,10 +29,17 @@ const (
 	tidyStepFiles = 256
 )
 
+func init() {
+	register[*wire.Command_Tidy]((*wire.Command).GetTidy, command[uint64]{needs: (*Catalog).needsOfTidy, apply: (*Catalog).tidy})
+}
+
+// tidyCost is how many runs one with so many files counts as.
+func tidyCost(files uint64) int { return 1 + int(files/8) }
+
 // Tidying reports whether the table has dropped runs that are not garbage yet.
 func (t *tableState) Tidying() bool { return len(t.runs.Marks) > 0 }
 
-// Tidying reports whether any table has. Every entry does some of that work, so the leader should log some.
+// Tidying reports whether any table has.
 func (c *Catalog) Tidying() bool { return c.tidying.Len() > 0 }
 
 // dropCells empties whole cells, so no row that they hid can show again.
@@ -56,26 +64,41 @@ func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
 	t.history.restart(t.version) // Nobody knows yet which cells have changed, so followers list again.
 	t.runs.Marks = append(slices.Clip(t.runs.Marks), m)
 	t.noteMarks()
-	c.tidying.Set(t.table, t)
+	c.tidying.Insert(t.table)
 }
 
-// tidy spends what is left of the entry's budget.
-func (c *Catalog) tidy() {
-	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
-	for c.tidyBudget > 0 && c.Tidying() {
-		_, t, _ := c.tidying.Min()
-		c.touch(t)
-		marks := slices.Clone(t.runs.Marks)
-		for len(marks) > 0 && c.tidyMark(t, &marks[0], false) {
-			marks = marks[1:]
+// NextTidy returns the next step of tidying among those that need no read, or nil.
+func (c *Catalog) NextTidy() (next *wire.Command) {
+	const maxTried = 4
+	tried := 0
+	c.tidying.Scan(func(id TableID) bool {
+		if cmd := (&wire.Command{Op: &wire.Command_Tidy{Tidy: uint64(id)}}); c.ReadyFor(cmd.Step()) {
+			next = cmd
 		}
-		t.runs.Marks = marks
-		if len(marks) == 0 {
-			t.marked = markedRuns{}
-			c.tidying.Delete(t.table)
-			c.noteIfSpent(t)
-		}
+		tried++
+		return next == nil && tried < maxTried
+	})
+	return next
+}
+
+// tidy spends what is left of the entry's budget on a table.
+func (c *Catalog) tidy(id uint64) *wire.Outcome {
+	t := c.table(TableID(id))
+	if t == nil || !t.Tidying() {
+		return &wire.Outcome{}
 	}
+	c.touch(t)
+	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
+	marks := slices.Clone(t.runs.Marks)
+	for len(marks) > 0 && c.tidyMark(t, &marks[0], false) {
+		marks = marks[1:]
+	}
+	if t.runs.Marks = marks; len(marks) == 0 {
+		t.marked = markedRuns{}
+		c.tidying.Delete(t.table)
+		c.noteIfSpent(t)
+	}
+	return &wire.Outcome{}
 }
 
 // tidyMark makes garbage of a mark's runs while the budget lasts, and reports whether none is left.
@@ -107,7 +130,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			}
 			last, packed = run.Place, append(packed, run.Record...)
 			files += run.Facts().Files
-			c.tidyBudget--
+			c.tidyBudget -= tidyCost(run.Facts().Files)
 			return true
 		})
 		c.tidied, m.Next, more = packed, Place{Cell: end.Next.Detached(), Position: end.Next.Position}, end.More
@@ -119,6 +142,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			gone := string(packed)
 			runs := c.leavingRuns.read(gone, holds[:named])
 			c.discard(t, runs, m.Successor)
+			undoing.of(c).noteDrop(t, gone)
 			t.runs.Splice(first, last, "")
 			c.noteDropped(t, gone)
 			runs.overlaidRows = counter.OverlaidRows
@@ -149,6 +173,6 @@ func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
 	}
 	if t.Tidying() {
 		t.noteMarks()
-		c.tidying.Set(t.table, t)
+		c.tidying.Insert(t.table)
 	}
 }

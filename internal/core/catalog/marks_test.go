@@ -17,7 +17,7 @@ import (
 func (c *backedUp) finishTidying() (longest time.Duration) {
 	for c.Tidying() {
 		start := time.Now()
-		c.Apply(&wire.Entry{})
+		c.Apply(&wire.Entry{Commands: []*wire.Command{c.NextTidy()}})
 		longest = max(longest, time.Since(start))
 	}
 	return longest

@@ -68,7 +68,7 @@ func (c *Catalog) migrationStep(step *wire.MigrationStep) *wire.Outcome {
 func (c *Catalog) recall(records *wire.OldRecords) {
 	for _, id := range records.GetExportedTables() {
 		// Once it has taken writes again, an operator may have ended the export.
-		if t := c.tables.Get(TableID(id)); t != nil && !t.dropped && !t.exported && c.Inheritance().GetForgetful() {
+		if t := c.table(TableID(id)); t != nil && !t.dropped && !t.exported && c.Inheritance().GetForgetful() {
 			c.touch(t)
 			t.deletingPaused, t.exported = true, true
 			t.revision++

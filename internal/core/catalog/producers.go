@@ -136,7 +136,7 @@ func (c *Catalog) repeatsCommit(req *wire.Result) bool {
 		return difference == ""
 	}
 	if id := cmp.Or(req.Table, TableID(req.Rare.GetReplace().GetTableId()), req.Token.Table); id != 0 {
-		t := c.tables.Get(id)
+		t := c.table(id)
 		return t != nil && repeatsIn(t)
 	}
 	c.hiddenWork += c.tables.Len() / leasesPerWork

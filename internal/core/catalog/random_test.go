@@ -19,6 +19,9 @@ type scrambler struct {
 	c      *Catalog
 	leases []*wire.Outcome
 	paths  int
+	// These make tables of many pages.
+	moreWindows int64
+	blobBytes   int
 }
 
 func pickOne[T any](s *scrambler, from []T) (one T) {
@@ -29,16 +32,17 @@ func pickOne[T any](s *scrambler, from []T) (one T) {
 }
 
 func (s *scrambler) cells() *tampv1.Cells {
-	window := s.Int64N(2)
+	window := s.Int64N(2 + s.moreWindows)
 	return pickOne(s, []*tampv1.Cells{{}, {MinWindow: &window}, {Partition: new(""), MinWindow: &window, MaxWindow: &window}})
 }
 
 func (s *scrambler) run(prefix string) *tampv1.Run {
-	run := &tampv1.Run{Window: s.Int64N(2)}
+	run := &tampv1.Run{Window: s.Int64N(2 + s.moreWindows)}
 	for key := s.IntN(20); key < 20 && len(run.Files) < 3; key += 3 + s.IntN(3) {
 		s.paths++
 		run.Files = append(run.Files, &tampv1.File{
 			Path: fmt.Sprint(prefix, s.paths), Bytes: 100, Rows: 2, MinKey: []byte{byte(key)}, MaxKey: []byte{byte(key + s.IntN(3))},
+			Blob:       make([]byte, s.paths*s.paths*37%(s.blobBytes+1)),
 			Tombstones: pickOne(s, []*uint64{nil, new(uint64(0)), new(uint64(1))}),
 		})
 	}
@@ -71,6 +75,12 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 	}
 	if len(inputs) == 0 {
 		req.Runs = []*tampv1.Run{s.run(prefix), s.run(prefix)}[:s.IntN(3)]
+		for range s.moreWindows {
+			req.Runs = append(req.Runs, s.run(prefix))
+		}
+		if s.paths%3 == 0 {
+			req.Producer, req.Sequence = "p", uint64(s.paths)
+		}
 		if s.IntN(8) == 0 {
 			req.Replace = &tampv1.Replacement{TableId: uint64(t.table), Incarnation: s.c.Incarnation(), Cells: s.cells(), Version: new(uint64(t.version))}
 			for _, v := range t.scanCells(req.Replace.Cells, 1000, 1000).versions {
@@ -106,7 +116,7 @@ func (s *scrambler) command() *wire.Command {
 	}
 	var runs []*tampv1.Run
 	var positions []uint64
-	id, window := uint64(t.table), s.Int64N(2)
+	id, window := uint64(t.table), s.Int64N(2+s.moreWindows)
 	t.Image().List(&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}, func(run *tampv1.Run) bool {
 		if s.IntN(6) > 0 {
 			runs, positions = append(runs, run), append(positions, run.GetPosition())

@@ -29,7 +29,7 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 		c.retaining.Delete(t.table)
 	} else {
 		t.retention = r
-		c.retaining.Set(t.table, t)
+		c.retaining.Insert(t.table)
 	}
 }
 
@@ -63,7 +63,7 @@ func (s size) minus(less size) size {
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
-	run := t.Image().runWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	run := t.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
 	if run.Record == "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
@@ -106,21 +106,23 @@ func (c *Catalog) noteWritten(t *Table, cell Cell) {
 	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.AppendFiles(nil))))
 }
 
-// runWith returns the live run in some cells that has a path, or the zero Run.
-func (im *Image) runWith(path string, cells *tampv1.Cells) (found Run) {
-	im.runsIn(cells, func(run *Run) bool {
-		if im.holds(run, path) {
-			found = *run
-		}
-		return found.Record == ""
-	})
+// liveRunWith returns the live run in some cells that has a path, or the zero Run.
+func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) (found Run) {
+	for end := (runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}); end.More && found.Record == ""; {
+		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, func(run *Run) bool {
+			if t.holds(run, path) && t.Live(run) {
+				found = *run
+			}
+			return found.Record == ""
+		})
+	}
 	return found
 }
 
 // Locate returns the one cell in which a removal need look for a path, whether or not the path is live.
 // It reads every run, so it must not be called on the shard's loop.
 func (im *Image) Locate(path string) *tampv1.Cells {
-	cell := im.runWith(path, &tampv1.Cells{}).Detached()
+	cell := im.liveRunWith(path, &tampv1.Cells{}).Detached()
 	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
 }
 

@@ -25,12 +25,12 @@ func init() {
 }
 
 func (c *Catalog) reprieve(req *wire.Reprieve) *wire.Outcome {
-	if c.tables.Get(TableID(req.GetTable())) == nil {
+	if c.table(TableID(req.GetTable())) == nil {
 		return &wire.Outcome{} // It has nothing left to keep.
 	}
 	// One that has ended goes, and so does one that the new one includes.
 	list := slices.DeleteFunc(slices.Clone(reprieves.get(c).GetList()), func(r *wire.Reprieve) bool {
-		t := c.tables.Get(TableID(r.Table))
+		t := c.table(TableID(r.Table))
 		return t == nil || !c.inForce(t, r) || r.Table == req.GetTable() && r.From >= req.GetFrom()
 	})
 	if len(list) >= maxReprieves {
@@ -65,7 +65,7 @@ func (c *Catalog) oldestReprieve(t *Table) uint64 {
 
 // pinByID pins a table that may have been dropped, for a listing of its past.
 func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
-	t := c.tables.Get(id)
+	t := c.table(id)
 	if t == nil || t.spec.GetName() != name || t.forgetMs != 0 {
 		return noTable(name)
 	}

@@ -24,9 +24,9 @@ func (c *Catalog) Rewind(past *Catalog) error {
 	}
 	for t := range c.TablesAfter(0) {
 		if old := past.TableByID(t.table); old != nil && !old.dropped {
-			c.dropCells(t, &tampv1.Cells{})
+			c.dropCells(c.table(t.table), &tampv1.Cells{})
 		} else if !t.exported {
-			t.deletingPaused = false
+			c.table(t.table).deletingPaused = false
 			c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: uint64(t.table)})
 		}
 	}
@@ -43,7 +43,8 @@ func (c *Catalog) Rewind(past *Catalog) error {
 func (c *Catalog) finishDrops() {
 	for c.Tidying() {
 		c.tidyBudget = math.MaxInt
-		c.tidy()
+		id, _ := c.tidying.Min()
+		c.tidy(uint64(id))
 	}
 }
 
@@ -52,11 +53,11 @@ func (c *Catalog) checkRevival(old *Table) error {
 		return nil
 	}
 	name := old.spec.GetName()
-	if namesake := c.byName[name]; namesake != nil && namesake.table != old.table && namesake.exported {
+	if namesake := c.Table(name); namesake != nil && namesake.table != old.table && namesake.exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
 	uncondemned := map[string]bool{}
-	if t := c.tables.Get(old.table); t != nil {
+	if t := c.table(old.table); t != nil {
 		for path := range t.Uncondemned {
 			uncondemned[path] = true
 		}
@@ -78,13 +79,16 @@ type fileID struct {
 
 // revive gives an empty table its past.
 func (c *Catalog) revive(old *Table) {
-	t := c.tables.Get(old.table)
+	t := c.table(old.table)
 	if t == nil {
+		// It was dropped and forgotten, and a tag that is unsettled must not find it back.
+		undoing.of(c).noteTable(&Table{tableState: tableState{folder: old.folder, spec: old.spec, dropped: true, producers: newProducers()}})
 		t = c.addTable(old.table, old.spec)
 	}
 	c.touch(t)
 	live := map[fileID]bool{}
 	for run := range old.Runs {
+		undoing.of(c).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
 			live[fileID{f.Origin, f.Name}] = true
 		}
@@ -94,9 +98,14 @@ func (c *Catalog) revive(old *Table) {
 
 	now := t.tableState
 	t.tableState = old.tableState
+	t.runs = runstore.NewList(c.pager)
+	old.Image().runs.FullPages(nil, func(page []byte) bool {
+		c.loadPage(t, string(page))
+		return true
+	})
 	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
 	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
-	t.deletingPaused, t.exported = now.deletingPaused, now.exported
+	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 }

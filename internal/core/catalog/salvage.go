@@ -21,7 +21,7 @@ const salvagePageBytes = 256 << 10
 
 func init() {
 	register[*wire.Command_Salvage]((*wire.Command).GetSalvage, command[*wire.SalvageStep]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], applyAs: (*Catalog).salvageStep,
+		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], needs: (*Catalog).needsOfSalvage, applyAs: (*Catalog).salvageStep,
 	})
 }
 
@@ -70,13 +70,13 @@ func (c *Catalog) pageOf(list *wire.LostIngests, offset uint64, answer *wire.Sal
 		bytes += rest[n].SizeVT()
 	}
 	answer.Page, answer.Did.Left = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: rest[:n:n]}, uint64(len(list.Ingests))
-	if t := c.byName[list.Spec.GetName()]; t != nil {
+	if t := c.Table(list.Spec.GetName()); t != nil {
 		answer.Table, answer.Terms = t.Info(), c.termsOf(list)
 	}
 }
 
 func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
-	t := c.byName[list.Spec.GetName()]
+	t := c.Table(list.Spec.GetName())
 	if t == nil {
 		return 0
 	}
@@ -95,7 +95,7 @@ type prospect struct {
 }
 
 func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
-	p := &prospect{Table: c.byName[list.Spec.GetName()], step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
+	p := &prospect{Table: c.Table(list.Spec.GetName()), step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
 	if p.Table != nil {
 		p.writes += p.writesSum
 	}
@@ -155,6 +155,8 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		}
 	}
 	switch _, missing := slices.BinarySearch(p.missing, in.Id); {
+	case in.Doubtful && in.Producer == "":
+		return false, `the table may have had it already. If its rows are missing, fetch the upload and add them with "tamp put". Then give this up`
 	case in.Replaced != nil:
 		return false, "it replaced cells, which may have changed since they were read: give it up, and have its writer repeat it"
 	case in.Sequence > last+1:
@@ -247,7 +249,7 @@ func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire
 		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
 	}
 	result := resultOfLost(in)
-	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in.Id); fault != nil {
+	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in); fault != nil {
 		return fault
 	}
 	c.closeLease(l, committedVerdict(t.version, wholeFingerprint(result)))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -26,6 +27,11 @@ type frozen struct {
 	ledger ledger
 	parts  []savedPart
 	pieces []string
+
+	shelves *shelves
+	common  common
+	view    pager.View
+	isRoot  bool // See checkpoint.go.
 }
 
 // tablesPerStep take about a millisecond to prepare.
@@ -34,7 +40,7 @@ const tablesPerStep = 512
 // Prepare does a step of Freeze's work ahead of it, and reports whether none is left. Each call also
 // covers the tables that changed since the last, so it gets there however fast they change.
 func (c *Catalog) Prepare() (done bool) {
-	c.staleGoal = max(0, cmp.Or(c.staleGoal, len(c.stale))-tablesPerStep)
+	c.staleGoal = max(0, min(cmp.Or(c.staleGoal, len(c.stale)), len(c.stale))-tablesPerStep)
 	c.makeImages(len(c.stale) - c.staleGoal)
 	return c.staleGoal == 0
 }
@@ -43,19 +49,23 @@ func (c *Catalog) Prepare() (done bool) {
 func (c *Catalog) makeImages(n int) {
 	for _, t := range c.stale[:n] {
 		t.stale = false
-		if !c.forgotten(t.table) {
+		if c.tables.Get(t.table) == t {
 			c.images.Set(t.table, t.Image())
 		}
 	}
+	clear(c.stale[:n])
 	c.stale = c.stale[n:]
 }
 
 // Freeze returns the state as it is now. It visits only the tables that changed since the last
 // call, and copies none of their files. Equal states write equal bytes.
-func (c *Catalog) Freeze() io.WriterTo {
+func (c *Catalog) Freeze() io.WriterTo { return c.freeze() }
+
+func (c *Catalog) freeze() *frozen {
 	c.makeImages(len(c.stale))
 	c.staleGoal = 0
 	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts(), pieces: c.pieces}
+	f.shelves, f.common, f.view = c.shelves.frozen(), c.common(), c.pager.View()
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
@@ -82,7 +92,7 @@ func (c *Catalog) header() *wire.CatalogHeader {
 		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
-		Tables: uint64(c.tables.Len()), Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
+		Tables: uint64(c.tables.Len()) + c.sleepers.tables, Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
 		LedgerPages: c.ledger.pages(),
 		Backups:     c.backups.Backups,
 		Chain:       c.chain.Chain,
@@ -111,14 +121,12 @@ func (j *Job) save() *wire.SavedJob {
 	}
 }
 
-func (f *frozen) WriteTo(to io.Writer) (int64, error) {
+func (f *frozen) WriteTo(to io.Writer) (_ int64, err error) {
+	defer pager.Catch(&err)
 	w := &snapshotWriter{out: bufio.NewWriterSize(to, 64<<10)}
 	w.length(SnapshotVersion)
 	w.message(f.header)
-	f.images.Scan(func(_ TableID, im *Image) bool {
-		w.table(im)
-		return w.err == nil
-	})
+	f.writeTables(w)
 	for _, j := range sorted(f.jobs, func(j Job) uint64 { return uint64(j.ID) }) {
 		w.message(j.save())
 	}
@@ -180,7 +188,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
-		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Released: t.unneeded.Collected(),
+		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, Released: t.unneeded.Collected(),
 		Kept:      uint64(len(t.kept)),
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
@@ -189,15 +197,44 @@ func (t *tableState) header() *wire.TableHeader {
 	}
 }
 
-func (w *snapshotWriter) table(im *Image) {
-	header := im.header()
-	im.eachProducer(func(name string, p producer) bool {
+func (t *tableState) wholeHeader() *wire.TableHeader {
+	header := t.header()
+	t.eachProducer(func(name string, p producer) bool {
 		header.Producers = append(header.Producers, p.save(name))
 		return true
 	})
-	w.message(header)
-	w.runs(&im.runs)
-	w.string("")
+	return header
+}
+
+func (f *frozen) writeTables(w *snapshotWriter) {
+	if f.isRoot {
+		f.images.Scan(func(_ TableID, im *Image) bool {
+			w.message(im.storedHeader())
+			w.queues(im)
+			return w.err == nil
+		})
+		w.shelves(f.shelves)
+		return
+	}
+	for id := range idsAfter(0, f.images, f.shelves, (*shelf).all) {
+		im, awake := f.images.Get(id)
+		if !awake {
+			h := unpackHeader(f.shelves.header(id))
+			im = &Image{}
+			im.load(h, f.common)
+			im.runs = runstore.OpenFrozen(f.view, im.loadStored(h))
+		}
+		w.message(im.wholeHeader())
+		w.runs(&im.runs)
+		w.string("")
+		if w.queues(im); w.err != nil {
+			return
+		}
+	}
+}
+
+// queues writes what has left a table.
+func (w *snapshotWriter) queues(im *Image) {
 	for _, body := range im.garbage.Packed {
 		w.string(body)
 	}

@@ -24,13 +24,13 @@ func init() {
 	register[*wire.Command_SubmitJob]((*wire.Command).GetSubmitJob, command[*tampv1.SubmitJobRequest]{
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckSubmission, table: (*tampv1.SubmitJobRequest).GetTable,
-		work: workOnJobs[*tampv1.SubmitJobRequest], apply: (*Catalog).submitJob,
+		needs: (*Catalog).needsOfSubmission, work: workOnJobs[*tampv1.SubmitJobRequest], apply: (*Catalog).submitJob,
 	})
 }
 
 func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
-	t := c.byName[req.GetTable()]
+	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}

@@ -19,7 +19,7 @@ type Table struct {
 	troubled        *btree.Map[JobID, *Job]
 	pins            btree.Set[uint64] // Their counters.
 	merges          []*Merge          // By rising id.
-	rank            rank
+	ranked          timed
 	digested        uint64 // Its part of the sum over the tables.
 
 	reserved Positions // The runs that jobs and merges hold.
@@ -30,6 +30,10 @@ type Table struct {
 	changedIn  uint64   // The last entry that raised the version.
 	stale      bool     // It is in the catalog's stale list.
 	undigested bool     // It is in the digests' list of changed tables.
+	used       bool     // It was looked up or changed since the last sweep.
+	unsaved    bool     // It is in the catalog's unsaved list.
+	shelved    bool     // Its shelf has its header as it is.
+	asleep     bool     // It is not the catalog's own, and must not change.
 	tableState
 }
 
@@ -209,7 +213,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes,
 		GarbageFiles: t.garbage.Totals().Files, HeldFiles: t.garbage.Totals().HeldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
-		Importing:          t.importing, ImportName: t.importName, UnneededFiles: t.unneeded.Totals().Files,
+		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
 	}
 }
@@ -245,24 +249,40 @@ func (t *tableState) measureRuns(runs []Run) (s size, pairs int64) {
 }
 
 func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
-	t := &Table{tableState: tableState{
-		folder: folder{c.Settings().GetRoot(), id}, incarnation: c.Incarnation(), lowestWindow: math.MaxInt64,
-		runs: runstore.NewList(), producers: newProducers(),
-	}}
-	t.setSpec(spec)
+	t := &Table{}
+	t.load(&wire.TableHeader{Id: uint64(id), Spec: spec, LowestWindow: math.MaxInt64}, c.common())
+	t.runs = runstore.NewList(c.pager)
 	c.tables.Set(id, t)
 	c.tablesInOrder.Set(id, t)
 	c.touch(t)
 	return t
 }
 
-// touch precedes every change to a table's state.
+// touch precedes every change to a table's state. All replicas must call it alike: see undo.go.
 func (c *Catalog) touch(t *Table) {
-	t.image = nil
+	undoing.of(c).noteTable(t)
+	t.used = true
 	if !t.undigested {
 		t.undigested = true
 		c.digests.changed = append(c.digests.changed, t)
 	}
+	c.noteUnsaved(t)
+}
+
+// noteUnsaved goes with every change to a table's stored header.
+func (c *Catalog) noteUnsaved(t *Table) {
+	if t.asleep {
+		panic("catalog: a table was changed without being woken")
+	}
+	if t.shelved = false; !t.unsaved && c.pager.HasDisk() {
+		t.unsaved = true
+		c.unsaved = append(c.unsaved, t)
+	}
+	c.dropImage(t)
+}
+
+func (c *Catalog) dropImage(t *Table) {
+	t.image = nil
 	if !t.stale {
 		t.stale = true
 		c.stale = append(c.stale, t)
@@ -316,6 +336,7 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 			rest = runs[len(runs)-1].Cut(rest)
 		}
 	}
+	undoing.of(c).noteSwap(t, old[first:end], runs[first:])
 	runs = append(runs, old[end:]...)
 	sizeBefore, pairsBefore := t.measureRuns(old)
 	sizeAfter, pairsAfter := t.measureRuns(runs)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -32,7 +31,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	if c.ledger.undone(id) {
 		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}
-	t := c.byName[name]
+	t := c.Table(name)
 	if t == nil || t.table != TableID(req.GetId()) {
 		return noTable(name)
 	}
@@ -55,11 +54,10 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 // undoImport takes a table that judgeUndo has passed.
 func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
 	if id := table.GetId(); !c.ledger.undone(TableID(id)) {
-		t := c.tables.Get(TableID(id))
+		t := c.table(TableID(id))
 		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
 		c.touch(t)
-		t.runs.FlushAll()
-		t.runs = runstore.NewList() // So that the drop finds no file to make garbage of.
+		c.discardList(&t.runs) // So that the drop finds no file to make garbage of.
 		c.setSize(t, size{}, 0)
 		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
 	}

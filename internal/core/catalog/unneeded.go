@@ -22,9 +22,6 @@ func init() {
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
 func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
-	if t.importedRuns == 0 || c.isClone() {
-		return
-	}
 	var files uint64
 	c.buf = garbage.AppendHead(c.buf[:0], record)
 	for from, path := range record.Files {
@@ -34,13 +31,13 @@ func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
 	}
 	if files > 0 {
 		t.unneeded.Append(c.buf, files, record.Bytes)
-		c.withUnneeded.Set(t.table, t)
+		c.withUnneeded.Insert(t.table)
 	}
 }
 
 // releaseUnneeded keeps each record's successor, which may have gone missing since it was checked.
 func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
-	t := c.tables.Get(TableID(req.GetId()))
+	t := c.table(TableID(req.GetId()))
 	if t == nil {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}
@@ -70,9 +67,7 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 
 // WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
 func (c *Catalog) WithUnneeded(after TableID) func(yield func(*Table) bool) {
-	return func(yield func(*Table) bool) {
-		c.withUnneeded.Ascend(after+1, func(_ TableID, t *Table) bool { return yield(t) })
-	}
+	return c.tablesOf(&c.withUnneeded, after)
 }
 
 // Unneeded yields the table's unneeded objects, oldest first, in parts of about so many bytes.

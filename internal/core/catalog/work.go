@@ -51,7 +51,7 @@ func (c *Catalog) workOfNarrow(req *wire.Narrow) int {
 
 // workOnJobs is the work of a request that may visit each job of its table.
 func workOnJobs[R rules.Named](c *Catalog, req R) int {
-	if t := c.byName[req.GetTable()]; t != nil {
+	if t := c.Table(req.GetTable()); t != nil {
 		return len(t.jobList) / jobsPerWork
 	}
 	return 0
@@ -69,7 +69,7 @@ func (c *Catalog) workOfDrop(req *tampv1.DropTableRequest) int {
 }
 
 func (c *Catalog) workToCloseIngests(table string) int {
-	if c.byName[table] == nil {
+	if c.Table(table) == nil {
 		return 0
 	}
 	return c.OpenLeases() / leasesPerWork
@@ -94,7 +94,7 @@ func (c *Catalog) workOfResult(packed string) int {
 	if result.Rare == nil {
 		return 0
 	}
-	t := c.tables.Get(id)
+	t := c.table(id)
 	if t == nil {
 		return 0
 	}
@@ -113,7 +113,7 @@ func (c *Catalog) workOfResult(packed string) int {
 }
 
 func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round *wire.MergeRound) int {
-	t := c.tables.Get(TableID(table))
+	t := c.table(TableID(table))
 	if t == nil || len(positions) == 0 || round == nil {
 		return 0
 	}

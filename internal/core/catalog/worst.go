@@ -1,10 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-	"math/bits"
-	"slices"
-
 	"github.com/tidwall/btree"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -13,50 +9,34 @@ import (
 const (
 	// WorstTables is how many tables Worst returns.
 	WorstTables = 20
-	// Worst compares at most this many.
-	maxWorstCandidates = 1024
 	// A job counts as failing after this many failures or outages.
 	failingAfter = 3
 )
 
-// ranking groups the tables that have a backlog by its bit length.
-type ranking [65][]*Table
-
-// rank is a table's place in the ranking. Class 0 is not kept.
-type rank struct{ class, index int32 }
-
-func (r *ranking) update(t *Table) {
-	class := int32(bits.Len64(uint64(t.pairs)))
-	if class == t.rank.class {
-		return
+// rankOf returns a table's key in the ranking, which has the largest backlog first. It is zero for a table with none.
+func rankOf(t *Table) timed {
+	if t.pairs == 0 {
+		return timed{}
 	}
-	if t.rank.class != 0 {
-		peers := r[t.rank.class]
-		last := peers[len(peers)-1]
-		peers[t.rank.index], last.rank.index = last, t.rank.index
-		r[t.rank.class] = peers[:len(peers)-1]
-	}
-	t.rank = rank{class, int32(len(r[class]))}
-	if class != 0 {
-		r[class] = append(r[class], t)
+	return timed{-int64(t.Backlog()), uint64(t.table)}
+}
+
+func (c *Catalog) rank(t *Table) {
+	if next := rankOf(t); next != t.ranked {
+		c.ranking.Delete(t.ranked)
+		if t.ranked = next; next != (timed{}) {
+			c.ranking.Set(next)
+		}
 	}
 }
 
 // Worst returns the tables with the largest backlogs, in bounded time.
-func (c *Catalog) Worst() []*tampv1.Table {
+func (c *Catalog) Worst() (worst []*tampv1.Table) {
 	c.visitChanged()
-	var candidates []*Table
-	for class := len(c.ranking) - 1; class > 0 && len(candidates) < WorstTables; class-- {
-		peers := c.ranking[class]
-		candidates = append(candidates, peers[:min(len(peers), maxWorstCandidates-len(candidates))]...)
-	}
-	slices.SortFunc(candidates, func(a, b *Table) int {
-		return cmp.Or(cmp.Compare(b.Backlog(), a.Backlog()), cmp.Compare(a.table, b.table))
+	c.ranking.Scan(func(key timed) bool {
+		worst = append(worst, c.peek(TableID(key.id)).Status())
+		return len(worst) < WorstTables
 	})
-	var worst []*tampv1.Table
-	for _, t := range candidates[:min(len(candidates), WorstTables)] {
-		worst = append(worst, t.Status())
-	}
 	return worst
 }
 

@@ -101,6 +101,9 @@ func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	}
 }
 
+// Uses implements catalog.Observer.
+func (d *Dispatcher) Uses(t *catalog.Table) bool { return d.tables[t.ID()] != nil || len(d.scans) > 0 }
+
 func (d *Dispatcher) scanning(t *catalog.Table) bool {
 	return slices.ContainsFunc(d.scans, func(s *scan) bool { return s.table == t })
 }

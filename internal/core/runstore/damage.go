@@ -1,8 +1,6 @@
 package runstore
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrystone/tamp/internal/core/intact"
 )
 
@@ -19,12 +17,12 @@ func (l *List) Check(s Span) {
 		}
 	}
 	last := s.LastPlace()
-	l.pages.AscendHint(page{last: s.FirstPlace()}, func(p page) bool {
+	l.pages.ascend(s.FirstPlace(), func(p page) bool {
 		p.check()
 		return p.last.before(&last)
-	}, &l.hint)
+	})
 }
 
-func (p *page) check() { checkSum(xxhash.Sum64String(p.data), p.sum) }
+func (p *page) check() { checkSum(sumRecords(p.data), p.sum) }
 
 func checkSum(got, want uint64) { intact.Check("a table's runs", got, want) }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/intact"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -21,9 +22,7 @@ func TestARunWithAFlippedBitIsNeverListedSavedOrCopied(t *testing.T) {
 	inPage := func(blobBytes int) func(*List) {
 		return func(l *List) {
 			l.Splice(at(1), at(1), string(record(1, "file-2", blobBytes)))
-			p, _ := l.pages.Min()
-			p.data = flip(p.data)
-			l.pages.Set(p)
+			l.pages.root.data = flip(l.pages.root.data)
 		}
 	}
 	damages := map[string]func(*List){
@@ -49,7 +48,7 @@ func TestARunWithAFlippedBitIsNeverListedSavedOrCopied(t *testing.T) {
 	for where, damage := range damages {
 		for how, use := range uses {
 			t.Run(where+" "+how, func(t *testing.T) {
-				l := NewList()
+				l := NewList(new(pager.Pager))
 				damage(&l)
 				defer func() {
 					if got := recover(); got != intact.Complaint("a table's runs") {

@@ -4,7 +4,8 @@
 // readers share them, and they are their own form in results, grants and snapshots.
 //
 //   - cells.go says where a run stands. run.go, facts.go and file.go give its record.
-//   - list.go keeps records in a copy-on-write tree of pages, and scan.go reads through them.
+//   - list.go keeps records in pages, and scan.go reads through them. tree.go and reshape.go keep those in a copy-on-write tree.
+//   - saved.go puts the tree's nodes in segments. Their entries say what may merge: see unrest.go, outline.go and resting.go.
 //   - slabs.go holds each cell's newest runs outside the tree, and pool.go finds them.
 //   - frozen.go makes the copies that readers use.
 //   - marks.go hides the runs of a drop until they are taken out.

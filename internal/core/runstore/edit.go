@@ -117,13 +117,13 @@ func (p *PackedFiles) Record(at Place, bytes uint64, facts *Facts) string {
 // Put makes a record the run at a place, or takes that run out if the record is empty. The list may keep the record's memory.
 func (l *List) Put(at Place, record string) {
 	l.flushCell(at.Cell)
-	old, found := l.pages.GetHint(page{last: at}, &l.hint)
-	if !found || len(record) <= MaxPageBytes || len(firstRecord(old.data).s) < len(old.data) {
+	old, found := l.pages.pageFor(at)
+	if !found || old.last != at || len(record) <= MaxPageBytes || len(firstRecord(old.data).s) < len(old.data) {
 		l.Splice(at, at, record)
 		return
 	}
 	old.check()
 	sum := xxhash.Sum64String(record) // Each page is one record.
 	l.sum += sum - old.sum
-	l.pages.SetHint(page{old.last, record, sum}, &l.hint)
+	l.pages.replace(at, []page{{old.last, record, sum}})
 }

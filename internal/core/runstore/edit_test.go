@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/pager"
 )
 
 // Old logs must replay to the bytes that unpacking and packing gave.
@@ -17,7 +19,7 @@ func TestAnEditPacksWhatUnpackedFilesWould(t *testing.T) {
 		f.Flags, f.Origin.Counter = FileFlags(random.Uint64())&(HasDigest|HasTombstones|Purged), random.Uint64N(3)
 		return f
 	}
-	list, facts := NewList(), &Facts{TombstoneMs: Never}
+	list, facts := NewList(new(pager.Pager)), &Facts{TombstoneMs: Never}
 	var stored [4]string
 	for range 3000 {
 		at := Place{Position: Position(1 + random.IntN(len(stored)))}

@@ -3,8 +3,6 @@ package runstore
 import (
 	"sync"
 
-	"github.com/tidwall/btree"
-
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -31,7 +29,7 @@ func (l *List) FrozenIn(cells *tampv1.Cells) (frozen List, whole bool) {
 func (l *List) FrozenOutputs() List { return l.frozenWith(l.slabs.merged) }
 
 func (l *List) frozenWith(slabs []*Slab) List {
-	frozen := List{pages: l.pages.Copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow, frozen: true}
+	frozen := List{pages: l.pages.copy(), Marks: l.Marks, sum: l.sum, highestWindow: l.highestWindow}
 	if len(slabs) == 0 {
 		return frozen
 	}
@@ -39,17 +37,18 @@ func (l *List) frozenWith(slabs []*Slab) List {
 	for i := range runs {
 		frozen.highestWindow = max(frozen.highestWindow, runs[i].first.Window)
 	}
-	frozen.settle = sync.OnceValue(func() struct{} {
-		(&List{pages: pages}).insert(runs)
-		return struct{}{}
+	frozen.settled = sync.OnceValue(func() *tree {
+		own := &List{pages: pages}
+		own.insert(runs)
+		return &own.pages
 	})
 	return frozen
 }
 
 // tree returns the pages, for reading a list that may be frozen.
-func (l *List) tree() *btree.BTreeG[page] {
-	if l.settle != nil {
-		l.settle()
+func (l *List) tree() *tree {
+	if l.settled != nil {
+		return l.settled()
 	}
-	return l.pages
+	return &l.pages
 }

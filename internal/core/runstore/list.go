@@ -5,8 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
+	"github.com/quarrystone/tamp/internal/core/pager"
 )
 
 // A page that grows past MaxPageBytes is split, and one that shrinks below MinPageBytes joins the next,
@@ -21,13 +20,13 @@ const (
 type page struct {
 	last Place
 	data string
-	sum  uint64 // See damage.go.
+	sum  uint64 // Of the records' hashes. See damage.go.
 }
 
 // newPage needs the length of a suffix that starts with a record, to find the last one.
 func newPage(data string, suffix int) page {
 	last := firstRecord(lastRecord(data[len(data)-suffix:]))
-	return page{last.Place(), data, xxhash.Sum64String(data)}
+	return page{last.Place(), data, sumRecords(data)}
 }
 
 // cutAt returns the packed runs at or after a place. Within the place's cell, whose packed form
@@ -82,19 +81,13 @@ type List struct {
 	label         string // The partition that was last given to a page's key or to a slab.
 	Marks         []Mark // Oldest first. Replaced, never changed.
 
-	pages *btree.BTreeG[page]
-	// The path of the last search. A job's plan, grant and commit all look in one place.
-	hint   btree.PathHint
-	frozen bool
+	pages tree
 	// Set in a frozen list that was taken with slabs. See frozen.go.
-	settle func() struct{}
+	settled func() *tree
 }
 
 // NewList returns an empty list.
-func NewList() List {
-	less := func(a, b page) bool { return a.last.before(&b.last) }
-	return List{pages: btree.NewBTreeGOptions(less, btree.Options{Degree: 16, NoLocks: true}), highestWindow: math.MinInt64}
-}
+func NewList(p *pager.Pager) List { return List{pages: tree{pager: p}, highestWindow: math.MinInt64} }
 
 // Digest returns the sum of the hashes of the list's records, wherever they lie.
 func (l *List) Digest() uint64 { return l.sum }
@@ -121,9 +114,9 @@ func (l *List) Stored(at Place) func(yield func(*Run) bool) {
 func (l *List) inPages(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
 		first := true
-		l.tree().Ascend(page{last: at}, func(p page) bool {
+		l.tree().ascend(at, func(p page) bool {
 			Prefetch(p.data)
-			if l.frozen {
+			if l.pages.pager == nil {
 				p.check()
 			}
 			if first {
@@ -175,11 +168,11 @@ func (c *cellScan) add(p *page, key []byte) bool {
 			}
 		}
 	}
-	return sawCell
+	return sawCell && (c.room > 0 || p.last.Position < c.Last)
 }
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
-// It moves the hint, so it is not for a frozen list.
+// It is not for a frozen list.
 func (l *List) Around(s Span, margin int, buf []Run) []Run {
 	var runs []Run
 	if slab := l.slabOf(s.Cell); slab != nil {
@@ -215,25 +208,34 @@ func (l *List) aroundInPages(s Span, margin int, buf []Run) []Run {
 		return buf[:0]
 	}
 	scan, key := cellScan{Span: s, runs: buf[:0], room: margin}, appendCell(make([]byte, 0, 64), s.Cell)
-	pivot := page{last: s.FirstPlace()}
-	l.pages.AscendHint(pivot, func(p page) bool { return scan.add(&p, key) }, &l.hint)
+	l.pages.ascend(s.FirstPlace(), func(p page) bool { return scan.add(&p, key) })
 	runs, before := scan.runs, countBefore(scan.runs, s.First)
 	if before < margin && (len(runs) == 0 || !scan.sawPrevious) {
-		l.pages.DescendHint(pivot, func(p page) bool {
-			if p.last == pivot.last {
-				return true
-			}
-			if p.last.Cell != s.Cell {
-				return false
-			}
+		l.pages.descend(s.FirstPlace(), true, func(p page) bool {
 			scan.runs, scan.sawPrevious = runs[len(runs):], false
 			scan.add(&p, key)
 			runs = slices.Insert(runs, 0, scan.runs...)
 			before += len(scan.runs)
 			return before < margin && !scan.sawPrevious
-		}, &l.hint)
+		})
 	}
 	return runs
+}
+
+// Touch reads all that it takes to see a span's runs with a neighbour on each side, to change them, or to add a run there.
+func (l *List) Touch(s Span) {
+	if slab := l.slabOf(s.Cell); slab != nil && slab.whole {
+		return
+	}
+	first, last := s.FirstPlace(), s.LastPlace()
+	preceded, found := false, false
+	l.pages.ascend(first, func(p page) bool {
+		preceded, found = preceded || new(firstRecord(p.data)).Place().Less(first), true
+		return !last.before(&p.last)
+	})
+	if !preceded {
+		l.pages.descend(first, found, func(page) bool { return false })
+	}
 }
 
 // Splice takes out the runs from one place to another, both included, and puts packed runs in their stead.
@@ -254,12 +256,12 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 		l.highestWindow = max(l.highestWindow, first.Window)
 	}
 	old := make([]page, 0, 4)
-	l.pages.AscendHint(page{last: first}, func(p page) bool {
+	l.pages.ascend(first, func(p page) bool {
 		old = append(old, p)
 		return p.last.before(&last)
-	}, &l.hint)
-	if len(old) == 0 {
-		if p, ok := l.pages.Max(); ok {
+	})
+	if len(old) == 0 && packed != "" {
+		if p, ok := l.pages.pageFor(first); ok {
 			old = append(old, p)
 		}
 	}
@@ -282,11 +284,12 @@ func (l *List) spliceInPages(first, last Place, packed string) {
 	}
 	if len(old) > 0 && len(head)+len(packed)+len(tail) < MinPageBytes {
 		last := old[len(old)-1].last
-		l.pages.AscendHint(page{last: Place{last.Cell, last.Position + 1}}, func(p page) bool {
+		// A small page is not worth a read.
+		if after := (Place{last.Cell, last.Position + 1}); l.pages.warm(after) {
+			p, _ := l.pages.pageFor(after)
 			p.check()
 			old, next = append(old, p), p.data
-			return false
-		}, &l.hint)
+		}
 	}
 	l.replacePages(old, joinPages(make([]page, 0, 4), head, packed, tail, next))
 }
@@ -299,20 +302,11 @@ func (l *List) insert(slabs []slabRuns) {
 	slices.SortFunc(slabs, func(a, b slabRuns) int { return a.first.Compare(b.first.Cell) })
 	pieces := make([]string, 0, 32)
 	for len(slabs) > 0 {
-		old, isLast := make([]page, 0, 1), false
-		l.pages.AscendHint(page{last: slabs[0].first}, func(p page) bool {
-			old = append(old, p)
-			return false
-		}, &l.hint)
-		if len(old) == 0 {
-			isLast = true
-			if p, ok := l.pages.Max(); ok {
-				old = append(old, p)
-			}
-		}
-		var rest page
-		if len(old) > 0 {
-			rest = old[0]
+		old := make([]page, 0, 1)
+		rest, found := l.pages.pageFor(slabs[0].first)
+		isLast := !found || rest.last.Less(slabs[0].first)
+		if found {
+			old = append(old, rest)
 			Prefetch(rest.data)
 			rest.check()
 		}
@@ -331,19 +325,26 @@ func (l *List) insert(slabs []slabRuns) {
 
 // replacePages puts new pages in the stead of some adjacent ones.
 func (l *List) replacePages(old, pages []page) {
-	for i := range old {
-		if len(pages) == 0 || old[i].last != pages[len(pages)-1].last {
-			l.pages.DeleteHint(old[i], &l.hint)
-		}
-	}
-	for _, p := range pages {
+	for i := range pages {
 		// A search compares the keys of many pages. If each key's label lay in its own page, each would wait for memory.
-		if p.last.Partition != l.label {
-			l.label = sameLabel(p.last.Partition, old)
+		if pages[i].last.Partition != l.label {
+			l.label = sameLabel(pages[i].last.Partition, old)
 		}
-		p.last.Partition = l.label
-		l.pages.SetHint(p, &l.hint)
+		pages[i].last.Partition = l.label
 	}
+	if len(old)+len(pages) == 0 {
+		return
+	}
+	var last Place
+	if len(old) == 0 {
+		last = pages[0].last
+	}
+	for i := range old {
+		if last = old[i].last; i < len(old)-1 {
+			l.pages.replace(last, nil)
+		}
+	}
+	l.pages.replace(last, pages)
 }
 
 // sameLabel returns a partition's label as the key of one of some pages has it, or else a copy.
@@ -363,8 +364,8 @@ func (l *List) Load(packed string) {
 		l.label = strings.Clone(p.last.Partition)
 	}
 	p.last.Partition = l.label
-	l.pages.Load(p)
-	l.sum += sumRecords(p.data)
+	l.pages.push(p)
+	l.sum += p.sum
 	for run := range Each(packed) {
 		l.highestWindow = max(l.highestWindow, run.Window)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/pager"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -16,7 +17,7 @@ import (
 func TestRunListAgreesWithASlice(t *testing.T) {
 	for seed := range uint64(60) {
 		r := rand.New(rand.NewPCG(seed, 1))
-		list, last := NewList(), uint64(0)
+		list, last := NewList(new(pager.Pager)), uint64(0)
 		var want []Place
 		pack := func(b []byte, at Place) []byte {
 			blob := bytes.Repeat([]byte{'x'}, []int{0, 0, 0, 0, 0, 0, 200, 3000}[r.IntN(8)])
@@ -92,7 +93,7 @@ func aroundInSlice(all []Place, s Span, margin int) []Place {
 
 func TestAFrozenListHasItsSlabsForEveryReaderWhileTheListMovesOn(t *testing.T) {
 	var pool Pool
-	list, last := NewList(), Position(0)
+	list, last := NewList(new(pager.Pager)), Position(0)
 	ingest := func() Place {
 		last++
 		at, facts := Place{Cell{Window: int64(last % 50)}, last}, &Facts{}

@@ -10,7 +10,7 @@ func (l *List) PackedIn(cells *tampv1.Cells, yield func(string) bool) {
 	for next, seek := (Place{Cell: Cell{cells.GetPartition(), minWindow}}), true; seek; {
 		first := true
 		seek = false
-		l.tree().Ascend(page{last: next}, func(p page) bool {
+		l.tree().ascend(next, func(p page) bool {
 			p.check()
 			if first {
 				p.data, first = p.from(next), false
@@ -86,7 +86,7 @@ func (l *List) EachCell(visit func(CellSize)) {
 // to lie. It builds each in buf.
 func (l *List) FullPages(buf []byte, yield func([]byte) bool) {
 	more := true
-	l.tree().Scan(func(p page) bool {
+	l.tree().ascend(FirstPlaceIn(&tampv1.Cells{}), func(p page) bool {
 		p.check()
 		for rest := p.data; rest != "" && more; {
 			record := firstRecord(rest).s

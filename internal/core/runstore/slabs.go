@@ -177,6 +177,10 @@ func (l *List) slabOf(cell Cell) *Slab {
 	return nil
 }
 
+// HasSlab reports whether a cell's next run needs no read. The page in which a slab belongs was read when that was made,
+// and a sweep flushes the slab before it lets go of the page.
+func (l *List) HasSlab(cell Cell) bool { return l.slabOf(cell) != nil }
+
 // SlabFor returns the slab for a cell's next run. The caller must add one.
 func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Slab {
 	if s := l.slabOf(cell); s != nil {
@@ -213,7 +217,10 @@ func (l *List) release(s *Slab) {
 
 // flush moves the runs of some slabs into the tree, and ends the slabs.
 func (l *List) flush(slabs ...*Slab) {
-	l.insert(appendRunsOf(make([]slabRuns, 0, len(slabs)), slabs))
+	if len(slabs) == 0 {
+		return
+	}
+	l.pages.pager.Insist(func() { l.insert(appendRunsOf(make([]slabRuns, 0, len(slabs)), slabs)) })
 	for _, s := range slabs {
 		l.release(s)
 	}

@@ -8,7 +8,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A census takes one pass over the tables. So that status requests cannot keep the loop from committing,
+// A census takes one pass over the tables that are awake. So that status requests cannot keep the loop from committing,
 // one is used again for this long for each table: under a thousandth of the loop's time.
 const censusLifePerTable = 100 * time.Microsecond
 
@@ -31,8 +31,9 @@ func (s *Shard) takeCensus(now time.Duration) {
 	if now < s.census.validUntil {
 		return
 	}
-	c := census{validUntil: now, sizes: &tampv1.ShardStatus{}}
-	for t := range s.catalog.TablesAfter(0) {
+	c := census{validUntil: now, sizes: s.catalog.DescribeSleepers()}
+	c.mergingPaused, c.deletingPaused, c.restingRuns = c.sizes.MergingPausedTables, c.sizes.DeletingPausedTables, c.sizes.RestingBacklogRuns
+	for t := range s.catalog.AwakeTables {
 		c.validUntil += censusLifePerTable
 		t.AddSizes(c.sizes)
 		if t.Dropped() {

@@ -53,6 +53,9 @@ func (l *leader) spokenFor(proposals ...*proposal) func(counter uint64) bool {
 	for _, r := range slices.Concat(l.renewals, l.carried) {
 		note(r)
 	}
+	for _, c := range l.cold.waiting {
+		note(c.request)
+	}
 	for _, p := range proposals {
 		for _, r := range p.requests {
 			note(r)

@@ -1,5 +1,101 @@
 package shard
 
-func (machine) Ready([]byte) bool { return true }
+import (
+	"slices"
+	"time"
 
-func (machine) Expect([]byte) {}
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+const (
+	defaultBudget = 32 << 20
+	// A table falls asleep after one or two of these without a use.
+	sweepEvery = 15 * time.Second
+	// Items that lie side by side are read by one Load, up to this many.
+	itemsPerLoad = 8
+)
+
+// paging is a replica's part in keeping its catalog on disk.
+type paging struct {
+	budget  uint64
+	sweptAt time.Duration
+	// What to do at the next tick about reads that failed.
+	failed []func()
+	// The entries that had been applied when the budget was last checked.
+	checked uint64
+}
+
+// SetBudget bounds the memory that the catalog holds beside its store's cache.
+func (s *Shard) SetBudget(bytes uint64) { s.paging.budget = bytes }
+
+func (m machine) Ready(data []byte) bool {
+	if m.old != nil || !m.catalog.Pager().HasItems() {
+		return true
+	}
+	entry, err := wire.ReadEntry(data)
+	return err != nil || m.catalog.Ready(&entry)
+}
+
+func (m machine) Expect(data []byte) { m.Ready(data) }
+
+func (s *Shard) tickPaging() {
+	p := &s.paging
+	for _, retry := range p.failed {
+		retry()
+	}
+	p.failed = nil
+	if s.now-p.sweptAt >= sweepEvery {
+		s.catalog.ShedIdle()
+	}
+	s.catalog.KeepWithin(p.budget)
+}
+
+// page ends each step of the shard. It reports whether there is more to do at once.
+func (s *Shard) page() (more bool) {
+	p, sweeps := &s.paging, s.catalog.Sweeps()
+	if p.checked != s.appliedEntries {
+		p.checked = s.appliedEntries
+		s.catalog.KeepWithin(p.budget)
+	}
+	if more = s.catalog.Shed(); s.catalog.Sweeps() != sweeps {
+		// Whoever waits must try again before the next, or lose what has arrived so far.
+		p.sweptAt, more = s.now, true
+		s.leader.retryCold()
+	}
+	s.loadWanted()
+	return more
+}
+
+func (s *Shard) loadWanted() {
+	from := s.catalog.Pager()
+	for wanted := from.TakeWanted(); len(wanted) > 0; {
+		n := 1
+		for n < min(len(wanted), itemsPerLoad) && wanted[n].Segment == wanted[0].Segment && wanted[n].Offset-wanted[n-1].Offset < 2*wanted[n-1].Length {
+			n++
+		}
+		s.load(from, slices.Clip(wanted[:n]))
+		wanted = wanted[n:]
+	}
+}
+
+func (s *Shard) load(from *pager.Pager, refs []segment.Ref) {
+	set := from.Writer().Set()
+	s.env.Load(func() func() {
+		items, errs := make([]string, len(refs)), make([]error, len(refs))
+		for i, ref := range refs {
+			items[i], errs[i] = set.Read(ref)
+		}
+		return func() {
+			for i, ref := range refs {
+				if errs[i] == nil {
+					from.Arrived(ref, items[i])
+				} else { // The store has told the driver, which mends the replica if this lasts.
+					s.paging.failed = append(s.paging.failed, func() { from.Failed(ref); s.leader.retryCold() })
+				}
+			}
+			s.leader.retryCold()
+		}
+	})
+}

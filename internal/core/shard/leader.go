@@ -34,6 +34,7 @@ type leader struct {
 
 	doors    []*doorLink
 	queue    batcher.Batcher[request]
+	cold     coldCommands
 	renewals []request
 	claims   []request
 	offers   []*wire.Offer // The latest.
@@ -42,6 +43,7 @@ type leader struct {
 	// The next entry is logged even if it is empty.
 	owesEntry    bool
 	checkedLives bool
+	tidying      bool // A step is on its way, so the needs of the next are not yet known.
 
 	decisions  []*wire.Command // Taken from the dispatcher, and not yet in an entry.
 	carried    []request       // Cut, but left over from an entry that was full. They go before all else.
@@ -112,8 +114,8 @@ func (l *leader) confirmLevel(r request) {
 	})
 }
 
-// take queues a command, or answers it if that needs no entry.
-func (l *leader) take(r request) {
+// takeWarm queues a command, or answers it if that needs no entry.
+func (l *leader) takeWarm(r request) {
 	cmd := r.command
 	if claim := cmd.GetClaim(); claim != nil {
 		l.receiveClaim(r, claim)
@@ -197,7 +199,7 @@ func (l *leader) cut() *proposal {
 		requests = l.gather()
 	}
 	needsTime := l.catalog.HasDeadline()
-	if len(requests) == 0 && !l.owesEntry && !l.catalog.Tidying() && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
+	if len(requests) == 0 && !l.owesEntry && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
 		return nil
 	}
 	l.owesEntry = false
@@ -226,7 +228,14 @@ func (l *leader) gather() []request {
 	requests = l.appendLives(requests)
 	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
-	return l.appendDecisions(l.appendGrants(requests))
+	requests = l.appendDecisions(l.appendGrants(requests))
+	if l.tidying {
+		return requests
+	}
+	if tidy := l.catalog.NextTidy(); tidy != nil {
+		requests, l.tidying = append(requests, request{command: tidy}), true
+	}
+	return requests
 }
 
 // fit is the bound on every entry, whatever its commands and wherever they came from. It divides them, in order, into
@@ -334,6 +343,7 @@ func (l *leader) applyNext() {
 func (l *leader) settle(p *proposal) {
 	for _, cmd := range p.entry.GetCommands() {
 		l.dispatcher.Settle(cmd)
+		l.tidying = l.tidying && cmd.GetTidy() == 0
 	}
 }
 

@@ -63,6 +63,7 @@ type Shard struct {
 	declined   declinedClaims
 	shortTerms shortTerms
 	agreement  agreement
+	paging     paging
 	// When this replica last knew of a leader, or was not outvoted.
 	othersServedAt time.Duration
 
@@ -70,12 +71,14 @@ type Shard struct {
 	batches                                         histogram.Sizes
 	startDelays                                     histogram.Durations
 	replay                                          replay
+	garbageLag                                      garbageLag
 	census                                          census
 }
 
 // New starts a replica from what its disk holds.
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now, outbox: outbox.New(cfg.Genesis.GetShards())}
+	s.paging = paging{budget: defaultBudget, sweptAt: now}
 	machine{s}.Restore(nil)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
@@ -106,6 +109,7 @@ func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
 	s.now = now
 	if s.leader != nil && !s.outvoted() {
 		s.leader.receive(from, f)
+		s.loadWanted()
 	}
 }
 
@@ -138,6 +142,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
 	}
+	s.tickPaging()
 	s.compare()
 	s.handOverIfOutvoted()
 }
@@ -147,6 +152,9 @@ func (s *Shard) Tick(now time.Duration) {
 func (s *Shard) Exchange(now time.Duration) {
 	s.now = now
 	s.dispatcher.SetTime(now)
+	if s.leader != nil {
+		s.leader.takeArrived()
+	}
 	s.propose()
 }
 
@@ -168,7 +176,7 @@ func (s *Shard) Advance(now time.Duration) (more bool) {
 		more = s.leader.report() || more
 	}
 	s.propose()
-	return more || (s.leader != nil && s.leader.hasNews())
+	return s.page() || more || (s.leader != nil && s.leader.hasNews())
 }
 
 func (s *Shard) propose() {
@@ -193,6 +201,8 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
 		s.census.describe(status)
+		removedMs, dueBeforeMs, found := s.catalog.OldestDue()
+		status.GarbageLagMs = s.garbageLag.measure(s.now, removedMs, dueBeforeMs, found)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		s.dispatcher.DescribeReady(status)

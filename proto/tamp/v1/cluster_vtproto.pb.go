@@ -552,6 +552,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GarbageLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageLagMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Damaged {
 		i--
 		if m.Damaged {
@@ -2722,6 +2729,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.Damaged {
 		n += 3
+	}
+	if m.GarbageLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5987,6 +5997,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageLagMs", wireType)
+			}
+			m.GarbageLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageLagMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

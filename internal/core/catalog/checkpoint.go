@@ -1,0 +1,146 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A checkpoint's root is a snapshot without its bulk. It lists only the tables that have changed since they woke, each with where its
+// runs are saved, and then where the shelves are. Unlike snapshots, the roots of equal states differ.
+
+// Root returns the root of a checkpoint of the present state, all of whose items have been Put.
+// It may instead take a step towards that, and return nil.
+func (c *Catalog) Root() io.WriterTo {
+	if !c.PrepareRoot() {
+		return nil
+	}
+	f := c.freeze()
+	f.isRoot, f.header.Tables = true, uint64(f.images.Len())
+	return f
+}
+
+// PrepareRoot takes a step of Root's work, and reports whether none is left.
+func (c *Catalog) PrepareRoot() (done bool) {
+	// Each step is larger than the last, so they get there however fast tables change.
+	c.rootSteps = min(c.rootSteps+1, workPerStep)
+	work := workPerStep + c.rootSteps*workPerStep/8
+	c.freeDiscarded(work)
+	for len(c.unsaved) > 0 && work > 0 {
+		t := c.unsaved[0]
+		if c.tables.Get(t.table) == t {
+			work = c.save(t, work)
+		}
+		if work > 0 {
+			t.unsaved, c.unsaved[0], c.unsaved = false, nil, c.unsaved[1:]
+			work--
+		}
+	}
+	work = c.shelves.save(c.pager, work)
+	if c.makeImages(max(0, min(work, len(c.stale)))); work <= 0 || len(c.stale)+len(c.shedding.discarded) > 0 {
+		return false
+	}
+	c.rootSteps = 0
+	return true
+}
+
+// RootNow is Root in one step, however long that takes.
+func (c *Catalog) RootNow() io.WriterTo {
+	for i := range c.shedding.discarded {
+		c.shedding.discarded[i].Discard(math.MaxInt)
+	}
+	for {
+		if root := c.Root(); root != nil {
+			return root
+		}
+	}
+}
+
+// Open reads a checkpoint's root, and the items that it takes to index every table and to hold every job's runs.
+func Open(root io.Reader, disk *segment.Writer) (*Catalog, error) { return load(root, disk, true) }
+
+// storedHeader is wholeHeader with this replica's own part, for a table that is saved.
+func (t *tableState) storedHeader() *wire.TableHeader {
+	h, s := t.wholeHeader(), t.size
+	h.Stored = make([]byte, 0, 160)
+	for _, n := range [...]uint64{s.runs, s.files, s.bytes, s.rows, s.untimedRuns, s.overlaidRows, uint64(t.pairs)} {
+		h.Stored = binary.AppendUvarint(h.Stored, n)
+	}
+	h.Stored = t.runs.AppendRoot(h.Stored)
+	return h
+}
+
+// loadStored returns the root of the table's runs.
+func (t *tableState) loadStored(h *wire.TableHeader) string {
+	r := runstore.NewReader(string(h.GetStored()))
+	t.size, t.pairs = size{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()}, int64(r.Uvarint())
+	return r.Rest()
+}
+
+func (w *snapshotWriter) shelves(s *shelves) {
+	var refs []byte
+	s.eachRef(func(r segment.Ref) { refs = r.Append(refs) })
+	w.string(string(refs))
+}
+
+// loadShelves follows the loading of the tables that are awake.
+func (c *Catalog) loadShelves(r *snapshotReader) error {
+	for refs := r.item(); len(refs) >= segment.RefBytes; refs = refs[segment.RefBytes:] {
+		s := &shelf{saved: segment.ParseRef(refs)}
+		item := runstore.NewReader(c.pager.View().ReadOnce(s.saved))
+		number := item.Uvarint()
+		for place := range uint64(tablesPerShelf) {
+			// One that stays must not keep the memory of those that are replaced.
+			id, packed, restless := c.tableID(number*tablesPerShelf+place), strings.Clone(item.Text()), true
+			if packed != "" && c.tables.Get(id) == nil {
+				t := c.unpackSleeper(packed)
+				if t.table != id {
+					return fmt.Errorf("table %d is in the place of table %d", t.table, id)
+				}
+				c.indexTable(t)
+				c.sleepers.count(t, 1)
+				c.digests.tables += c.digestOf(t)
+				c.rank(t)
+				restless = t.Restless()
+			}
+			s.put(place, packed, restless && packed != "")
+		}
+		c.shelves.byNumber.Set(number, s)
+	}
+	return nil
+}
+
+// Move has an item saved again if the state still reaches it, so that its segment can go. It reports false if it
+// must first wait for a read, and should then be called again.
+func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item string) (done bool) {
+	return c.pager.Try(func() {
+		switch {
+		case lane == segment.Queues:
+			c.moveQueued(owner, at, item)
+		case owner == shelfOwner:
+			c.shelves.move(at, item)
+		default:
+			if t := c.wakeBriefly(TableID(owner)); t != nil && t.runs.Move(lane, at, item) {
+				c.noteUnsaved(t)
+			}
+		}
+	})
+}
+
+// EachRef visits every item that the state reaches. It waits for the disk.
+func (c *Catalog) EachRef(visit func(segment.Ref)) {
+	for t := range c.TablesAfter(0) {
+		t.runs.EachRef(visit)
+	}
+	for i := range c.shedding.discarded {
+		c.shedding.discarded[i].EachRef(visit)
+	}
+	c.shelves.eachRef(visit)
+	c.eachQueuedRef(visit)
+}

@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The apply must not wait for the disk, so a command's needs are tried first: see package pager. They read all that it may,
+// whatever comes before it in its entry, and judge nothing. The runs of jobs and merges are always in memory.
+
+// Ready reports whether all that an entry needs is in memory. If not, the pager wants what is missing.
+func (c *Catalog) Ready(e *wire.EntryReader) bool {
+	if !c.pager.HasItems() {
+		return true
+	}
+	var spare wire.Grant
+	ready := true
+	for e.More() {
+		step, err := e.Next(&spare)
+		if err != nil {
+			return true // The apply says what is wrong.
+		}
+		ready = c.ReadyFor(step) && ready
+	}
+	return ready
+}
+
+// ReadyFor is Ready for one command.
+func (c *Catalog) ReadyFor(s wire.Step) bool {
+	return !c.pager.HasItems() || c.pager.Try(func() {
+		if g := s.Grant; g != nil {
+			c.needsOfRuns(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
+			return
+		}
+		if s.Result != "" {
+			c.needsOfResult(s.Result)
+			return
+		}
+		if token, ok := s.Other.Token(); ok {
+			c.needsOfToken(token)
+		}
+		if k := kindOf(s.Other); k.needs != nil {
+			k.needs(c, s.Other)
+		}
+	})
+}
+
+func (c *Catalog) needsOfRuns(table uint64, cell Cell, positions []uint64) {
+	if t := c.table(TableID(table)); t != nil && len(positions) > 0 {
+		t.runs.Touch(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})
+	}
+}
+
+func (c *Catalog) needsOfMergeStep(step *wire.MergeStep) {
+	c.needsOfRuns(step.GetTable(), Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions())
+}
+
+func (c *Catalog) needsOfSubmission(req *tampv1.SubmitJobRequest) {
+	if t, inputs := c.Table(req.GetTable()), req.GetInputs(); t != nil {
+		c.needsOfRuns(uint64(t.table), rules.CellOf(inputs[0]), []uint64{inputs[0].GetPosition(), inputs[len(inputs)-1].GetPosition()})
+	}
+}
+
+func (c *Catalog) needsOfResult(packed string) {
+	var (
+		result wire.Result
+		t      *Table
+	)
+	result.Unpack(packed)
+	c.needsOfToken(result.Token)
+	switch open := c.leases.byCounter.Get(result.Token.Counter); {
+	case open.job != nil:
+	case open.lease != nil:
+		t = open.lease.table
+	default:
+		t = c.table(result.Token.Table)
+	}
+	if t == nil {
+		return
+	}
+	c.needsOfAdding(t, result.Runs)
+	if r := result.Rare.GetReplace(); r != nil {
+		t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
+		t.needsOfDropping(r.GetCells())
+	}
+}
+
+func (c *Catalog) needsOfAdding(t *Table, packed string) {
+	for run := range runstore.Each(packed) {
+		c.needsOfEnd(t, run.Cell)
+	}
+}
+
+// needsOfEnd is for a cell's next run. It has a Try of its own, so that the reads for many cells overlap.
+func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
+	if !t.runs.HasSlab(cell) {
+		c.pager.Try(func() { t.runs.Touch(endOf(cell)) })
+	}
+}
+
+func endOf(cell Cell) Span { return Place{Cell: cell, Position: math.MaxUint64}.Span() }
+
+func (c *Catalog) needsOfImport(req *tampv1.ImportRequest) {
+	if t := c.Table(req.GetTable()); t != nil {
+		for _, run := range req.GetRuns() {
+			c.needsOfEnd(t, rules.CellOf(run))
+		}
+	}
+}
+
+func (c *Catalog) needsOfSalvage(step *wire.SalvageStep) {
+	c.needsOfToken(wire.TokenOf(step.Token))
+	for _, list := range salvage.get(c).GetLists() {
+		if list.Number != step.List {
+			continue
+		}
+		if t := c.Table(list.Spec.GetName()); t != nil {
+			c.needsOfAdding(t, string(list.Ingests[0].Runs))
+		}
+	}
+}
+
+func (c *Catalog) needsOfAlter(req *tampv1.AlterTableRequest) {
+	t := c.Table(req.GetTable())
+	if t == nil {
+		return
+	}
+	if removal := req.GetRemove(); removal != nil {
+		cells := cmp.Or(removal.GetIn(), &tampv1.Cells{})
+		t.scanCells(cells, math.MaxInt, math.MaxInt)
+		if run := t.liveRunWith(removal.GetPath(), cells); run.Record != "" {
+			t.runs.Touch(Span{Cell: run.Cell, Last: math.MaxUint64})
+		}
+	}
+	if req.GetDrop() != nil {
+		t.needsOfDropping(req.GetDrop())
+	}
+	if r := req.GetRetention(); r.GetSeconds() != 0 && r.GetCutoff() > t.lowestWindow {
+		t.needsOfDropping(&tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+	}
+}
+
+func (c *Catalog) needsOfDropTable(req *tampv1.DropTableRequest) {
+	if t := c.table(TableID(req.GetId())); t != nil {
+		t.needsOfDropping(&tampv1.Cells{})
+	}
+}
+
+func (c *Catalog) needsOfTidy(id uint64) {
+	if t := c.table(TableID(id)); t != nil {
+		budget := tidyOldRunsPerEntry
+		for _, m := range t.runs.Marks {
+			budget = t.needsOfMark(m, budget)
+		}
+	}
+}
+
+func (t *Table) needsOfDropping(cells *tampv1.Cells) {
+	t.needsOfMark(runstore.Mark{Cells: cells, Through: t.lastPosition, Next: runstore.FirstPlaceIn(cells)}, tidyRunsPerEntry)
+}
+
+// needsOfMark goes at least as far as tidyMark would, and returns what is left of the budget.
+func (t *Table) needsOfMark(m runstore.Mark, budget int) int {
+	for end := (runstore.StretchEnd{Next: m.Next, More: true}); end.More && budget > 0; budget -= tidySeekCost {
+		var (
+			first, last Place
+			filesOver   uint64 // A step that has begun is finished.
+		)
+		end = t.runs.Stretch(m.Cells, m.Through, end.Next, func(run *Run) bool {
+			first, last = cmp.Or(first, run.Place), run.Place
+			files := run.Facts().Files
+			if budget <= 0 {
+				filesOver += files
+			}
+			budget -= tidyCost(files)
+			return filesOver < tidyStepFiles+files
+		})
+		if first.Position != 0 {
+			t.runs.Touch(first.Span())
+			t.runs.Touch(endOf(last.Cell))
+		}
+	}
+	return budget
+}

@@ -1,0 +1,36 @@
+package catalog
+
+import "github.com/quarrystone/tamp/internal/core/runstore"
+
+// Try runs a function that reads the table's runs, and reports whether all were in memory. If not, the function was
+// abandoned at the first that was cold, and that is being read.
+func (t *Table) Try(read func()) bool { return t.runs.Try(read) }
+
+// Unrest says whether any of the table's cells may have a merge. It reads none.
+func (t *Table) Unrest() runstore.Unrest { return t.runs.Unrest() }
+
+// SkipResting returns the first cell from one on whose unrest may be wanted, or false if there is none. It should be tried.
+func (t *Table) SkipResting(from Cell, want func(runstore.Unrest) bool) (next Cell, more bool) {
+	return t.runs.SkipResting(from, t.NewestWins(), want)
+}
+
+// Restless reports whether time alone may give a planner work in the table.
+func (t *Table) Restless() bool {
+	if !t.Merging() || t.cached.ownPlanner {
+		return false
+	}
+	unrest := t.Unrest()
+	forced := len(t.forced) > 0 && Position(t.forced[len(t.forced)-1].GetThrough()) >= unrest.Forcible
+	return forced || unrest.Restless(t.spec.GetPolicy().GetTargetFileBytes())
+}
+
+// RestlessAfter yields the tables with higher ids that are Restless, by rising id. It wakes each.
+func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {
+	return func(yield func(*Table) bool) {
+		for id := range idsAfter(id, &c.tablesInOrder, &c.shelves, func(s *shelf) shelfSet { return s.restless }) {
+			if t := c.wakeBriefly(id); t.Restless() && !yield(t) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package pager lets a shard's state use items of segments without waiting for the disk.
+//
+// Get always answers. If the item is cold it waits for it, which is called a stall, so nothing ever passes for absent.
+// A shard's loop avoids stalls by first trying what it is about to read: within Try, a cold item ends the function instead,
+// and is noted as wanted. The loop has that read elsewhere, and tries again once it has arrived.
+//
+// An item that was used or has arrived is held until two sweeps have ended without a use. So what a Try has found is
+// still there for the apply, and the state keeps an item in memory by using it in each sweep.
+package pager
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+)
+
+// A Pager belongs to one goroutine. The zero Pager has no disk.
+type Pager struct {
+	writer   *segment.Writer
+	hasItems bool
+
+	// The items used since the last sweep, and those used between the last two.
+	held, older map[segment.Ref]string
+	heldBytes   uint64
+	dirtyBytes  int
+
+	trying, aside bool
+	misses        uint64 // Of Tries.
+	// The items that have been asked for and have not arrived, and those of them that nobody is reading yet.
+	asked  map[segment.Ref]bool
+	wanted []segment.Ref
+
+	stalls, reads uint64
+}
+
+// Use gives a Pager its disk.
+func (p *Pager) Use(w *segment.Writer) {
+	p.writer, p.held, p.asked = w, map[segment.Ref]string{}, map[segment.Ref]bool{}
+	_, live := w.Bytes()
+	p.hasItems = live > 0
+}
+
+// Writer returns the disk, or nil.
+func (p *Pager) Writer() *segment.Writer { return p.writer }
+
+// HasDisk reports whether anything may be Put.
+func (p *Pager) HasDisk() bool { return p.writer != nil }
+
+// HasItems reports whether anything may be cold.
+func (p *Pager) HasItems() bool { return p.hasItems }
+
+// Put stores an item, and does not hold it.
+func (p *Pager) Put(lane segment.Lane, owner uint64, item string) segment.Ref {
+	p.hasItems = true
+	return p.writer.Put(lane, owner, item)
+}
+
+// Free says, once, that the state no longer reaches an item. Earlier Views still do. The zero Ref is ignored.
+func (p *Pager) Free(r segment.Ref) {
+	if r.IsZero() {
+		return
+	}
+	p.writer.Free(r)
+	p.heldBytes -= uint64(len(p.held[r]))
+	delete(p.held, r)
+	delete(p.older, r)
+	delete(p.asked, r)
+}
+
+// Hold counts as a use of an item that the caller has.
+func (p *Pager) Hold(r segment.Ref, item string) {
+	if _, held := p.held[r]; !held && !p.aside {
+		p.held[r] = item
+		p.heldBytes += uint64(len(item))
+	}
+}
+
+// Peek is Get if the item is in memory, and otherwise does nothing.
+func (p *Pager) Peek(r segment.Ref) (item string, found bool) {
+	if item, found = p.held[r]; found {
+		return item, true
+	}
+	if item, found = p.older[r]; !found {
+		item, found = p.writer.Cached(r)
+	}
+	if found {
+		p.Hold(r, item)
+	}
+	return item, found
+}
+
+// cold is what ends a Try.
+type cold struct{}
+
+// Get returns an item. If it stalls and the read fails, it panics with a Fault.
+func (p *Pager) Get(r segment.Ref) string {
+	if p.aside {
+		return p.View().ReadOnce(r)
+	}
+	item, found := p.Peek(r)
+	if found {
+		return item
+	}
+	if p.trying {
+		p.ask(r)
+		p.misses++
+		panic(cold{})
+	}
+	p.stalls++
+	item = p.View().Read(r)
+	p.Hold(r, item)
+	return item
+}
+
+// Expect says that a Get is likely to follow. Within Try, the reads of such items overlap.
+func (p *Pager) Expect(r segment.Ref) {
+	if !p.trying {
+		return
+	}
+	if _, found := p.Peek(r); !found {
+		p.ask(r)
+	}
+}
+
+func (p *Pager) ask(r segment.Ref) {
+	if !p.asked[r] {
+		p.asked[r], p.wanted = true, append(p.wanted, r)
+		p.reads++
+	}
+}
+
+// Try runs a function, and reports whether it got to its end, as did every Try within it. It may be abandoned at any Get.
+func (p *Pager) Try(read func()) (warm bool) {
+	defer func(was bool) {
+		if p.trying = was; warm {
+			return
+		}
+		if why := recover(); why != nil && why != (cold{}) {
+			panic(why)
+		}
+	}(p.trying)
+	p.trying = true
+	before := p.misses
+	read()
+	return p.misses == before
+}
+
+// Insist runs a function that must not be abandoned, even within Try.
+func (p *Pager) Insist(change func()) {
+	was := p.trying
+	p.trying = false
+	change()
+	p.trying = was
+}
+
+// Aside runs a function that holds nothing, and whose Gets do not count as stalls. It is for loads and checks.
+func (p *Pager) Aside(read func()) {
+	defer func() { p.aside = false }()
+	p.aside = true
+	read()
+}
+
+// TakeWanted returns the items that must now be read, from the present View. Each ends in Arrived or Failed.
+func (p *Pager) TakeWanted() (wanted []segment.Ref) {
+	wanted, p.wanted = p.wanted, nil
+	return slices.DeleteFunc(wanted, func(r segment.Ref) bool { return !p.asked[r] })
+}
+
+// Arrived ends the read of a wanted item.
+func (p *Pager) Arrived(r segment.Ref, item string) {
+	delete(p.asked, r)
+	p.Hold(r, item)
+}
+
+// Failed lets the next Try ask for the item again.
+func (p *Pager) Failed(r segment.Ref) { delete(p.asked, r) }
+
+// Reading returns how many items have been asked for and have not arrived.
+func (p *Pager) Reading() int { return len(p.asked) }
+
+// Rotate ends a sweep. It lets go of the items that have had no use since the one before.
+func (p *Pager) Rotate() {
+	p.older, p.held, p.heldBytes = p.held, make(map[segment.Ref]string, len(p.held)/2), 0
+}
+
+// HeldBytes returns the size of the items that have been used since the last sweep.
+func (p *Pager) HeldBytes() uint64 { return p.heldBytes }
+
+// AddDirty counts memory that only a Put can free. The number is negative once it has.
+func (p *Pager) AddDirty(bytes int) { p.dirtyBytes += bytes }
+
+// DirtyBytes returns the sum of what AddDirty was given.
+func (p *Pager) DirtyBytes() uint64 { return uint64(p.dirtyBytes) }
+
+// Counts returns how many items have ever been asked for by a Try, and how many waited for by a Get.
+func (p *Pager) Counts() (reads, stalls uint64) { return p.reads, p.stalls }
+
+// ResetCounts forgets those of a load, which may wait.
+func (p *Pager) ResetCounts() { p.reads, p.stalls = 0, 0 }

@@ -1,0 +1,46 @@
+package pager
+
+import "github.com/quarrystone/tamp/internal/core/segment"
+
+// A View reads the items that the state reached when it was taken. Any goroutine may use it. It keeps their files
+// from being deleted, so it should not be kept for long.
+type View struct{ set *segment.Set }
+
+// View returns one of all that has been Put so far.
+func (p *Pager) View() View {
+	if p == nil || p.writer == nil {
+		return View{}
+	}
+	return View{p.writer.Set()}
+}
+
+// Read waits for an item. If that fails it panics with a Fault, so that no caller can take a part for the whole.
+func (v View) Read(r segment.Ref) string { return must(v.set.Read(r)) }
+
+// ReadOnce is Read for a long scan, which should not push others' items out of the cache.
+func (v View) ReadOnce(r segment.Ref) string { return must(v.set.ReadOnce(r)) }
+
+func must(item string, err error) string {
+	if err != nil {
+		panic(Fault{err})
+	}
+	return item
+}
+
+// A Fault is a read of the catalog's disk that failed.
+type Fault struct{ cause error }
+
+func (f Fault) Error() string { return "this node cannot read its catalog: " + f.cause.Error() }
+
+func (f Fault) Unwrap() error { return f.cause }
+
+// Catch, when it is deferred, makes an error of a Fault.
+func Catch(err *error) {
+	switch why := recover().(type) {
+	case nil:
+	case Fault:
+		*err = why
+	default:
+		panic(why)
+	}
+}

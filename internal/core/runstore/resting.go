@@ -1,0 +1,85 @@
+package runstore
+
+// One call of SkipResting reads about this many pages at most.
+const maxSkippedPages = 64
+
+// Unrest returns that of the whole list, with no read.
+func (l *List) Unrest() Unrest {
+	switch {
+	case !l.Saved():
+		return AnyUnrest
+	case l.pages.empty():
+		return AtRest
+	}
+	return l.pages.root.outline().unrest
+}
+
+// SkipResting returns the first cell from one on whose unrest may be wanted, or false if there is none. It may stop sooner, though
+// not where it started. All that it passes has been shown to want, and it reads no page whose entry was enough for that.
+func (l *List) SkipResting(from Cell, newestWins bool, want func(Unrest) bool) (next Cell, more bool) {
+	l.FlushAll()
+	s := restSkipper{walk: walk{tree: &l.pages}, from: Place{Cell: from}, newestWins: newestWins, want: want}
+	if s.empty() || s.skip([]node{s.root}, s.height) {
+		return Cell{}, false
+	}
+	return s.found.Detached(), true
+}
+
+type restSkipper struct {
+	walk
+	from       Place
+	newestWins bool
+	want       func(Unrest) bool
+
+	passed outline
+	begun  bool
+	found  Cell
+}
+
+// skip reports whether it has passed all of some nodes.
+func (s *restSkipper) skip(nodes []node, height int) bool {
+	for i := search(nodes, &s.from); i < len(nodes); i++ {
+		switch n := &nodes[i]; {
+		case n.saved && s.pass(n.outline()):
+		case height > 0:
+			if !s.skip(s.nodesOf(n, nil), height-1) {
+				return false
+			}
+		case !s.skipCells(new(s.pageOf(n)).from(s.from)):
+			return false
+		}
+	}
+	return true
+}
+
+func (s *restSkipper) skipCells(packed string) bool {
+	for packed != "" {
+		s.found = FirstCell(packed)
+		rest := packed
+		for rest != "" && FirstCell(rest) == s.found {
+			rest = rest[len(firstRecord(rest).s):]
+		}
+		if s.pages > maxSkippedPages && s.found != s.from.Cell || !s.pass(outlineOf(packed[:len(packed)-len(rest)], s.newestWins)) {
+			return false
+		}
+		packed = rest
+	}
+	return true
+}
+
+// pass reports whether the next runs are unwanted, and if so moves past them.
+func (s *restSkipper) pass(o outline) bool {
+	unrest := o.unrest
+	if s.begun {
+		unrest = unrest.Join(s.passed.seam(&o, s.newestWins))
+	}
+	switch {
+	case s.want(unrest):
+		return false
+	case s.begun:
+		s.passed.extend(&o, s.newestWins)
+	default:
+		s.passed, s.begun = o, true
+	}
+	return true
+}

@@ -1,0 +1,181 @@
+package runstore
+
+import (
+	"sort"
+
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/segment"
+)
+
+const (
+	// An index has at most this many nodes. A change to a cold page writes each index above it, so they are about a page's size.
+	maxFanOut = 32
+	// A walk that has passed this many pages is a scan, whose next reads should overlap.
+	pagesBeforeReadingAhead = 3
+	// A reader that has passed this many would only push others' pages out of the cache.
+	maxCachedPagesOfAWalk = 256
+)
+
+// A tree is a B+tree of pages. It holds only the nodes that have changed since they were saved, and reads the others
+// where they lie. Copies share nodes.
+type tree struct {
+	root   node
+	height int // Of the root. A page's is 0.
+	// It may change only the indexes of this generation in place.
+	generation uint64
+
+	pager *pager.Pager // Nil in a copy, which reads through its view.
+	view  pager.View
+}
+
+// A node is a page or an index. That of an empty tree is zero.
+type node struct {
+	// A saved node's data is its entry: see saved.go. An index that is not saved has only its last place.
+	page
+	index *index
+	saved bool
+}
+
+type index struct {
+	generation uint64
+	nodes      []node
+}
+
+func (t *tree) empty() bool { return t.root.data == "" && t.root.index == nil }
+
+// copy returns a tree that any one goroutine may change, or that many may read.
+func (t *tree) copy() tree {
+	t.generation++
+	return tree{root: t.root, height: t.height, generation: ^uint64(0), view: t.pager.View()}
+}
+
+// search returns the first of some nodes that ends at or after a place, or their number.
+func search(nodes []node, at *Place) int {
+	return sort.Search(len(nodes), func(i int) bool { return !nodes[i].last.before(at) })
+}
+
+// A walk reads some of a tree's nodes.
+type walk struct {
+	*tree
+	pages int // So far.
+}
+
+func (w *walk) read(r segment.Ref) string {
+	switch {
+	case w.pager != nil:
+		return w.pager.Get(r)
+	case w.pages > maxCachedPagesOfAWalk:
+		return w.view.ReadOnce(r)
+	}
+	return w.view.Read(r)
+}
+
+func (w *walk) pageOf(n *node) page {
+	w.pages++
+	if n.saved {
+		return page{n.last, w.read(n.ref()), n.sum}
+	}
+	return n.page
+}
+
+// nodesOf returns an index's nodes. It unpacks those of a saved one into buf.
+func (w *walk) nodesOf(n *node, buf []node) []node {
+	if n.saved {
+		return appendEntries(buf, w.read(n.ref()))
+	}
+	return n.index.nodes
+}
+
+// ascend yields the pages that end at or after a place.
+func (t *tree) ascend(from Place, yield func(page) bool) {
+	if w := (walk{tree: t}); !t.empty() {
+		w.ascend([]node{t.root}, t.height, &from, yield)
+	}
+}
+
+func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bool) (more bool) {
+	more, expected := true, w.pager == nil
+	for i := search(nodes, from); i < len(nodes) && more; i++ {
+		switch n := &nodes[i]; {
+		case height > 0 && n.saved:
+			more = w.ascend(w.nodesOf(n, make([]node, 0, maxFanOut)), height-1, from, yield)
+		case height > 0:
+			more = w.ascend(n.index.nodes, height-1, from, yield)
+		default:
+			if w.pages >= pagesBeforeReadingAhead && !expected {
+				expected = true
+				w.expect(nodes[i:])
+			}
+			more = yield(w.pageOf(n))
+		}
+	}
+	return more
+}
+
+func (t *tree) expect(nodes []node) {
+	for i := range nodes {
+		if nodes[i].saved {
+			t.pager.Expect(nodes[i].ref())
+		}
+	}
+}
+
+// descend yields the pages that end before a place, the last first. If inCell is set, it stops at one that ends in another cell.
+func (t *tree) descend(from Place, inCell bool, yield func(page) bool) {
+	if w := (walk{tree: t}); !t.empty() {
+		w.descend([]node{t.root}, t.height, &from, inCell, yield)
+	}
+}
+
+func (w *walk) descend(nodes []node, height int, from *Place, inCell bool, yield func(page) bool) (more bool) {
+	more = true
+	for i := min(search(nodes, from), len(nodes)-1); i >= 0 && more; i-- {
+		n := &nodes[i]
+		switch before := n.last.before(from); {
+		case before && inCell && n.last.Cell != from.Cell:
+			return false
+		case height > 0 && n.saved:
+			more = w.descend(w.nodesOf(n, make([]node, 0, maxFanOut)), height-1, from, inCell, yield)
+		case height > 0:
+			more = w.descend(n.index.nodes, height-1, from, inCell, yield)
+		case before:
+			more = yield(w.pageOf(n))
+		}
+	}
+	return more
+}
+
+// pageFor returns the page in which a place belongs: the first that ends at or after it, or else the last if that needs no read.
+func (t *tree) pageFor(at Place) (found page, ok bool) {
+	if t.root.last.before(&at) {
+		if at = t.root.last; !t.warm(at) {
+			return page{}, false
+		}
+	}
+	t.ascend(at, func(p page) bool {
+		found, ok = p, true
+		return false
+	})
+	return found, ok
+}
+
+// warm reports whether the first page that ends at or after a place exists, and can be read without the disk.
+func (t *tree) warm(at Place) bool {
+	nodes := []node{t.root}
+	for height := t.height; ; height-- {
+		i := search(nodes, &at)
+		if i == len(nodes) {
+			return false
+		}
+		n := nodes[i]
+		if n.saved && t.pager != nil {
+			if _, found := t.pager.Peek(n.ref()); !found {
+				return false
+			}
+		}
+		if height == 0 {
+			return true
+		}
+		nodes = (&walk{tree: t}).nodesOf(&n, nil)
+	}
+}
