@@ -58,4 +58,8 @@ Most files of a past state are garbage already, and an ordinary pin holds only l
 2. **Restart the delay for all of the table's garbage.** A reader that asks every minute for five minutes ago would stop deleting for ever.
 3. **A reprieve**: a pin at the past state's last token, which lasts for the delete delay and for any real pin from before it. Listings, snapshots and their clients then need no rule of their own.
 
-The third was built. Entries have no wall time, so each is dated back from its link by the age clock. That clock stops without a leader, so the error is always towards later, and a state never has a change from after its time.
+The third was built.
+
+At first entries had no wall time, and each was dated back from its link by the age clock. A trial then missed a commit from 0.1 s before the time that it asked for.
+The link's time was read after its last entry had committed, so a slow commit or a busy machine made the whole link late by that much. The age clock also stops while a shard is down, so a time within an outage lacked the 5 s before it.
+A leader now writes the store's time into each entry that has commands, for 6 bytes. Its own clock would have served from its first entry on, but one that was wrong could then put a later change into a past state.

@@ -36,7 +36,7 @@ func EncodeEntry(entry *Entry) []byte {
 		size += cmd.EntryBytes()
 	}
 	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))
-	b = binary.AppendUvarint(b, uint64(entry.GetAgeMs()))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(entry.GetAgeMs())), uint64(entry.GetUnixMs()))
 	for _, cmd := range entry.GetCommands() {
 		switch op := cmd.GetOp().(type) {
 		case *Command_Result:
@@ -99,7 +99,7 @@ func (x *Command) Step() Step {
 
 // An EntryReader goes through a stored entry.
 type EntryReader struct {
-	TimeMs, AgeMs int64
+	TimeMs, AgeMs, UnixMs int64
 	// Declines holds those among the commands read so far. Every replica remembers them, outside its catalog.
 	Declines []*Command
 
@@ -114,7 +114,7 @@ func ReadEntry(data []byte) (EntryReader, error) {
 	}
 	r := EntryReader{data: data, packed: runstore.NewReader(unsafe.String(&data[0], len(data))[1:])}
 	runstore.Prefetch(r.packed.Rest())
-	r.TimeMs, r.AgeMs = int64(r.packed.Uvarint()), int64(r.packed.Uvarint())
+	r.TimeMs, r.AgeMs, r.UnixMs = int64(r.packed.Uvarint()), int64(r.packed.Uvarint()), int64(r.packed.Uvarint())
 	return r, nil
 }
 
@@ -149,7 +149,7 @@ func (r *EntryReader) Next(spare *Grant) (Step, error) {
 // DecodeEntry is the reverse of EncodeEntry, for tools and tests. A replica applies an entry without it.
 func DecodeEntry(data []byte) (*Entry, error) {
 	r, err := ReadEntry(slices.Clone(data))
-	entry := &Entry{TimeMs: r.TimeMs, AgeMs: r.AgeMs}
+	entry := &Entry{TimeMs: r.TimeMs, AgeMs: r.AgeMs, UnixMs: r.UnixMs}
 	for err == nil && r.More() {
 		var step Step
 		step, err = r.Next(&Grant{})

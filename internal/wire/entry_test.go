@@ -18,7 +18,7 @@ func FuzzEntry(f *testing.F) {
 		},
 		{Token: Token{Counter: 1, Table: 64}, Root: usualRoot, Table: 64, Runs: "runs"},
 	}
-	entry := &Entry{TimeMs: 1 << 40, AgeMs: 1 << 41, Commands: []*Command{
+	entry := &Entry{TimeMs: 1 << 40, AgeMs: 1 << 41, UnixMs: 1 << 42, Commands: []*Command{
 		{Owner: 2, Op: &Command_Expire{Expire: &Expire{Counter: 7}}},
 		{Owner: 3, Op: &Command_Grant{Grant: &Grant{Table: 64, Positions: []uint64{1, 2}}}},
 	}}

@@ -32,7 +32,7 @@ type LinkHeader struct {
 	// The link after whose last entry this one's first comes. With none, only its checkpoint makes it whole.
 	Parent     string `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	ParentHash []byte `protobuf:"bytes,5,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
-	// The store's time, in Unix ms, taken after the last entry was logged.
+	// The store's time, in Unix ms, at the last entry.
 	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// How many shards the cluster has.
 	Shards uint32 `protobuf:"varint,7,opt,name=shards,proto3" json:"shards,omitempty"`
@@ -40,7 +40,7 @@ type LinkHeader struct {
 	SealedFor *v1.Store `protobuf:"bytes,8,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
 	// Who wrote it, for people to read.
 	Writer string `protobuf:"bytes,9,opt,name=writer,proto3" json:"writer,omitempty"`
-	// The clock by which runs age, at the last entry. It dates the others.
+	// The clock by which runs age, at the last entry. It dates the entries that have no time of their own.
 	AgeMs int64 `protobuf:"varint,10,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// How often the writer's shard 0 writes a link, even when idle.
 	BeatMs uint64 `protobuf:"varint,240,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`

@@ -16,9 +16,13 @@ import (
 // A table gains a row every 700 ms, and is merged now and then. Checkpoints and trims go on meanwhile.
 func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 	const delay, gap = 3 * time.Minute, 700 * time.Millisecond
-	for _, fault := range []string{"none", "the store is down", "the leader crashes", "the power is cut"} {
+	for _, fault := range []string{"none", "answers are slow", "the store is down", "the leader crashes", "the power is cut"} {
 		t.Run(fault, func(t *testing.T) {
-			inWorldOf(t, onebox.Options{Members: 3}, func(t *testing.T, w world) {
+			options := onebox.Options{Members: 3}
+			if fault == "answers are slow" {
+				options.ChoreLag = gap
+			}
+			inWorldOf(t, options, func(t *testing.T, w world) {
 				w.Do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Version: 9, Settings: delayOf(w, delay)}}})
 				var times []time.Time
 				const rows, faultAt = 500, 400
@@ -54,9 +58,7 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 					}
 					past, err := w.alone().LoadTableAt(t.Context(), w.chain, 2, w.Name, at)
 					w.must(err)
-					// The rows that a lost leader had not shipped are dated late, by the time that the shard had no leader.
-					vague := (fault == "the leader crashes" || fault == "the power is cut") && i >= faultAt-8 && i < faultAt
-					if got := int(past.Info().GetRows()); got > i+1 || got <= i && !vague || catalog.CondemnedOf(past.Image, present) != "" {
+					if got := int(past.Info().GetRows()); got != i+1 || catalog.CondemnedOf(past.Image, present) != "" {
 						t.Errorf("after row %d, at %v, the table had %d, or a file is condemned", i+1, at, got)
 					}
 					checked++

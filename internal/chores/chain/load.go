@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -102,13 +103,7 @@ func (f Folder) TagSizes(ctx context.Context, tags []*wire.TagLink) (sizes []int
 var ErrOutOfReach = errors.New("the store does not have the state of that time")
 
 // LoadAt returns the state of the head's past at a time, in Unix ms by the store's clock. After the head, that is the head's.
-//
-// An entry is dated back from its link by the age clock, which stands still while the shard has no leader. So the
-// state has no later change, and may lack those that a leader made just before it was lost.
 func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catalog.Catalog, err error) {
-	later := func(link Link, entry *wire.EntryReader) bool {
-		return link.Header.GetTimeMs()-max(0, link.Header.GetAgeMs()-max(entry.AgeMs, entry.TimeMs)) > timeMs
-	}
 	err = f.search(ctx, func(s *search) error {
 		head, err := s.listedHead(ctx)
 		if err != nil {
@@ -119,11 +114,31 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catal
 		}
 		g, err := s.goalAt(ctx, head.Link.Name, timeMs)
 		if err == nil {
-			c, _, err = s.load(ctx, g, load, later)
+			c, _, err = s.load(ctx, g, load, func(link readLink) int { return link.entriesUntil(timeMs) })
 		}
 		return err
 	})
 	return c, err
+}
+
+// entriesUntil counts the entries that were made no later than a time.
+//
+// A leader that has yet to hear from the store leaves its entries undated. They are dated back from the next that is, by the
+// age clock. That stands still while the whole shard is down, so they may pass for later than they were, but never for earlier.
+func (l readLink) entriesUntil(timeMs int64) int {
+	knownMs, knownAgeMs := l.Header.GetTimeMs(), l.Header.GetAgeMs()
+	for i, data := range slices.Backward(l.entries) {
+		entry, err := wire.ReadEntry(data)
+		ageMs := max(entry.AgeMs, entry.TimeMs)
+		if entry.UnixMs != 0 {
+			knownMs, knownAgeMs = entry.UnixMs, ageMs
+		}
+		// Applying it reports the error.
+		if err != nil || knownMs-max(0, knownAgeMs-ageMs) <= timeMs {
+			return i + 1
+		}
+	}
+	return 0
 }
 
 // goalAt goes back from a whole link, a checkpoint at a time, to a path that starts no later than a time and ends no earlier.

@@ -27,8 +27,8 @@ type readLink struct {
 	entries [][]byte
 }
 
-// A stopper says whether a replay ends before an entry of a link.
-type stopper func(Link, *wire.EntryReader) bool
+// A stopper says how many entries of a link a replay applies. Unless that is all, it ends there.
+type stopper func(readLink) int
 
 // replay verifies every object of a path that it comes to, and returns the last link that it read. stop may be nil.
 func (f Folder) replay(ctx context.Context, p Path, load Loader, stop stopper) (*catalog.Catalog, Link, error) {
@@ -73,19 +73,20 @@ func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, 
 }
 
 func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped bool, err error) {
-	for _, data := range link.entries {
+	entries := link.entries
+	if stop != nil {
+		entries = entries[:stop(link)]
+	}
+	for _, data := range entries {
 		entry, err := wire.ReadEntry(data)
 		if err == nil {
-			if stop != nil && stop(link.Link, &entry) {
-				return true, nil
-			}
 			_, err = c.Replay(&entry)
 		}
 		if err != nil {
 			return false, fmt.Errorf("an entry of %s%s: %w", f.Prefix(), link.Name, err)
 		}
 	}
-	return false, nil
+	return len(entries) < len(link.entries), nil
 }
 
 // readAhead reads the first of some links, and a few more.

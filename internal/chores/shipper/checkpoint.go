@@ -29,7 +29,7 @@ func (s *Shipper) checkpointIsDue(t *turn) bool {
 		return false
 	}
 	from := t.path.Checkpoint
-	age := time.Duration(t.clock.nowMs(s.env)-t.checkpointMs) * time.Millisecond
+	age := time.Duration(s.nowMs()-t.checkpointMs) * time.Millisecond
 	return s.rotten.Load() || age.Abs() >= s.cfg.CheckpointEvery || len(t.path.Links()) >= s.cfg.CheckpointLinks ||
 		t.path.LogBytes() >= max(2*from.Bytes(), leastLogBytes) || t.mine.Turn() >= from.Name().Turn()+checkpointTurns
 }

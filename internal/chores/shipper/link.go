@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -33,7 +31,7 @@ var errTurnOver = waiting{"its turn is over, and it is claiming another", 0}
 
 // cut names the next link. Any doubt ends the turn, since a turn's links have no gaps.
 func (s *Shipper) cut(ctx context.Context, v view, at site) error {
-	if err := s.setClock(ctx, at); err != nil {
+	if err := s.setClock(ctx, v, at); err != nil {
 		return err
 	}
 	t := s.turn.Load()
@@ -75,7 +73,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 
 // fill takes a link's content from the replica, which may have stopped leading since the cut.
 func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
-	d.header = &wire.LinkHeader{TimeMs: t.clock.nowMs(s.env), Shards: s.genesis.GetShards(), Writer: s.cfg.Writer}
+	d.header = &wire.LinkHeader{TimeMs: s.nowMs(), Shards: s.genesis.GetShards(), Writer: s.cfg.Writer}
 	if d.parent.Name == "" {
 		d.header.Previous = string(t.head.Name)
 	}
@@ -90,6 +88,10 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 	})
 	if err == nil && !whole {
 		return errTurnOver
+	}
+	if n := len(d.entries); n > 0 {
+		last, _ := wire.ReadEntry(d.entries[n-1]) // It has been applied.
+		d.header.TimeMs = cmp.Or(last.UnixMs, d.header.TimeMs)
 	}
 	return err
 }
@@ -150,33 +152,4 @@ func (s *Shipper) lookAfter(ctx context.Context, at site, cause error) error {
 		}
 	}
 	return cause
-}
-
-// A storeClock gives the store's time without a request. Links are dated by it, so that no coordinator's clock matters.
-type storeClock struct{ theirs, askedAt time.Time }
-
-const (
-	setClockEvery = 10 * time.Minute
-	// A store tells the time in whole seconds, so a machine's clock that is this near is the better one.
-	nearEnough = 2 * time.Second
-)
-
-func (c storeClock) nowMs(env chores.Env) int64 {
-	return c.theirs.Add(env.Now().Sub(c.askedAt)).UnixMilli()
-}
-
-func (s *Shipper) setClock(ctx context.Context, at site) error {
-	if s.since(s.turn.Load().clock.askedAt) < setClockEvery {
-		return nil
-	}
-	theirs, err := at.store.Now(ctx, at.Prefix())
-	if err != nil {
-		return err
-	}
-	clock := storeClock{theirs, s.env.Now()}
-	if theirs.Sub(clock.askedAt).Abs() < nearEnough {
-		clock.theirs = clock.askedAt
-	}
-	s.update(func(t *turn) { t.clock = clock })
-	return nil
 }

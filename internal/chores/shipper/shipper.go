@@ -92,6 +92,7 @@ type Shipper struct {
 	// Only the chore that ships stores a turn. Any other that doubts it asks that chore to look.
 	turn    atomic.Pointer[turn]
 	doubted atomic.Bool
+	clock   atomic.Pointer[storeClock]
 	// The chain has been seen to be incomplete or damaged, so the next link has a checkpoint.
 	rotten atomic.Bool
 	// The last damage that reading back has found.
@@ -133,11 +134,11 @@ func (s *Shipper) Chores() []chores.Chore {
 // A view is what the shipper takes from its replica.
 type view struct {
 	chainstate.State
-	settings         *tampv1.Settings
-	store            *tampv1.Store
-	term             uint64
-	changed, crowded bool
-	referee          outbox.Referee
+	settings                *tampv1.Settings
+	store                   *tampv1.Store
+	term                    uint64
+	changed, crowded, dated bool
+	referee                 outbox.Referee
 	// What status says.
 	trouble string
 	stuck   bool
@@ -146,7 +147,7 @@ type view struct {
 
 func (s *Shipper) view(ctx context.Context) (v view, err error) {
 	err = s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
-		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded(), o.Referee, o.Trouble, o.Stuck, o.Faults}
+		v = view{c.Chain(), c.Settings(), c.ChainStore(), o.Term, o.Changed(), o.Crowded(), o.StoreClock != nil, o.Referee, o.Trouble, o.Stuck, o.Faults}
 	})
 	return v, err
 }

@@ -47,7 +47,7 @@ func (r *trimmer) step(ctx context.Context) (time.Duration, error) {
 	if err := r.shard.Read(ctx, take); err != nil {
 		return 0, err
 	}
-	keep.SinceMs = t.clock.nowMs(r.env) - delay.Milliseconds()
+	keep.SinceMs = r.nowMs() - delay.Milliseconds()
 	if err := r.trim(ctx, t, keep); err != nil {
 		return 0, err
 	}

@@ -39,7 +39,6 @@ type turn struct {
 	checkpointMs int64
 	// The first link must have a checkpoint before it counts.
 	needsCheckpoint bool
-	clock           storeClock
 }
 
 // update is for the chore that ships.
@@ -75,6 +74,9 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	if err != nil {
 		// An original could write no link in that time either.
 		s.start.at = s.env.Now()
+		return err
+	}
+	if err := s.setClock(ctx, v, at); err != nil {
 		return err
 	}
 	if err := s.heedHints(ctx, v, head); err != nil {

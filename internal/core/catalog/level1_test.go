@@ -1,6 +1,8 @@
 package catalog_test
 
 import (
+	"slices"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -13,7 +15,9 @@ func init() {
 		old := legacy.New(&tampv1.Genesis{Incarnation: 1, Level: 1, Settings: settings}, 0)
 		for _, entry := range entries {
 			data := wire.EncodeEntry(entry)
-			data[0] = 1
+			// That level's header lacks the last byte, which says that the entry is undated.
+			header := len(wire.EncodeEntry(&wire.Entry{TimeMs: entry.TimeMs, AgeMs: entry.AgeMs}))
+			data = slices.Concat([]byte{1}, data[1:header-1], data[header:])
 			if err := old.Replay(data); err != nil {
 				return nil, err
 			}

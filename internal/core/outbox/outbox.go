@@ -42,6 +42,8 @@ type Outbox struct {
 	Referee Referee
 	// Term is the last in which this replica led.
 	Term uint64
+	// StoreClock dates a leader's entries, in Unix ms. The shipper sets it once it has heard from the store. It gives 0 if in doubt.
+	StoreClock func() int64
 	// For status: why the shipper's last step failed, whether that has lasted, and some objects that it passes over.
 	Trouble string
 	Stuck   bool
@@ -81,7 +83,7 @@ func New(shards uint32) *Outbox {
 
 // Reset follows the replacement of the catalog, and so of all that led up to it.
 func (o *Outbox) Reset(c *catalog.Catalog) {
-	*o = Outbox{limit: o.limit, Term: o.Term, named: c.Chain().GetNamed(), activity: c.Activity()}
+	*o = Outbox{limit: o.limit, Term: o.Term, StoreClock: o.StoreClock, named: c.Chain().GetNamed(), activity: c.Activity()}
 }
 
 // Applied takes each entry just after the catalog has applied it. The data must never change.

@@ -207,6 +207,9 @@ func (l *leader) cut() *proposal {
 		requests = l.appendExpiries(requests, entry.GetTimeMs())
 	}
 	requests, l.carried = l.fit(requests)
+	if len(requests) > 0 && l.outbox.StoreClock != nil {
+		entry.UnixMs = l.outbox.StoreClock()
+	}
 	entry.Commands = make([]*wire.Command, len(requests))
 	work := 0
 	for i, r := range requests {

@@ -153,6 +153,7 @@ func (h *host) Read(ctx context.Context, f func(*catalog.Catalog)) error {
 }
 
 func (h *host) Log(ctx context.Context, shard uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	defer time.Sleep(h.c.options.ChoreLag)
 	return h.c.Log(ctx, shard, commands...)
 }
 

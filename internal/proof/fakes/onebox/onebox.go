@@ -39,6 +39,8 @@ type Options struct {
 	// Shipper may change the default config.
 	Shipper func(*shipper.Config)
 	Env     chores.Env
+	// ChoreLag is how long a chore waits for the answer to what it logs.
+	ChoreLag time.Duration
 	// Stores are by endpoint. If it is nil, the cluster gets an empty store.
 	Stores map[string]*Store
 

@@ -1,0 +1,53 @@
+package shipper
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
+)
+
+// A storeClock gives the store's time without a request. Links and entries are dated by it, so that no coordinator's clock matters.
+type storeClock struct {
+	tenure          uint64
+	theirs, askedAt time.Time
+}
+
+const (
+	setClockEvery = 10 * time.Minute
+	// A store tells the time in whole seconds, so a machine's clock that is this near is the better one.
+	nearEnough = 2 * time.Second
+)
+
+// nowMs needs a turn to have begun.
+func (s *Shipper) nowMs() int64 {
+	c := s.clock.Load()
+	return c.theirs.Add(s.env.Now().Sub(c.askedAt)).UnixMilli()
+}
+
+// entryTimeMs gives 0 if the machine has slept, or its clock has jumped, since the store was asked. That may be long ago in an idle shard.
+func (s *Shipper) entryTimeMs() int64 {
+	c, now := s.clock.Load(), s.env.Now()
+	passed := now.Sub(c.askedAt)
+	if byWallClock := now.Round(0).Sub(c.askedAt); (byWallClock - passed).Abs() >= nearEnough {
+		return 0
+	}
+	return c.theirs.Add(passed).UnixMilli()
+}
+
+func (s *Shipper) setClock(ctx context.Context, v view, at site) error {
+	if c := s.clock.Load(); c != nil && c.tenure == v.GetTenure() && v.dated && s.since(c.askedAt) < setClockEvery && s.entryTimeMs() != 0 {
+		return nil
+	}
+	theirs, err := at.store.Now(ctx, at.Prefix())
+	if err != nil {
+		return err
+	}
+	clock := storeClock{v.GetTenure(), theirs, s.env.Now()}
+	if theirs.Sub(clock.askedAt).Abs() < nearEnough {
+		clock.theirs = clock.askedAt
+	}
+	s.clock.Store(&clock)
+	return s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
+}
