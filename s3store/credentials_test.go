@@ -207,3 +207,27 @@ func TestValidKeysOutlastTheirSourceAndRotatedOnesReplaceThem(t *testing.T) {
 		t.Error("refused keys were not read again")
 	}
 }
+
+func TestAReadGoesOnWithNewKeysOnceTheOldHaveLostTheirRights(t *testing.T) {
+	path := clearKeys(t)
+	writeFile(t, path, "[default]\naws_access_key_id=old\naws_secret_access_key=s\n")
+	s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), "Credential=new/") {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
+			return
+		}
+		fmt.Fprint(w, "x")
+	})
+	source := &ambientKeys{}
+	old, err := source.get(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	source.cached.Store(&cachedKeys{Credentials: old, renewAt: time.Now().Add(time.Hour)})
+	s.keys = source
+	writeFile(t, path, "[default]\naws_access_key_id=new\naws_secret_access_key=s\n")
+	if _, err := get(t.Context(), s, "a", 0, 1); err != nil {
+		t.Error(err)
+	}
+}

@@ -24,6 +24,7 @@ func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]e
 	failed = map[string]error{}
 	// Once the store has failed a whole batch, the others are not tried.
 	var down error
+	follows := false
 	for batch := range slices.Chunk(paths, PageSize) {
 		pending := map[string]bool{}
 		for _, path := range batch {
@@ -31,7 +32,7 @@ func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]e
 		}
 		size, err := len(pending), down
 		if err == nil {
-			err = s.deleteBatch(ctx, pending, failed)
+			err, follows = s.deleteBatch(ctx, pending, failed, follows), true
 		}
 		for path := range pending {
 			failed[path] = err
@@ -45,11 +46,21 @@ func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]e
 
 // deleteBatch takes each path out of pending once the server has answered for it, with success or with a
 // lasting failure, which goes into failed. The error says why any are left.
-func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed map[string]error, follows bool) error {
 	paths := slices.Sorted(maps.Keys(pending))
-	if !s.noBatchDelete.Load() && !slices.ContainsFunc(paths, unfitForXML) {
-		err := s.do(ctx, call{verb: "deleting", path: paths[0], writes: true}, func(ctx context.Context) error {
-			err := s.deleteTogether(ctx, pending, failed)
+	pace := s.pacers.find(deletes, sharedFolder(paths[0], paths[len(paths)-1]))
+	c := call{verb: "deleting", path: paths[0], lane: deletes, pace: pace, follows: follows}
+	var part []string
+	choose := func() int {
+		paths = slices.DeleteFunc(paths, func(path string) bool { return !pending[path] })
+		part = paths[:min(len(paths), pace.batchKeys())]
+		return len(part)
+	}
+	for fits := !slices.ContainsFunc(paths, unfitForXML); fits && len(pending) > 0 && !s.noBatchDelete.Load(); c.follows = true {
+		together := c
+		together.choose = choose
+		err := s.do(ctx, together, func(ctx context.Context) error {
+			err := s.deleteTogether(ctx, part, pending, failed)
 			if unsupported(err) {
 				s.noBatchDelete.Store(true)
 				return nil
@@ -60,7 +71,15 @@ func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed
 			return err
 		}
 	}
-	return s.deleteEach(ctx, pending, failed)
+	return s.deleteEach(ctx, c, pending, failed)
+}
+
+func sharedFolder(a, b string) string {
+	folder := folderOf(a)
+	for !strings.HasPrefix(b, folder) {
+		folder = folderOf(folder[:len(folder)-1])
+	}
+	return folder
 }
 
 // unfitForXML reports whether a batch's document would name another object in place of this one.
@@ -68,13 +87,13 @@ func unfitForXML(path string) bool {
 	return path == "" || strings.ContainsFunc(path, func(r rune) bool { return r < ' ' || utf8.RuneError <= r && r <= 0xffff })
 }
 
-func (s *Store) deleteTogether(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+func (s *Store) deleteTogether(ctx context.Context, paths []string, pending map[string]bool, failed map[string]error) error {
 	type object struct{ Key string }
 	var batch struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ Delete"`
 		Object  []object
 	}
-	for _, path := range slices.Sorted(maps.Keys(pending)) {
+	for _, path := range paths {
 		batch.Object = append(batch.Object, object{path})
 	}
 	document, err := xml.Marshal(batch)
@@ -110,20 +129,20 @@ func (s *Store) deleteTogether(ctx context.Context, pending map[string]bool, fai
 		}
 		delete(pending, kept.Key)
 	}
-	if len(pending) == 0 {
+	if !slices.ContainsFunc(paths, func(path string) bool { return pending[path] }) {
 		return nil
 	}
 	return err
 }
 
 // deleteEach stops at the first failure that is not one object's own.
-func (s *Store) deleteEach(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+func (s *Store) deleteEach(ctx context.Context, c call, pending map[string]bool, failed map[string]error) error {
 	var mu sync.Mutex
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(singleDeletesAtOnce)
 	for _, path := range slices.Sorted(maps.Keys(pending)) {
 		deletes.Go(func() error {
-			lasting, err := s.deleteOne(ctx, path)
+			lasting, err := s.deleteOne(ctx, c, path)
 			if err != nil {
 				return err
 			}
@@ -140,11 +159,11 @@ func (s *Store) deleteEach(ctx context.Context, pending map[string]bool, failed 
 }
 
 // deleteOne returns the server's refusal of this object apart from any other failure.
-func (s *Store) deleteOne(ctx context.Context, path string) (lasting, err error) {
+func (s *Store) deleteOne(ctx context.Context, c call, path string) (lasting, err error) {
 	if err := checkPath(path); err != nil {
 		return err, nil
 	}
-	c := call{verb: "deleting", path: path, writes: true}
+	c.path = path
 	err = s.do(ctx, c, func(ctx context.Context) error {
 		err := s.send(ctx, request{method: http.MethodDelete, path: path}, nil)
 		switch refusalIn(err).Code {

@@ -102,10 +102,8 @@ func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error)
 			return nil, err
 		}
 		for _, entry := range page.Contents {
-			if page.EncodingType == "url" {
-				if entry.Path, err = url.QueryUnescape(entry.Path); err != nil {
-					return nil, fmt.Errorf("listing %s in %s: %w", prefix, s.name, err)
-				}
+			if entry.Path, err = s.unescape(page.EncodingType, entry.Path); err != nil {
+				return nil, err
 			}
 			entries = append(entries, entry)
 		}
@@ -120,6 +118,18 @@ func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error)
 			query.Set("continuation-token", next)
 		}
 	}
+}
+
+// unescape takes a key of a listing, and the encoding that the listing says that it has.
+func (s *Store) unescape(encoding, key string) (string, error) {
+	if encoding != "url" {
+		return key, nil
+	}
+	path, err := url.QueryUnescape(key)
+	if err != nil {
+		return "", fmt.Errorf("listing %s: %w", s.name, err)
+	}
+	return path, nil
 }
 
 // getDocument asks a question of the bucket, and decodes the answer.

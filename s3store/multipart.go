@@ -61,7 +61,7 @@ type sentPart struct {
 
 func (s *Store) putParts(ctx context.Context, path string, size int64, plan partPlan, next partSource) error {
 	u := &upload{Multipart: Multipart{Path: path}, withCRC: s.checksums.Load() != sendMD5}
-	err := s.do(ctx, call{verb: "starting to write", path: path, writes: true}, func(ctx context.Context) error {
+	err := s.do(ctx, call{verb: "starting to write", path: path, lane: writes}, func(ctx context.Context) error {
 		err := s.begin(ctx, u)
 		if u.withCRC && unsupported(err) {
 			u.withCRC = false
@@ -135,7 +135,7 @@ func (s *Store) sendParts(ctx context.Context, u *upload, size int64, plan partP
 
 func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload) error {
 	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}}
-	return s.do(ctx, call{verb: "writing a part of", path: u.Path, writes: true, bytes: int(body.Size())}, func(ctx context.Context) error {
+	return s.do(ctx, call{verb: "writing a part of", path: u.Path, lane: writes, bytes: int(body.Size())}, func(ctx context.Context) error {
 		mode := int32(sendMD5)
 		if u.withCRC {
 			mode = s.checksums.Load()
@@ -163,7 +163,7 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		r.header.Set(checksumTypeHeader, fullObject)
 	}
 	ended := false
-	err = s.do(ctx, call{verb: "finishing", path: u.Path, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+	err = s.do(ctx, call{verb: "finishing", path: u.Path, lane: writes, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
 		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
 		// An earlier copy of this request may have worked, and its answer been lost.
 		ended = refusalIn(err).Code == noSuchUpload
@@ -192,17 +192,25 @@ func (s *Store) ListMultiparts(ctx context.Context, prefix string) ([]Multipart,
 		IsTruncated        bool
 		NextKeyMarker      string
 		NextUploadIDMarker string `xml:"NextUploadIdMarker"`
+		EncodingType       string
 		Upload             []Multipart
 	}
 	var uploads []Multipart
-	// MinIO takes a prefix for a whole name, so the prefix is applied here.
-	query := url.Values{"uploads": {""}, "max-uploads": {strconv.Itoa(PageSize)}}
+	// MinIO takes a prefix for a whole name, so the prefix is applied here. Other programs' keys then come too, and XML
+	// cannot carry every key unless it is escaped.
+	query := url.Values{"uploads": {""}, "encoding-type": {"url"}, "max-uploads": {strconv.Itoa(PageSize)}}
 	for {
 		page, err := getDocument[listing](ctx, s, call{verb: "listing uploads under", path: prefix}, query)
 		if err != nil {
 			return nil, err
 		}
+		if page.NextKeyMarker, err = s.unescape(page.EncodingType, page.NextKeyMarker); err != nil {
+			return nil, err
+		}
 		for _, upload := range page.Upload {
+			if upload.Path, err = s.unescape(page.EncodingType, upload.Path); err != nil {
+				return nil, err
+			}
 			if strings.HasPrefix(upload.Path, prefix) {
 				uploads = append(uploads, upload)
 			}
@@ -221,7 +229,7 @@ func (s *Store) AbortMultipart(ctx context.Context, upload Multipart) error {
 		// A server could take the request for the deletion of the object or the bucket.
 		return errors.New("an upload to abort needs a path and an id")
 	}
-	return s.do(ctx, call{verb: "aborting the upload of", path: upload.Path, writes: true}, func(ctx context.Context) error {
+	return s.do(ctx, call{verb: "aborting the upload of", path: upload.Path, lane: writes}, func(ctx context.Context) error {
 		err := s.send(ctx, request{method: http.MethodDelete, path: upload.Path, query: url.Values{"uploadId": {upload.ID}}}, nil)
 		if refusalIn(err).Code == noSuchUpload {
 			return nil

@@ -123,6 +123,7 @@ func (r *rangeReader) readBody(p []byte) (int, error) {
 
 // take accounts for a read of the body, and ends the request if it has failed or has no more to give.
 func (r *rangeReader) take(n int, err error) (int, error) {
+	used[getRequest].bytes.Add(uint64(n))
 	r.offset, r.left = r.offset+int64(n), r.left-int64(n)
 	if r.left == 0 || err != nil {
 		r.endRequest()

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,6 +71,7 @@ func (s *Store) open(ctx context.Context, r request) (*http.Response, error) {
 		err = s.failure(ctx, answer, keys)
 		finishAnswer(answer.Body)
 	}
+	r.count(err, err != nil && errors.Is(context.Cause(ctx), context.Canceled))
 	if err != nil {
 		return nil, hideKeys(err, keys)
 	}
@@ -130,7 +132,7 @@ func (s *Store) failure(ctx context.Context, answer *http.Response, keys aws.Cre
 	case answer.StatusCode != http.StatusForbidden && answer.StatusCode != http.StatusBadRequest:
 	case s.correctClock(answer):
 		refusal.mended = true
-	case refusal.Code == "", refusal.Code == "ExpiredToken", refusal.Code == "InvalidToken", refusal.Code == "InvalidAccessKeyId", refusal.Code == "SignatureDoesNotMatch":
+	case slices.Contains([]string{"", "ExpiredToken", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch", "AccessDenied"}, refusal.Code):
 		refusal.mended = s.keys.replace(ctx, keys)
 	}
 	return refusal

@@ -24,8 +24,13 @@ const (
 type call struct {
 	// verb and path start an error's text.
 	verb, path string
-	// writes is set if the call changes the store.
-	writes bool
+	lane       lane
+	// pace is nil unless the call has another pacer than that of its path's folder.
+	pace *pacer
+	// choose, unless nil, picks the keys of the next try, and returns how many they are.
+	choose func() int
+	// follows is set if other requests have been sent since the caller decided on this one.
+	follows bool
 	// bytes lengthens the time limit of each try.
 	bytes int
 }
@@ -35,7 +40,8 @@ var errAbsent = errors.New("absent")
 
 type beforeRetryKey struct{}
 
-// BeforeRetry returns a context under which a call runs check before each try but its first, and fails if that does.
+// BeforeRetry returns a context under which a call runs check before each request, and fails if that does. Only a first
+// request that leaves at once goes without.
 // A store that comes back after an outage may not be the one of which the call was decided.
 func BeforeRetry(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, beforeRetryKey{}, check)
@@ -43,17 +49,20 @@ func BeforeRetry(ctx context.Context, check func() error) context.Context {
 
 // do tries a call until it works, fails for good or has had its tries.
 func (s *Store) do(ctx context.Context, c call, try func(context.Context) error) error {
-	pace := &s.reads
-	if c.writes {
-		pace = &s.writes
+	pace := c.pace
+	if pace == nil {
+		pace = s.pacers.find(c.lane, folderOf(c.path))
 	}
 	timeout := s.timeout + time.Duration(c.bytes/minBytesPerSecond)*time.Second
 	began := time.Now()
 	var failures, hangs int
 	for tries := 0; ; tries++ {
-		asked := time.Now()
-		pace.wait(ctx)
-		if check, set := ctx.Value(beforeRetryKey{}).(func() error); set && tries > 0 {
+		asked, keys := time.Now(), 1
+		if c.choose != nil {
+			keys = c.choose()
+		}
+		isLate := pace.wait(ctx, keys) || tries > 0 || c.follows
+		if check, set := ctx.Value(beforeRetryKey{}).(func() error); set && isLate {
 			if err := check(); err != nil {
 				return s.giveUp(c, err)
 			}
@@ -79,7 +88,7 @@ func (s *Store) do(ctx context.Context, c call, try func(context.Context) error)
 			}
 		default:
 			failures++
-			if failures == maxTries || hangs == 2 || !passing(err, c.writes) {
+			if failures == maxTries || hangs == 2 || !passing(err, c.lane != reads) {
 				return s.giveUp(c, err)
 			}
 		}
@@ -126,7 +135,7 @@ func throttled(err error) bool {
 }
 
 // passing reports whether the same request might work a moment later.
-func passing(err error, writes bool) bool {
+func passing(err error, changes bool) bool {
 	refusal, refused := errors.AsType[*s3Error](err)
 	if !refused {
 		return !errors.Is(err, errNoKeys)
@@ -142,7 +151,7 @@ func passing(err error, writes bool) bool {
 		return true
 	case "AccessDenied":
 		// MinIO says this in the same race.
-		return writes || refusal.mended
+		return changes || refusal.mended
 	}
 	return refusal.mended || refusal.status == http.StatusRequestTimeout ||
 		refusal.status >= http.StatusInternalServerError && refusal.status != http.StatusNotImplemented

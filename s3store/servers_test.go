@@ -11,6 +11,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -301,7 +302,7 @@ func TestThrottlingIsWaitedOutAtNearlyTheAllowedRate(t *testing.T) {
 		for range writers {
 			group.Go(func() {
 				for range each {
-					if err := s.do(t.Context(), call{writes: true}, func(context.Context) error { return admit() }); err != nil {
+					if err := s.do(t.Context(), call{lane: writes}, func(context.Context) error { return admit() }); err != nil {
 						t.Error(err)
 					}
 				}
@@ -354,5 +355,23 @@ func TestALackOfRoomIsToldFromOtherRefusals(t *testing.T) {
 		if err := s.Put(t.Context(), "a", strings.NewReader("a"), 1); err == nil || errors.Is(err, ErrFull) != (status != 500) {
 			t.Errorf("%s gave %v", code, err)
 		}
+	}
+}
+
+func TestAnotherProgramsOddKeyDoesNotHideUnfinishedUploads(t *testing.T) {
+	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		key, encoding := "other/\x01", r.URL.Query().Get("encoding-type")
+		isFirst := r.URL.Query().Get("key-marker") != key
+		if !isFirst {
+			key = "tamp/a b"
+		}
+		if encoding == "url" {
+			key = url.QueryEscape(key)
+		}
+		fmt.Fprintf(w, `<R><IsTruncated>%v</IsTruncated><EncodingType>%s</EncodingType><NextKeyMarker>%s</NextKeyMarker>
+			<Upload><Key>%[3]s</Key><UploadId>1</UploadId></Upload></R>`, isFirst, encoding, key)
+	})
+	if uploads := wantUploads(t, s, "tamp/", 1); uploads[0].Path != "tamp/a b" {
+		t.Errorf("got %v", uploads)
 	}
 }

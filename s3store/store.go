@@ -37,12 +37,11 @@ type Store struct {
 	// encryption holds the headers that ask the server to encrypt a new object.
 	encryption http.Header
 
-	transport *http.Transport
-	signer    *v4.Signer
-	keys      keySource
-	// S3 limits the rates of reads and of writes separately.
-	reads, writes pacer
-	largeChecks   *semaphore.Weighted
+	transport   *http.Transport
+	signer      *v4.Signer
+	keys        keySource
+	pacers      pacers
+	largeChecks *semaphore.Weighted
 
 	// These are learned from the server's answers.
 	checksums     atomic.Int32

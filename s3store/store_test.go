@@ -262,7 +262,7 @@ func testMultipart(t *testing.T, config *tampv1.Store) {
 
 func testAbandonedUploads(t *testing.T, config *tampv1.Store) {
 	s, ctx := open(t, config), t.Context()
-	for _, path := range []string{"abandoned/1/a", "abandoned/1/a", "abandoned/2/b", "abandoned-beside"} {
+	for _, path := range []string{"abandoned/1/a", "abandoned/1/a", "abandoned/2/b c+d%2F", "abandoned-beside"} {
 		u := &upload{Multipart: Multipart{Path: path}, parts: make([]sentPart, 1)}
 		err := s.begin(ctx, u)
 		if err == nil {

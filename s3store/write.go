@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	contentType = "application/octet-stream"
+	contentType      = "application/octet-stream"
+	copySourceHeader = "X-Amz-Copy-Source"
 	// S3 copies no larger object in one request.
 	maxCopyBytes = 5 << 30
 )
@@ -66,7 +67,7 @@ func (s *Store) put(ctx context.Context, path string, size int64, plan partPlan,
 	if err != nil {
 		return fmt.Errorf("reading the body of %s: %w", path, err)
 	}
-	return s.do(ctx, call{verb: "writing", path: path, writes: true, bytes: int(size)}, func(ctx context.Context) error {
+	return s.do(ctx, call{verb: "writing", path: path, lane: writes, bytes: int(size)}, func(ctx context.Context) error {
 		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption}, body, s.checksums.Load())
 		return err
 	})
@@ -79,9 +80,9 @@ func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 	}
 	byServer := size <= maxCopyBytes
 	if byServer {
-		header := http.Header{"X-Amz-Copy-Source": {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
+		header := http.Header{copySourceHeader: {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
 		maps.Copy(header, s.encryption)
-		err := s.do(ctx, call{verb: "copying", path: from, writes: true, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+		err := s.do(ctx, call{verb: "copying", path: from, lane: writes, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
 			err := s.send(ctx, request{method: http.MethodPut, path: to, header: header}, func(answer *http.Response) error {
 				return readDocument(answer, &struct{}{})
 			})

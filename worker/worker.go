@@ -51,6 +51,8 @@ type Config struct {
 	Build string
 	// Logger is told of failures. The default is slog's.
 	Logger *slog.Logger
+	// Began, if set, is called concurrently as each merge starts, and ended as its merger returns.
+	Began func(lease *tampv1.Lease) (ended func())
 	// Settled, if set, is told how each attempt ended: with a nil error if it committed.
 	// It is called concurrently and must not block.
 	Settled func(lease *tampv1.Lease, err error)
@@ -166,6 +168,9 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 			err = task.blameStore(lease.Context(), outage)
 		}
 	}()
+	if w.Began != nil {
+		defer w.Began(lease.Lease)()
+	}
 	result, err = merger.Merge(lease.Context(), task)
 	if err == nil && slices.Contains(result.Files, nil) {
 		err = errors.New("the merger returned a nil file")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,7 +29,16 @@ func TestMain(m *testing.M) {
 	if local.IsChild() {
 		cli.Main()
 	}
-	testscript.Main(m, map[string]func(){"tamp": main})
+	testscript.Main(m, map[string]func(){"tamp": main, "scrape": scrape})
+}
+
+// scrape ADDRESS prints a process's metrics.
+func scrape() {
+	request, _ := http.NewRequestWithContext(context.Background(), http.MethodGet, "http://"+os.Args[1]+"/metrics", nil)
+	if answer, err := http.DefaultClient.Do(request); err == nil {
+		defer answer.Body.Close()
+		_, _ = io.Copy(os.Stdout, answer.Body)
+	}
 }
 
 // TestScripts runs testdata/*.txtar against real processes.

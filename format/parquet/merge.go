@@ -3,14 +3,17 @@ package parquet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -39,6 +42,16 @@ type job struct {
 
 // MergeFiles implements [format.FileMerger].
 func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]format.Input) (worker.Result, error) {
+	result, err := c.mergeFiles(ctx, task, runs)
+	if limit := task.MemoryLimit(); errors.Is(err, column.ErrTooManyItems) && limit/listItemBytes < math.MaxInt32 {
+		// Only reading on would tell how much it needs. This refusal sends the job to a worker with more room.
+		_, noRoom := task.ReserveMemory(ctx, limit+limit/2)
+		err = fmt.Errorf("%w: %w", err, noRoom)
+	}
+	return result, err
+}
+
+func (c *codec) mergeFiles(ctx context.Context, task *worker.Task, runs [][]format.Input) (worker.Result, error) {
 	j := &job{codec: c, ctx: ctx, task: task, scratch: task.NewScratch()}
 	j.ledger, j.uploader = merging.NewLedger(task.Table, task.Job, merging.ByColumn), merging.NewUploader(ctx, c.Extension())
 	defer j.scratch.Close()

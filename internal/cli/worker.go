@@ -47,14 +47,15 @@ func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
 
 type workerCmd struct {
 	clusterFlag
-	Slots       uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
-	Name        string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
-	Build       string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
-	Memory      byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, or merges in passes. By default, jobs get half of what the machine or cgroup allows."`
-	Grace       time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
-	Format      string        `help:"Merge only tables of this format. Default: all that are built in."`
-	Exec        []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
-	ExecTimeout time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
+	Slots         uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
+	Name          string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
+	Build         string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
+	Memory        byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, or merges in passes. By default, jobs get half of what the machine or cgroup allows."`
+	Grace         time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
+	Format        string        `help:"Merge only tables of this format. Default: all that are built in."`
+	Exec          []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
+	ExecTimeout   time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
+	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, to anyone who can connect."`
 	logFlags
 }
 
@@ -95,6 +96,17 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before FitWorker changes it.
 	defer procs.FitWorker(slots)()
 	logger := c.logger(out)
+	config := worker.Config{
+		Mergers: mergers, Slots: slots, MemoryBytes: jobBytes, Grace: c.Grace,
+		Name: c.Name, Build: cmp.Or(c.Build, version()), Logger: logger,
+	}
+	if c.MetricsListen != "" {
+		stop, err := serveWorkerMetrics(c.MetricsListen, &config)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	cl, nodes, err := c.dial(logger)
 	if err != nil {
 		return err
@@ -118,12 +130,9 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer store.Close()
-	build := cmp.Or(c.Build, version())
-	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", build)
-	return worker.Run(ctx, cl, worker.Config{
-		Mergers: mergers, Store: store, Slots: slots, MemoryBytes: jobBytes, Grace: c.Grace,
-		Name: c.Name, Build: build, Logger: logger,
-	})
+	config.Store = store
+	logger.Info("working", "store", node.Settings.Store.Endpoint, "build", config.Build)
+	return worker.Run(ctx, cl, config)
 }
 
 // askSettings makes one short attempt to get a status with the current settings.

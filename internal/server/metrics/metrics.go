@@ -1,6 +1,6 @@
 // Package metrics shows a node's status to Prometheus. It keeps nothing, so the commit path pays nothing for it.
 //
-// The only labels are the shard, the format, the build and the resource, so no number of tables or workers adds a series.
+// The only labels are the shard, the format, the build, the resource and the kind of request, so no number of tables or workers adds a series.
 package metrics
 
 import (
@@ -11,11 +11,10 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/telemetry"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,9 +23,7 @@ const maxLeaderAgeMs = 1000
 
 // Handler serves the status, with detail, that a function returns.
 func Handler(status func() *tampv1.NodeStatus) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(status), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16})
+	return telemetry.Handler(collector(status))
 }
 
 type collector func() *tampv1.NodeStatus
