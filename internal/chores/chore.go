@@ -35,6 +35,8 @@ type Chore struct {
 	Step Step
 	// Idle is the rest while this node does not lead, and after a first failure.
 	Idle time.Duration
+	// Pause, if it is set, takes the place of Step while this node does not lead.
+	Pause func()
 }
 
 // A Runner runs the chores of one replica.
@@ -60,6 +62,8 @@ func (r Runner) Repeat(ctx context.Context, chore Chore) {
 		rest, err := chore.Idle, error(nil)
 		if r.Shard.Leads() {
 			rest, err = chore.Step(ctx)
+		} else if chore.Pause != nil {
+			chore.Pause()
 		}
 		if err == nil {
 			backoff = chore.Idle

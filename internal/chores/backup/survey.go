@@ -2,12 +2,13 @@ package backup
 
 import (
 	"context"
-	"maps"
+	"iter"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -26,73 +27,73 @@ type Survey struct {
 // Survey reads and verifies every shard of a complete backup, and lists the whole root.
 func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 	s := &Survey{}
-	// The size of each live file that is not yet found, and 0 for every other known path.
-	sizes := map[string]uint64{}
+	// Garbage has no sizes, so known has none.
+	var known, live fileset.Set
 	for shard := range in.Shards {
 		c, err := v.Load(ctx, in, shard)
 		if err != nil {
 			return nil, err
 		}
-		for t := range c.TablesAfter(0) {
-			s.add(t, sizes)
-		}
-		for _, credential := range c.Credentials().GetCredentials() {
-			if shard == catalog.CredentialShard && !credential.Revoked {
-				s.Credentials = append(s.Credentials, credential.Name)
-			}
+		s.add(c, &known)
+		for path, bytes := range c.LiveSizes {
+			live.Add(path, bytes)
 		}
 	}
 	err := v.store.WalkAfter(ctx, v.root+"/", "", func(object s3store.Entry) {
-		if size, known := sizes[object.Path]; known && size == uint64(object.Bytes) {
-			sizes[object.Path] = 0
-		} else if _, ours := rules.ParsePath(v.root, object.Path); ours && !known {
+		live.Tick(object.Path, uint64(object.Bytes))
+		if _, ours := rules.ParsePath(v.root, object.Path); ours && !known.Has(object.Path, 0) {
 			s.Unknown = append(s.Unknown, object)
 		}
 	})
-	if err != nil {
-		return nil, err
+	// An imported file may lie outside the root.
+	for shard := uint32(0); shard < in.Shards && err == nil && !live.AllTicked(); shard++ {
+		err = v.eachMissing(ctx, in, shard, live.Unticked, func(path string, _ uint64) bool {
+			s.Missing = append(s.Missing, path)
+			return true
+		})
 	}
-	s.Missing, err = v.missing(ctx, sizes)
+	slices.Sort(s.Missing)
 	return s, err
 }
 
-func (s *Survey) add(t *catalog.Table, sizes map[string]uint64) {
-	for path := range t.Known {
-		sizes[path] = 0
-	}
-	if t.Dropped() {
-		return
-	}
-	info := t.Info()
-	s.Tables, s.Files, s.Rows = s.Tables+1, s.Files+info.Files, s.Rows+info.Rows
-	t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
-		for _, f := range run.Files {
-			sizes[f.Path] = f.Bytes
+func (s *Survey) add(c *catalog.Catalog, known *fileset.Set) {
+	for t := range c.TablesAfter(0) {
+		for path := range t.Image().Known {
+			known.Add(path, 0)
 		}
-		return true
-	})
+		if info := t.Info(); !t.Dropped() {
+			s.Tables, s.Files, s.Rows = s.Tables+1, s.Files+info.Files, s.Rows+info.Rows
+		}
+	}
+	for _, credential := range c.Credentials().GetCredentials() {
+		if c.Shard() == catalog.CredentialShard && !credential.Revoked {
+			s.Credentials = append(s.Credentials, credential.Name)
+		}
+	}
 }
 
-// Lack returns a file that a complete backup names and the store lacks, or "". Unlike Survey, it holds one shard at a time and lists no more than it must.
-func (v *Vault) Lack(ctx context.Context, in Info) (string, error) {
-	for shard := range in.Shards {
-		c, err := v.Load(ctx, in, shard)
-		if err != nil {
-			return "", err
-		}
-		sizes := map[string]uint64{}
-		for t := range c.TablesAfter(0) {
-			new(Survey).add(t, sizes)
-		}
-		if missing, err := v.missing(ctx, sizes); err != nil || len(missing) > 0 {
-			return append(missing, "")[0], err
-		}
+// Lack returns a file that a complete backup names and the store lacks, or "". Unlike Survey, it lists no more than it must.
+func (v *Vault) Lack(ctx context.Context, in Info) (lack string, err error) {
+	for shard := uint32(0); shard < in.Shards && err == nil && lack == ""; shard++ {
+		err = v.eachMissing(ctx, in, shard, func(all sizes) sizes { return all }, func(path string, _ uint64) bool {
+			lack = path
+			return false
+		})
 	}
-	return "", nil
+	return lack, err
 }
 
-// missing looks for the files that still have a size in sizes. An imported one may lie outside the root.
-func (v *Vault) missing(ctx context.Context, sizes map[string]uint64) ([]string, error) {
-	maps.DeleteFunc(sizes, func(_ string, size uint64) bool { return size == 0 })
-	return collector.Missing(ctx, v.env, v.store, sizes)
+type sizes = iter.Seq2[string, uint64]
+
+// eachMissing yields the files that the store lacks, among some of a shard's.
+func (v *Vault) eachMissing(ctx context.Context, in Info, shard uint32, some func(sizes) sizes, yield func(string, uint64) bool) error {
+	c, err := v.Load(ctx, in, shard)
+	if err != nil {
+		return err
+	}
+	files, err := collector.RollCall(ctx, v.env, v.store, some(c.LiveSizes))
+	if err == nil {
+		files.Unticked(c.LiveSizes)(yield)
+	}
+	return err
 }

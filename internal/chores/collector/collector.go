@@ -46,12 +46,13 @@ type collector struct {
 // Chores returns the collector's chores for one replica. They call open for every use of the store.
 func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (Store, error), log *slog.Logger) []chores.Chore {
 	c := &collector{env: env, shard: shard, guard: guard, open: open, log: log}
+	sweep := &fullSweep{collector: c, ended: env.Now()}
 	return []chores.Chore{
 		{Name: "condemning replaced files", Step: c.condemnDue, Idle: idleRest},
 		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
 		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[catalog.TableID]visit{}}).step, Idle: idleRest},
-		{Name: "sweeping the whole folder", Step: (&fullSweep{collector: c, ended: env.Now()}).step, Idle: idleRest},
+		{Name: "sweeping the whole folder", Step: sweep.step, Pause: sweep.pause, Idle: idleRest},
 		{Name: "counting or removing the uploads of earlier epochs", Step: c.passOverEarlier, Idle: idleRest},
 	}
 }

@@ -29,14 +29,14 @@ func (c *collector) passOverEarlier(ctx context.Context) (time.Duration, error) 
 	for _, folder := range pass.Folders {
 		if pass.Removes {
 			removing := func() *Seen { return seenOfEarlier(root, true) }
-			err = eachBatch(ctx, store, shard, folder, removing, func(seen *Seen) error { return c.deleteOrphans(ctx, store, seen) })
+			err = c.eachBatch(ctx, store, shard, folder, removing, func(seen *Seen) error { return c.deleteOrphans(ctx, store, seen) })
 			if err == nil {
 				err = c.abortUploads(ctx, store, removing(), folder)
 			}
 		}
 		if err == nil {
 			counting := func() *Seen { return seenOfEarlier(root, false) }
-			err = eachBatch(ctx, store, shard, folder, counting, func(seen *Seen) error { return c.countOrphans(ctx, seen, left) })
+			err = c.eachBatch(ctx, store, shard, folder, counting, func(seen *Seen) error { return c.countOrphans(ctx, seen, left) })
 		}
 		if err != nil {
 			return 0, err
@@ -55,10 +55,14 @@ func seenOfEarlier(root string, deleting bool) *Seen {
 	return seen
 }
 
-func eachBatch(ctx context.Context, store Store, shard uint32, folder string, empty func() *Seen, do func(*Seen) error) (err error) {
+func (c *collector) eachBatch(ctx context.Context, store Store, shard uint32, folder string, empty func() *Seen, do func(*Seen) error) (err error) {
+	var sifter sifter
 	for after, more := "", true; more && err == nil; more = after != "" {
 		seen := empty()
 		if after, err = seen.list(ctx, store, shard, folder, after); err == nil {
+			seen, err = sifter.sift(ctx, c.shard, seen, after != "")
+		}
+		if err == nil {
 			err = do(seen)
 		}
 	}

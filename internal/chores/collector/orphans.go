@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -22,6 +23,8 @@ const (
 	// A holder may upload after it has lost its lease, so a suspect table is visited more than once.
 	suspectVisits = 4
 	revisitRest   = 15 * time.Second
+	// A visit ends after so many batches, or a large table would hold up all others. The full sweep finds the rest.
+	visitBatches = 20
 	// A listing may have been slow only because the store was overloaded just then.
 	maxRevisitRest = time.Minute
 
@@ -110,20 +113,47 @@ func (c *collector) ofWholeTables(ctx context.Context, store Store, seen *Seen, 
 	return slices.DeleteFunc(orphans, func(orphan string) bool {
 		name, _ := rules.ParsePath(seen.root, orphan)
 		if _, judged := whole[name.Table]; !judged {
-			unseen := map[string]uint64{}
-			for f := range sweep.Image(name.Table).LiveFiles {
-				if size, listed := seen.sizes[f.Path]; !listed || uint64(size) != f.Bytes {
-					unseen[f.Path] = f.Bytes
-				}
-			}
-			missing, err := Missing(ctx, c.env, store, unseen)
-			if len(missing) > 0 {
-				c.log.Warn("keeping a table's orphans, because a live file is missing from the store", "file", missing[0])
-			}
-			whole[name.Table] = err == nil && len(missing) == 0
+			whole[name.Table] = c.isWhole(ctx, store, seen, sweep.Image(name.Table))
 		}
 		return !whole[name.Table]
 	})
+}
+
+func (c *collector) isWhole(ctx context.Context, store Store, seen *Seen, table *catalog.Image) bool {
+	unseen := 0
+	files, err := RollCall(ctx, c.env, store, func(yield func(string, uint64) bool) {
+		for path, bytes := range table.LiveSizes {
+			if size, listed := seen.sizes[path]; !listed || uint64(size) != bytes {
+				if unseen++; !yield(path, bytes) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return false
+	}
+	for missing := range files.Unticked(table.LiveSizes) {
+		// So many take long enough for some to be merged and deleted meanwhile.
+		if unseen > rollCallBatch && c.allHaveLeft(ctx, table.ID(), files) {
+			break
+		}
+		c.log.Warn("keeping a table's orphans, because a live file is missing from the store", "file", missing)
+		return false
+	}
+	return true
+}
+
+// allHaveLeft reports whether none of the files that were not found is still live.
+func (c *collector) allHaveLeft(ctx context.Context, id catalog.TableID, files *fileset.Set) bool {
+	var now *catalog.Image
+	if err := c.shard.Read(ctx, func(cat *catalog.Catalog) { now = cat.Sweep([]catalog.TableID{id}).Image(id) }); err != nil || now == nil {
+		return false
+	}
+	for range files.Unticked(now.LiveSizes) {
+		return false
+	}
+	return true
 }
 
 // deleteOrphans fails only if it could not judge. An orphan that the store keeps is met again by a later
@@ -228,17 +258,11 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	seen := NewSeen(root)
 	for _, table := range due {
 		v, began := s.visits[table], s.env.Now()
-		for after, more := "", true; more; more = after != "" {
-			if after, err = seen.list(ctx, store, rules.ShardOfTableID(table), v.folder, after); err == nil && seen.full() {
-				err = s.deleteOrphans(ctx, store, seen)
-				seen = NewSeen(root)
-			}
-			if err != nil {
-				// To the back of the line, in case the fault is this table's.
-				v.due = s.env.Now()
-				s.visits[table] = v
-				return 0, cmp.Or(s.deleteOrphans(ctx, store, seen), err)
-			}
+		if seen, err = s.visit(ctx, store, table, seen); err != nil {
+			// To the back of the line, in case the fault is this table's.
+			v.due = s.env.Now()
+			s.visits[table] = v
+			return 0, cmp.Or(s.deleteOrphans(ctx, store, seen), err)
 		}
 		v.due, v.left = s.env.Now().Add(min(max(revisitRest, restFactor*s.since(began)), maxRevisitRest)), v.left-1
 		s.visits[table] = v
@@ -248,6 +272,23 @@ func (s *suspects) step(ctx context.Context) (time.Duration, error) {
 	}
 	err = cmp.Or(s.deleteOrphans(ctx, store, seen), s.abortUploads(ctx, store, NewSeen(root), folder))
 	return min(max(2*idleRest, s.since(start)), maxRevisitRest), err
+}
+
+// visit adds a table's objects to those seen. It deals with each batch that fills, and returns what is left.
+func (s *suspects) visit(ctx context.Context, store *site, table catalog.TableID, seen *Seen) (_ *Seen, err error) {
+	var sifter sifter
+	for after, batches, more := "", 1, true; more && err == nil; batches++ {
+		after, err = seen.list(ctx, store, rules.ShardOfTableID(table), s.visits[table].folder, after)
+		if more = after != "" && batches < visitBatches; err != nil || batches == 1 && !seen.full() {
+			break
+		}
+		var due *Seen
+		if due, err = sifter.sift(ctx, s.shard, seen, more); err == nil {
+			err = s.deleteOrphans(ctx, store, due)
+		}
+		seen = seen.emptied()
+	}
+	return seen, err
 }
 
 // due returns the tables to visit now, the longest due first.
@@ -268,7 +309,8 @@ func (s *suspects) due(now time.Time) []catalog.TableID {
 type fullSweep struct {
 	*collector
 	// Where the pass is, or "" between passes.
-	after string
+	after  string
+	sifter sifter
 	// How long the latest pass has worked, and when it ended.
 	busy  time.Duration
 	ended time.Time
@@ -305,6 +347,9 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	start, seen := s.env.Now(), NewSeen(root)
 	after, err := seen.list(ctx, store, shard, folder, s.after)
 	if err == nil {
+		seen, err = s.sifter.sift(ctx, s.shard, seen, after != "")
+	}
+	if err == nil {
 		err = s.deleteOrphans(ctx, store, seen)
 	}
 	if err != nil {
@@ -318,3 +363,6 @@ func (s *fullSweep) step(ctx context.Context) (time.Duration, error) {
 	s.ended, s.quiet = s.env.Now(), min(s.quiet+1, maxQuietTwice)
 	return 2 * idleRest, s.abortUploads(ctx, store, NewSeen(root), folder)
 }
+
+// pause frees the sifter's memory. The next pass finds the orphans that it had.
+func (s *fullSweep) pause() { s.sifter = sifter{} }

@@ -3,6 +3,7 @@ package takeover
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -28,22 +30,42 @@ func imagesOf(c *catalog.Catalog) (images []*catalog.Image) {
 	return images
 }
 
-func neededBy(images []*catalog.Image) map[string]uint64 {
-	sizes := map[string]uint64{}
-	for _, image := range images {
-		maps.Insert(sizes, image.NeededFiles)
+func neededBy(images []*catalog.Image) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for _, image := range images {
+			for path, bytes := range image.NeededFiles {
+				if !yield(path, bytes) {
+					return
+				}
+			}
+		}
 	}
-	return sizes
+}
+
+// noteMissing counts a file, and names it if it is among the first few.
+func noteMissing(check *tampv1.StoreCheck, path string) {
+	at, _ := slices.BinarySearch(check.Missing, path)
+	check.MissingFiles, check.Missing = check.MissingFiles+1, firstFew(slices.Insert(check.Missing, at, path))
 }
 
 // checkFiles looks for every file that some tables and their backups need.
 func (p place) checkFiles(ctx context.Context, images []*catalog.Image) (*tampv1.StoreCheck, error) {
-	sizes := neededBy(images)
-	missing, err := collector.Missing(ctx, p.Env, p.store, sizes)
+	check, _, err := p.rollCall(ctx, images)
+	return check, err
+}
+
+func (p place) rollCall(ctx context.Context, images []*catalog.Image) (*tampv1.StoreCheck, *fileset.Set, error) {
+	check := &tampv1.StoreCheck{}
+	files, err := collector.RollCall(ctx, p.Env, p.store, func(yield func(string, uint64) bool) {
+		neededBy(images)(func(path string, bytes uint64) bool { check.Files++; return yield(path, bytes) })
+	})
 	if err != nil {
-		return nil, p.cannotRead(err)
+		return nil, nil, p.cannotRead(err)
 	}
-	return &tampv1.StoreCheck{Files: uint64(len(sizes)), MissingFiles: uint64(len(missing)), Missing: missing}, nil
+	for path := range files.Unticked(neededBy(images)) {
+		noteMissing(check, path)
+	}
+	return check, files, nil
 }
 
 func (p place) lack(check *tampv1.StoreCheck) string {
@@ -69,7 +91,7 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		checked, was := req.GetChecked()[id]
 		return was && checked == version
 	})
-	check, err := at.checkFiles(ctx, images)
+	check, files, err := at.rollCall(ctx, images)
 	if err != nil {
 		return nil, err
 	}
@@ -82,17 +104,24 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		if err := shard.Read(ctx, take); err != nil {
 			return nil, err
 		}
-		still := neededBy(images)
-		check.Missing = slices.DeleteFunc(check.Missing, func(path string) bool { _, needed := still[path]; return !needed })
+		check.MissingFiles, check.Missing = 0, nil
+		for path := range files.Unticked(neededBy(images)) {
+			noteMissing(check, path)
+		}
 	}
 	if !h.store.SameObjects(at.location) && len(req.GetChecked()) == 0 {
 		missing, err := o.missingOfFoundBackups(ctx, &h, at)
 		if err != nil {
 			return nil, at.cannotRead(err)
 		}
-		check.Missing = slices.Compact(slices.Sorted(slices.Values(append(check.Missing, missing...))))
+		for path := range files.Unticked(neededBy(images)) {
+			delete(missing, path)
+		}
+		for path := range missing {
+			noteMissing(check, path)
+		}
 	}
-	check.Checked, check.MissingFiles, check.Missing = versions, uint64(len(check.Missing)), firstFew(check.Missing)
+	check.Checked = versions
 	for _, tag := range o.withoutLost(ctx, &h, at, absent) {
 		if slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
 			check.MissingBackups = append(check.MissingBackups, nameOfTag(tag))
@@ -109,7 +138,7 @@ func nameOfTag(h *wire.BackupHold) string {
 }
 
 // missingOfFoundBackups looks for the files of the backups that an upgrade found in the store. The catalog may never have had them.
-func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) (missing []string, err error) {
+func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) (map[string]uint64, error) {
 	found := slices.DeleteFunc(slices.Clone(h.tags.GetHolds()), func(tag *wire.BackupHold) bool {
 		return !tag.OldLayout || !isKept(tag) || tag.Number >= catalog.OldHoldsFrom
 	})
@@ -121,7 +150,7 @@ func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) 
 	if err != nil {
 		return nil, err
 	}
-	sizes := map[string]uint64{}
+	missing := map[string]uint64{}
 	for _, b := range stored {
 		if !b.Complete() || !slices.ContainsFunc(found, func(tag *wire.BackupHold) bool { return backup.IDOf(tag) == b.ID }) {
 			continue
@@ -130,13 +159,13 @@ func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) 
 		if err != nil {
 			return nil, err
 		}
-		for _, image := range imagesOf(state) {
-			for f := range image.LiveFiles {
-				sizes[f.GetPath()] = f.GetBytes()
-			}
+		files, err := collector.RollCall(ctx, o.Env, at.store, state.LiveSizes)
+		if err != nil {
+			return nil, err
 		}
+		maps.Insert(missing, files.Unticked(state.LiveSizes))
 	}
-	return collector.Missing(ctx, o.Env, at.store, sizes)
+	return missing, nil
 }
 
 // isKept reports whether a tag is one that the store was known to have. That of an epoch may be in no backup yet.

@@ -73,3 +73,25 @@ func (im *Image) LiveFiles(yield func(*tampv1.File) bool) {
 		return true
 	})
 }
+
+// LiveSizes yields the path and the size of every file of the table.
+func (t *tableState) LiveSizes(yield func(string, uint64) bool) {
+	for run := range t.Runs {
+		for f := range run.EachFile() {
+			if !yield(t.path(f.Origin, f.Name), f.Bytes) {
+				return
+			}
+		}
+	}
+}
+
+// LiveSizes yields the path and the size of every file of every table. The catalog may not be a replica's.
+func (c *Catalog) LiveSizes(yield func(string, uint64) bool) {
+	for t := range c.TablesAfter(0) {
+		for path, bytes := range t.Image().LiveSizes {
+			if !yield(path, bytes) {
+				return
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -74,19 +75,21 @@ func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
 
 // CondemnedOf returns a live file of a table's past that its present has given up, or "". The present is nil if the table is forgotten.
 func CondemnedOf(past, present *Image) string {
-	lacking := map[string]bool{}
-	for f := range past.LiveFiles {
-		lacking[f.GetPath()] = true
+	// Garbage has no sizes.
+	paths := func(yield func(string, uint64) bool) {
+		past.LiveSizes(func(path string, _ uint64) bool { return yield(path, 0) })
+	}
+	var files fileset.Set
+	for path := range paths {
+		files.Add(path, 0)
 	}
 	if present != nil {
 		for path := range present.Uncondemned {
-			delete(lacking, path)
+			files.Tick(path, 0)
 		}
 	}
-	for f := range past.LiveFiles {
-		if lacking[f.GetPath()] {
-			return f.GetPath()
-		}
+	for path := range files.Unticked(paths) {
+		return path
 	}
 	return ""
 }

@@ -55,18 +55,8 @@ func (c *Catalog) checkRevival(old *Table) error {
 	if namesake := c.byName[name]; namesake != nil && namesake.table != old.table && namesake.exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
-	uncondemned := map[string]bool{}
-	if t := c.tables.Get(old.table); t != nil {
-		for path := range t.Uncondemned {
-			uncondemned[path] = true
-		}
-	}
-	for run := range old.Runs {
-		for f := range run.EachFile() {
-			if path := old.path(f.Origin, f.Name); !uncondemned[path] {
-				return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
-			}
-		}
+	if path := CondemnedOf(old.Image(), c.imageOf(old.table)); path != "" {
+		return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -88,6 +89,36 @@ func (s *Sweep) Orphans(paths []string) []string {
 	}
 	return orphans
 }
+
+// A Sieve picks out the objects of one table that were orphans at some time, for a later Sweep to judge.
+// It reads nothing, and keeps none of the table's records alive.
+type Sieve struct {
+	sweep Sweep
+	table TableID
+	known fileset.Set
+}
+
+// Sieve reads through a table.
+func (s *Sweep) Sieve(table TableID) *Sieve {
+	sieve := &Sieve{sweep: *s, table: table}
+	sieve.sweep.images = nil
+	if image := s.images[table]; image != nil {
+		sieve.sweep.images = map[TableID]*Image{table: {}}
+		for path := range image.Known {
+			sieve.known.Add(path, 0)
+		}
+	}
+	return sieve
+}
+
+// Table returns the table's id.
+func (s *Sieve) Table() TableID { return s.table }
+
+// Files counts those that the table knew.
+func (s *Sieve) Files() int { return s.known.Len() }
+
+// Passes reports whether a path is worth judging.
+func (s *Sieve) Passes(path string) bool { return !s.known.Has(path, 0) && s.sweep.Closed(path) }
 
 // needed yields every file that is live, marked or kept for a backup.
 func (t *tableState) needed(yield func(Origin, string) bool) {

@@ -1,0 +1,144 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A table gives its files by cell, and a store by name. So a large table's files cannot be looked for a batch at a
+// time: each batch would list the whole folder. Such a folder is a crowd, and is listed once, at the end.
+
+const (
+	rollCallBatch = 50_000
+	// A folder with so many of a batch's files is a crowd.
+	minCrowd = 100
+)
+
+type rollCall struct {
+	env   chores.Env
+	store Lister
+	// The files of crowds, and the others that are missing.
+	files  *fileset.Set
+	crowds map[string]*crowd
+	// The keys may not list some folder, so no more are tried.
+	denied bool
+}
+
+type crowd struct {
+	first, last string
+	files       int
+	// Some of its files, at which one listing ends and the next starts.
+	cuts []string
+}
+
+// RollCall looks for any number of files. Those that the store lacks, or has at another size, are unticked in the result.
+func RollCall(ctx context.Context, env chores.Env, store Lister, files iter.Seq2[string, uint64]) (*fileset.Set, error) {
+	r := &rollCall{env: env, store: store, files: &fileset.Set{}, crowds: map[string]*crowd{}}
+	batch := map[string]uint64{}
+	for file, bytes := range files {
+		if r.joinsCrowd(file, bytes) {
+			continue
+		}
+		if batch[file] = bytes; len(batch) == rollCallBatch {
+			if err := r.findCrowds(ctx, batch); err != nil {
+				return nil, err
+			}
+			if err := r.lookFor(ctx, batch); err != nil {
+				return nil, err
+			}
+			clear(batch)
+		}
+	}
+	if err := r.lookFor(ctx, batch); err != nil {
+		return nil, err
+	}
+	return r.files, r.listCrowds(ctx)
+}
+
+func (r *rollCall) joinsCrowd(file string, bytes uint64) bool {
+	folder, _ := path.Split(file)
+	c := r.crowds[folder]
+	if c == nil {
+		return false
+	}
+	r.files.Add(file, bytes)
+	c.first, c.last = min(c.first, file), max(c.last, file)
+	if c.files++; c.files%(4*filesPerListing) == 0 {
+		c.cuts = append(c.cuts, file)
+	}
+	return true
+}
+
+// findCrowds takes their files out of a batch.
+func (r *rollCall) findCrowds(ctx context.Context, batch map[string]uint64) error {
+	files, counts := slices.Sorted(maps.Keys(batch)), map[string]int{}
+	for _, file := range files {
+		folder, _ := path.Split(file)
+		if counts[folder]++; counts[folder] != minCrowd || r.denied {
+			continue
+		}
+		switch _, err := r.store.List(ctx, folder, file); {
+		case errors.Is(err, fs.ErrPermission):
+			r.denied = true
+		case err != nil:
+			return err
+		default:
+			r.crowds[folder] = &crowd{first: file, last: file}
+		}
+	}
+	for _, file := range files {
+		if r.joinsCrowd(file, batch[file]) {
+			delete(batch, file)
+		}
+	}
+	return nil
+}
+
+func (r *rollCall) lookFor(ctx context.Context, batch map[string]uint64) error {
+	missing, err := Missing(ctx, r.env, r.store, batch)
+	for _, file := range missing {
+		r.files.Add(file, batch[file])
+	}
+	return err
+}
+
+func (r *rollCall) listCrowds(ctx context.Context) error {
+	var mu sync.Mutex
+	listings, ctx := errgroup.WithContext(ctx)
+	listings.SetLimit(r.env.Parallel(parallelChecks))
+	list := func(folder, after, through string) error {
+		for after < through {
+			page, err := r.store.List(ctx, folder, after)
+			mu.Lock()
+			for _, object := range page {
+				r.files.Tick(object.Path, uint64(object.Bytes))
+			}
+			mu.Unlock()
+			if err != nil || len(page) < s3store.PageSize {
+				return err
+			}
+			after = page[len(page)-1].Path
+		}
+		return nil
+	}
+	for _, folder := range slices.Sorted(maps.Keys(r.crowds)) {
+		c := r.crowds[folder]
+		cuts := slices.Sorted(slices.Values(append(c.cuts, justBefore(c.first), c.last)))
+		for i, through := range cuts[1:] {
+			listings.Go(func() error { return list(folder, cuts[i], through) })
+		}
+	}
+	return listings.Wait()
+}
