@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -23,9 +21,8 @@ type draft struct {
 	parent  chain.Link
 	header  *wire.LinkHeader
 	entries [][]byte
-	// The state at its end, if it is to have a checkpoint. With fromEpoch, that is the state at its start.
-	state     io.WriterTo
-	fromEpoch bool
+	// The state at its end, if it is to have a checkpoint.
+	state io.WriterTo
 	// Set once the store has it.
 	link chain.Link
 }
@@ -34,7 +31,7 @@ var errTurnOver = waiting{"its turn is over, and it is claiming another", 0}
 
 // cut names the next link. Any doubt ends the turn, since a turn's links have no gaps.
 func (s *Shipper) cut(ctx context.Context, v view, at site) error {
-	if err := s.setClock(ctx, at); err != nil {
+	if err := s.setClock(ctx, v, at); err != nil {
 		return err
 	}
 	t := s.turn.Load()
@@ -46,8 +43,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 			if !o.HasLogAfter(string(d.parent.Name)) {
 				d.parent, checkpoint = chain.Link{}, true
 			}
-			d.fromEpoch = d.parent.Name == "" && o.StateAtEpoch() != nil
-			prepared = !checkpoint || d.fromEpoch || c.Prepare()
+			prepared = !checkpoint || c.Prepare()
 		})
 		if err != nil {
 			return err
@@ -58,7 +54,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return errTurnOver
 	}
 	s.cutAt = s.env.Now()
-	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint && !d.fromEpoch, FromEpoch: d.fromEpoch, Term: t.term}
+	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint, Term: t.term}
 	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: cut}})
 	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
 		err = errTurnOver
@@ -77,7 +73,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 
 // fill takes a link's content from the replica, which may have stopped leading since the cut.
 func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
-	d.header = &wire.LinkHeader{TimeMs: t.clock.nowMs(s.env), Shards: s.genesis.GetShards(), Writer: s.cfg.Writer}
+	d.header = &wire.LinkHeader{TimeMs: s.nowMs(), Shards: s.genesis.GetShards(), Writer: s.cfg.Writer}
 	if d.parent.Name == "" {
 		d.header.Previous = string(t.head.Name)
 	}
@@ -86,16 +82,16 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 		if d.state = o.TakeState(string(d.name)); d.parent.Name != "" {
 			d.entries, whole = o.Log(string(d.parent.Name), string(d.name))
 		}
-		if d.fromEpoch {
-			d.state, d.header.CheckpointFirst = o.StateAtEpoch(), true
-			d.entries, whole = o.Log(outbox.EpochStart, string(d.name))
-		}
-		whole = (whole || d.parent.Name == "" && !d.fromEpoch) && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
+		whole = (whole || d.parent.Name == "") && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
 		d.header.AgeMs = o.AgeMsAt(string(d.name))
 		s.header(c, d.header)
 	})
 	if err == nil && !whole {
 		return errTurnOver
+	}
+	if n := len(d.entries); n > 0 {
+		last, _ := wire.ReadEntry(d.entries[n-1]) // It has been applied.
+		d.header.TimeMs = cmp.Or(last.UnixMs, d.header.TimeMs)
 	}
 	return err
 }
@@ -156,33 +152,4 @@ func (s *Shipper) lookAfter(ctx context.Context, at site, cause error) error {
 		}
 	}
 	return cause
-}
-
-// A storeClock gives the store's time without a request. Links are dated by it, so that no coordinator's clock matters.
-type storeClock struct{ theirs, askedAt time.Time }
-
-const (
-	setClockEvery = 10 * time.Minute
-	// A store tells the time in whole seconds, so a machine's clock that is this near is the better one.
-	nearEnough = 2 * time.Second
-)
-
-func (c storeClock) nowMs(env chores.Env) int64 {
-	return c.theirs.Add(env.Now().Sub(c.askedAt)).UnixMilli()
-}
-
-func (s *Shipper) setClock(ctx context.Context, at site) error {
-	if s.since(s.turn.Load().clock.askedAt) < setClockEvery {
-		return nil
-	}
-	theirs, err := at.store.Now(ctx, at.Prefix())
-	if err != nil {
-		return err
-	}
-	clock := storeClock{theirs, s.env.Now()}
-	if theirs.Sub(clock.askedAt).Abs() < nearEnough {
-		clock.theirs = clock.askedAt
-	}
-	s.update(func(t *turn) { t.clock = clock })
-	return nil
 }

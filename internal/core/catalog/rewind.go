@@ -55,18 +55,8 @@ func (c *Catalog) checkRevival(old *Table) error {
 	if namesake := c.byName[name]; namesake != nil && namesake.table != old.table && namesake.exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
-	uncondemned := map[string]bool{}
-	if t := c.tables.Get(old.table); t != nil {
-		for path := range t.Uncondemned {
-			uncondemned[path] = true
-		}
-	}
-	for run := range old.Runs {
-		for f := range run.EachFile() {
-			if path := old.path(f.Origin, f.Name); !uncondemned[path] {
-				return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
-			}
-		}
+	if path := CondemnedOf(old.Image(), c.imageOf(old.table)); path != "" {
+		return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
 	}
 	return nil
 }
@@ -80,11 +70,14 @@ type fileID struct {
 func (c *Catalog) revive(old *Table) {
 	t := c.tables.Get(old.table)
 	if t == nil {
+		// It was dropped and forgotten, and a tag that is unsettled must not find it back.
+		undoing.of(c).noteTable(&Table{tableState: tableState{folder: old.folder, spec: old.spec, dropped: true, producers: newProducers()}})
 		t = c.addTable(old.table, old.spec)
 	}
 	c.touch(t)
 	live := map[fileID]bool{}
 	for run := range old.Runs {
+		undoing.of(c).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
 			live[fileID{f.Origin, f.Name}] = true
 		}
@@ -96,7 +89,7 @@ func (c *Catalog) revive(old *Table) {
 	t.tableState = old.tableState
 	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
 	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
-	t.deletingPaused, t.exported = now.deletingPaused, now.exported
+	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 }

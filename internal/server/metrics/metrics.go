@@ -1,6 +1,6 @@
 // Package metrics shows a node's status to Prometheus. It keeps nothing, so the commit path pays nothing for it.
 //
-// The only labels are the shard, the format, the build and the resource, so no number of tables or workers adds a series.
+// The only labels are the shard, the format, the build, the resource and the kind of request, so no number of tables or workers adds a series.
 package metrics
 
 import (
@@ -11,11 +11,10 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/telemetry"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,9 +23,7 @@ const maxLeaderAgeMs = 1000
 
 // Handler serves the status, with detail, that a function returns.
 func Handler(status func() *tampv1.NodeStatus) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(status), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16})
+	return telemetry.Handler(collector(status))
 }
 
 type collector func() *tampv1.NodeStatus
@@ -142,6 +139,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 	s.gauge("open_leases", "Attempts, ingests and pins.", float64(shard.OpenLeases))
 	s.gauge("garbage_files", "Replaced files that are not yet deleted.", float64(shard.GarbageFiles))
 	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
+	s.gauge("garbage_lag_seconds", "How far deleting is behind: the time past its delay of the oldest garbage that no pin or pause keeps.", float64(shard.GarbageLagMs)/1000)
 	s.gauge("held_files", "Replaced files that are kept because their outputs are missing, or the store refuses to delete them.", float64(shard.HeldFiles))
 	s.gauge("stalled_retentions", "Tables whose retention waits for an operator.", float64(shard.StalledRetentions))
 	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
