@@ -28,13 +28,8 @@ var core = map[string][]string{
 	"internal/core/cluster":    {},
 	"internal/core/fileset":    {},
 	"internal/core/chainstate": {},
-<<<<<<< HEAD
 	"internal/core/outbox":     {"internal/core/segment", "internal/core/intact", "internal/core/catalog"},
-	"internal/core/catalog":    {"internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/cluster", "internal/core/chainstate"},
-=======
-	"internal/core/outbox":     {"internal/core/intact", "internal/core/catalog"},
-	"internal/core/catalog":    {"internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
->>>>>>> origin/main
+	"internal/core/catalog":    {"internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
 	"internal/core/dispatch":   {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":    {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":    {},
