@@ -36,6 +36,8 @@ type Observer interface {
 	TableChanged(t *Table)
 	// Forced reports an operator's request to merge some cells.
 	Forced(t *Table, cells *tampv1.Cells)
+	// Uses reports whether the observer keeps a pointer to a table.
+	Uses(t *Table) bool
 }
 
 // Catalog is the state of one shard.
@@ -242,5 +244,6 @@ func (Nobody) Reserved(*Table, []Position)           {}
 func (Nobody) JobWaits(*Job)                         {}
 func (Nobody) AttemptEnded(*Job, AttemptEnd)         {}
 func (Nobody) RoundEnded(*Merge)                     {}
+func (Nobody) Uses(*Table) bool                      { return false }
 func (Nobody) TableChanged(*Table)                   {}
 func (Nobody) Forced(*Table, *tampv1.Cells)          {}

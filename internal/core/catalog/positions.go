@@ -19,6 +19,9 @@ func (s *Positions) Has(position Position) bool {
 	return s.words.Get(key)&bit != 0
 }
 
+// Empty reports whether the set has no position.
+func (s *Positions) Empty() bool { return s.words.Len() == 0 }
+
 // Set puts a position in the set or takes it out, and reports whether that changed the set.
 func (s *Positions) Set(position Position, in bool) bool {
 	key, bit := bitOf(position)

@@ -33,7 +33,7 @@ func (d *Dispatcher) cellForIngest(of *catalog.Table, key catalog.Cell) *cell {
 	t := d.table(of)
 	*cached = t.known[key]
 	if *cached == nil {
-		*cached = t.addCell(key)
+		*cached = d.addCell(t, key)
 	}
 	return *cached
 }

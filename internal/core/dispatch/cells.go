@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +43,9 @@ type cell struct {
 	links                [listKinds]links
 	since                time.Duration
 	depthSlot, timerSlot int
+	rosterPlace          int
+	// It waits for its runs to be read.
+	cold bool
 	// The size of the merge that time or an operator has made possible, if that is known.
 	readyBytes uint64
 	wakesMs    int64
@@ -101,11 +106,12 @@ func (t *table) count(n workload) {
 // many cells does not starve the one that is being written: the one that has waited longest, the one that last
 // filled a block, and the one with the most hints.
 type cells struct {
-	known   map[catalog.Cell]*cell
-	turns   cellList
-	latest  []*cell            // It may also hold cells that are no longer ready.
-	deepest indexedHeap[*cell] // Only those with several hints.
-	timers  cellTimers
+	known     map[catalog.Cell]*cell
+	turns     cellList
+	latest    []*cell            // It may also hold cells that are no longer ready.
+	deepest   indexedHeap[*cell] // Only those with several hints.
+	timers    cellTimers
+	coldCells int
 	// The last cell's partition, which the next usually shares.
 	label string
 }
@@ -120,37 +126,43 @@ func newCells() cells {
 	}
 }
 
-// planned reports whether Tamp chooses the table's merges now.
-func planned(t *catalog.Table) bool { return t.Merging() && !t.Spec().GetPolicy().GetOwnPlanner() }
-
 // quiet reports whether a cell has had no ingest for the policy's quiet time.
 func (d *Dispatcher) quiet(t *table, c *cell) bool {
 	return d.ageMs() >= c.arrivedMs+int64(t.Spec().GetPolicy().GetQuietMs())
 }
 
-func (t *table) addCell(key catalog.Cell) *cell {
+func (d *Dispatcher) addCell(t *table, key catalog.Cell) *cell {
 	if key.Partition != t.label {
 		t.label = strings.Clone(key.Partition)
 	}
 	c := &cell{Cell: catalog.Cell{Partition: t.label, Window: key.Window}, table: t, of: t.Table, tombstoneMs: runstore.Never}
 	c.hints = c.firstHint[:0]
 	t.known[c.Cell] = c
+	d.cellRoster.add(c)
 	return c
 }
 
 // findCell returns a cell that has runs. If it was not known, it may have tombstones of any age.
-func (t *table) findCell(key catalog.Cell) *cell {
+func (d *Dispatcher) findCell(t *table, key catalog.Cell) *cell {
 	c := t.known[key]
 	if c != nil {
 		return c
 	}
-	newest, _ := t.Newest(key)
-	c = t.addCell(key)
-	c.nextNumber, c.arrivedMs = newest.Last+1, newest.ArrivedMs
+	c = d.addCell(t, key)
+	c.nextNumber = unknownNumber
+	t.Try(c.learnNewest)
 	if t.NewestWins() {
-		c.tombstoneMs = longAgoMs
+		c.tombstoneMs = runstore.LongAgo
 	}
 	return c
+}
+
+// unknownNumber is the next number of a cell whose newest run is yet to be read. By it, every block is complete.
+const unknownNumber = math.MaxUint64
+
+func (c *cell) learnNewest() {
+	newest, _ := c.table.Newest(c.Cell)
+	c.nextNumber, c.arrivedMs = newest.Last+1, newest.ArrivedMs
 }
 
 // Ingested implements catalog.Observer.
@@ -160,7 +172,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	}
 	d.recent.Ingested(of, at, bytes, facts)
 	tombstones := facts.Tombstones.NeedPurge(facts.First == 0)
-	if !planned(of) || (facts.First == 0 && !tombstones) {
+	if !of.Planned() || (facts.First == 0 && !tombstones) {
 		return
 	}
 	c := d.cellForIngest(of, at.Cell)
@@ -204,7 +216,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 
 // Freed implements catalog.Observer.
 func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.Run) {
-	if !planned(of) {
+	if !of.Planned() {
 		return
 	}
 	d.recent.Freed(of, s, around)
@@ -215,11 +227,11 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 		}
 		return
 	}
-	c := t.findCell(s.Cell)
+	c := d.findCell(t, s.Cell)
 	c.spaceUntried, c.quietUntried = true, true
 	if c.purgeBlocked {
 		// The run that was in the way may be free now, so look at the tombstones behind it again.
-		c.tombstoneMs, c.purgeBlocked = longAgoMs, false
+		c.tombstoneMs, c.purgeBlocked = runstore.LongAgo, false
 	}
 	d.makeReady(t, c)
 	// If no run is left in the span, its neighbours stand for the blocks that it was in.
@@ -281,7 +293,7 @@ func (d *Dispatcher) addHint(t *table, c *cell, h hint) {
 func (t *table) dropHint(c *cell) {
 	t.count(c.hints[0].workload().negated())
 	c.hints = c.hints[1:]
-	if len(c.hints) > 1 {
+	if len(c.hints) > 1 && t.turns.has(c) {
 		t.deepest.set(c)
 	} else {
 		t.deepest.remove(c)
@@ -309,7 +321,12 @@ func (t *table) makeUnready(c *cell) {
 	for len(c.hints) > 0 {
 		t.dropHint(c)
 	}
+	t.leaveTurns(c)
+}
+
+func (t *table) leaveTurns(c *cell) {
 	if t.turns.has(c) {
+		t.deepest.remove(c)
 		t.turns.remove(c)
 		t.count(workload{readyCells: -1})
 	}
@@ -320,7 +337,7 @@ func (t *table) noteLatest(c *cell) { t.latest = appendKept(t.latest, c) }
 // latestCell returns the cell that last filled a block, of those that still have a hint, or nil.
 func (t *table) latestCell() *cell {
 	for n := len(t.latest); n > 0; n-- {
-		if c := t.latest[n-1]; len(c.hints) > 0 {
+		if c := t.latest[n-1]; len(c.hints) > 0 && t.turns.has(c) {
 			return c
 		}
 		t.latest = slices.Delete(t.latest, n-1, n)
@@ -361,8 +378,11 @@ func (d *Dispatcher) nextInCells(t *table, cuts bool) (choice, bool) {
 // lookThrough finds a merge in the cells that next gives, and puts those that have none to rest.
 func (d *Dispatcher) lookThrough(t *table, cuts bool, next func() *cell) (choice, bool) {
 	for d.misses < maxMisses {
+		d.resumeScans(t)
 		c := next()
-		if c == nil && pressed(t.Table) && !t.searching {
+		if t.coldCells >= maxColdCells {
+			c = d.freshest(t)
+		} else if c == nil && pressed(t.Table) && !t.searching {
 			c = d.hurryCell(t)
 		}
 		if c == nil {
@@ -378,25 +398,35 @@ func (d *Dispatcher) lookThrough(t *table, cuts bool, next func() *cell) (choice
 // hurryCell makes a cell ready that only waits for quiet, and returns it or nil. Writers wait, so no merge should.
 func (d *Dispatcher) hurryCell(t *table) *cell {
 	for c := range t.timers.all {
-		if c.quietUntried {
+		if c.quietUntried && !c.cold {
 			d.makeReady(t, c)
 			return c
 		}
 	}
+	d.hurryScan(t)
 	return nil
 }
 
 // lookAt returns a ready cell's next merge. If it has none, the cell is put to rest.
-func (d *Dispatcher) lookAt(t *table, c *cell, cuts bool) (choice, bool) {
+func (d *Dispatcher) lookAt(t *table, c *cell, cuts bool) (found choice, ok bool) {
 	p := picker{Dispatcher: d, table: t, cell: c, cuts: cuts}
-	found, ok := p.pick()
+	inMemory := t.Try(func() {
+		if c.nextNumber == unknownNumber {
+			c.learnNewest()
+		}
+		if found, ok = p.pick(); ok && !isSmallJob(t.Table, &found) {
+			t.IsOldest(found.inputs[0].Place) // Its plan will ask.
+		}
+	})
 	if p.wantedCuts {
-		t.setCellAside(c.Cell)
+		t.format.setAside(t.ID(), cellRange{first: c.Cell, last: c.Cell})
 	}
-	if ok {
+	switch {
+	case !inMemory:
+		d.waitForRuns(t, c)
+	case ok:
 		return found, true
-	}
-	if d.misses < maxMisses { // Otherwise the picker may have stopped early.
+	case d.misses < maxMisses: // Otherwise the picker may have stopped early.
 		t.makeUnready(c)
 		d.setTimer(t, c)
 	}
@@ -408,5 +438,17 @@ func (d *Dispatcher) forget(t *table, c *cell) {
 	t.makeUnready(c)
 	d.stopTimer(t, c)
 	delete(t.known, c.Cell)
+	d.cellRoster.remove(c)
+	if c.cold {
+		t.coldCells--
+		t.enqueue() // Its other cells may have waited for that.
+	}
 	c.table, c.of = nil, nil
+}
+
+func (d *Dispatcher) forgetCells(t *table) {
+	// Their order decides which other cells are forgotten later.
+	for _, c := range slices.SortedFunc(maps.Values(t.known), func(a, b *cell) int { return b.rosterPlace - a.rosterPlace }) {
+		d.forget(t, c)
+	}
 }

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -15,12 +17,40 @@ import (
 // A merge that waits for cuts is given up once no cutter has asked for this long.
 const cutterPatience = 10 * time.Minute
 
-// setAside is a table's work for cutters.
-type setAside struct {
-	asideCells []catalog.Cell
-	isAside    map[catalog.Cell]bool
-	// The table is among its format's tables for cutters.
-	listedAside bool
+// cellsForCutters is where a format has cells whose full runs were passed over.
+type cellsForCutters struct {
+	aside btree.Map[catalog.TableID, *asideCells]
+	// The next cutter's claim looks in the first table from this one on.
+	asideTurn catalog.TableID
+}
+
+// asideCells are those of one table. It may have millions, so only their range is kept.
+type asideCells struct {
+	// The scan that cutters' claims are taking forward, and the range of the next. Either may be nil.
+	scan *scan
+	next *cellRange
+}
+
+// all returns a range that holds them.
+func (a *asideCells) all() cellRange {
+	if a.scan == nil {
+		return *a.next
+	}
+	return cellRange{a.scan.next.Cell, a.scan.last, a.scan.toEnd}.with(a.next)
+}
+
+// with returns a range that also holds another, which may be nil.
+func (r cellRange) with(other *cellRange) cellRange {
+	if other == nil {
+		return r
+	}
+	if other.first.Compare(r.first) < 0 {
+		r.first = other.first
+	}
+	if other.toEnd || r.endsBefore(other.last) {
+		r.last, r.toEnd = other.last, other.toEnd
+	}
+	return r
 }
 
 func (t *table) listForCutters() {
@@ -30,15 +60,13 @@ func (t *table) listForCutters() {
 	}
 }
 
-// setCellAside notes a cell whose full runs were passed over.
-func (t *table) setCellAside(c catalog.Cell) {
-	if t.isAside == nil {
-		t.isAside = map[catalog.Cell]bool{}
+func (f *cellsForCutters) setAside(table catalog.TableID, cells cellRange) {
+	a, ok := f.aside.Get(table)
+	if !ok {
+		a = &asideCells{}
+		f.aside.Set(table, a)
 	}
-	if !t.isAside[c] {
-		t.isAside[c], t.asideCells = true, append(t.asideCells, c)
-		t.listForCutters()
-	}
+	a.next = new(cells.with(a.next))
 }
 
 // setCutsAside notes a table that leaves the queue while it has jobs with cut keys.
@@ -64,31 +92,52 @@ func (d *Dispatcher) giveUpWithoutCutters() {
 	d.waitingForCutters = nil
 }
 
-// noteCutter brings one table back for a cutter's claim, and the next of its cells that may have work. It returns the table, or nil.
+// noteCutter brings some work back for a cutter's claim. It returns its table, or nil.
 func (d *Dispatcher) noteCutter(f *format) *table {
 	f.cutterSeen = d.now
 	if len(f.forCutters) == 0 {
-		return nil
+		return d.bringCellBack(f)
 	}
-	t := f.forCutters[0]
-	f.forCutters, t.listedAside = f.forCutters[1:], false
-	if t.Dropped() {
+	t := popFirst(&f.forCutters)
+	if t.listedAside = false; t.Dropped() {
 		return nil
 	}
 	t.enqueue()
-	for n, before := 0, t.turns.len; n < maxMisses && len(t.asideCells) > 0 && t.turns.len == before; n++ {
-		c := t.asideCells[0]
-		t.asideCells = t.asideCells[1:]
-		delete(t.isAside, c)
-		// It is scanned now, or another worker's claim could set it aside again before this one saw it.
-		if s := newScan(t.Table, onlyCell(c)); s != nil {
-			if _, done := d.scanTurn(s); !done {
-				d.scans = append(d.scans, s)
-			}
-		}
+	d.bringCellBack(f)
+	return t
+}
+
+// bringCellBack scans for the next cell that may have work. It does so now, or another worker's claim could set the
+// cell aside again before this one saw it.
+func (d *Dispatcher) bringCellBack(f *format) *table {
+	id, a, ok := f.aside.Min()
+	if !ok {
+		return nil
 	}
-	if len(t.asideCells) > 0 {
-		t.listForCutters()
+	f.aside.Ascend(f.asideTurn, func(next catalog.TableID, cells *asideCells) bool {
+		id, a = next, cells
+		return false
+	})
+	t := d.table(d.catalog.TableByID(id))
+	if a.scan == nil {
+		a.scan, a.next = newScan(t, workForCutters, *a.next), nil
+	}
+	s, ready := a.scan, t.turns.len
+	s.table = t
+	_, end := d.scanTurn(s, func(s *scan, runs []seenRun, endsCell bool) int {
+		if work := d.noteRuns(s, runs, endsCell); !endsCell || t.turns.len == ready {
+			return work
+		}
+		return scanTurnWork
+	})
+	s.table, f.asideTurn = nil, id+1 // The leader may forget the table meanwhile.
+	switch {
+	case end == scanReads:
+		f.asideTurn = id
+	case end == scanEnded && a.next == nil:
+		f.aside.Delete(id)
+	case end == scanEnded:
+		a.scan = nil
 	}
 	return t
 }

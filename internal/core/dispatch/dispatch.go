@@ -1,7 +1,8 @@
 // Package dispatch decides which jobs start, and what becomes of those that fail.
 //
 // It runs only on a shard's leader, and nothing in it is replicated: the catalog checks each decision again. All
-// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go, quiet.go).
+// that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go).
+// So it keeps only the work that is near (bounds.go), and never waits for runs that are on disk (cold.go).
 //
 // As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
@@ -10,7 +11,7 @@
 // Jobs that fail are retried or split (retries.go), and workers that keep failing back off (failures.go).
 //
 // Invariant: in a merging table that is not being scanned, every merge that the picker would choose is in a cell
-// that is ready, or has a timer for when it will be. So no chance to merge is lost. A cell that is ready may turn
+// that is ready or being read, or that a timer or a later scan makes ready in time. So no chance to merge is lost. A cell that is ready may turn
 // out to have none, and search.go keeps many such cells from delaying a job.
 package dispatch
 
@@ -47,6 +48,7 @@ type Dispatcher struct {
 	ageBaseAt time.Duration
 	started   bool
 	recent    recent
+	bounds    Bounds
 	plans
 	runs []catalog.Run // Scratch.
 	view []seenRun     // Scratch.
@@ -58,20 +60,27 @@ type plans struct {
 	loggedAgeMs int64
 	asked       askedTokens
 
-	tables     map[catalog.TableID]*table
-	formats    []*format // By name.
-	turn       int       // Rotates among the formats of a poll.
-	timers     indexedHeap[*table]
-	cellTimers int
-	scans      []*scan
-	quietSoon  []quietCell
-	cache      cellCache
-	searches   []*table
-	overruns   uint64 // How often claims have used up a step's looks.
-	doubtUntil time.Duration
-	retries    retries
-	failures   failures
-	crowding   crowding
+	tables      map[catalog.TableID]*table
+	formats     []*format // By name.
+	turn        int       // Rotates among the formats of a poll.
+	timers      indexedHeap[*table]
+	cellTimers  int
+	cellRoster  roster[*cell]
+	tableRoster roster[*table]
+	coldCells   []*cell
+	// A new leader walks through the tables once. This is the last whose scan it has started.
+	walking bool
+	walked  catalog.TableID
+	// The scans that wait for a turn, for the disk, and for their time.
+	scans, reading []*scan
+	later          laterScans
+	cache          cellCache
+	searches       []*table
+	overruns       uint64 // How often claims have used up a step's looks.
+	doubtUntil     time.Duration
+	retries        retries
+	failures       failures
+	crowding       crowding
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
@@ -92,6 +101,7 @@ type format struct {
 	// When a worker that honours cut keys last asked for a job.
 	cutterSeen time.Duration
 	forCutters []*table
+	cellsForCutters
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
 	lastCommit    lastCommit
@@ -107,7 +117,10 @@ type table struct {
 	share
 	cells
 	waiting waitingJobs
-	setAside
+	// It is among its format's tables that have jobs for cutters.
+	listedAside bool
+	rosterPlace int
+	scans
 	search
 	ready     workload
 	tentative catalog.Positions
@@ -122,7 +135,7 @@ type table struct {
 
 // New returns a dispatcher that does nothing until Lead.
 func New(c *catalog.Catalog) *Dispatcher {
-	d := &Dispatcher{catalog: c}
+	d := &Dispatcher{catalog: c, bounds: DefaultBounds}
 	c.Observe(&d.recent)
 	return d
 }
@@ -133,13 +146,11 @@ func (d *Dispatcher) Lead() {
 	d.plans = plans{
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
+		walking: true, later: newLaterScans(),
 	}
 	d.catalog.Observe(d)
 	d.scanRecent()
-	d.quietSoon = d.recent.quiet.soon(d.ageMs())
-	for t := range d.catalog.TablesAfter(0) {
-		d.startScan(t, nil)
-	}
+	d.walkTables()
 	for _, j := range d.catalog.WaitingJobs() {
 		d.JobWaits(j)
 	}
@@ -175,7 +186,10 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 		d.searchStep()
 	}
 	d.misses = 0
+	d.lookAtColdCells()
+	d.misses = 0
 	d.wakeCells()
+	d.keepToBounds()
 	d.misses = 0 // Claims have looks of their own.
 	d.wakeRetries()
 	d.failures.prune(now)
@@ -194,7 +208,7 @@ func (d *Dispatcher) ageMs() int64 {
 
 // AgeDue reports whether an entry should be logged only to carry the age clock.
 func (d *Dispatcher) AgeDue() bool {
-	return (d.cellTimers > 0 || d.catalog.HasQuarantine()) && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
+	return (d.cellTimers+len(d.later.ofTable) > 0 || d.catalog.HasQuarantine()) && d.ageMs()-d.loggedAgeMs >= ageLogEveryMs
 }
 
 // StampAge sets the age clock of an entry that is about to be logged.
@@ -208,6 +222,7 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 	if t == nil {
 		t = &table{Table: of, format: d.formatOf(of), cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waiting: newWaitingJobs()}
 		d.tables[of.ID()] = t
+		d.tableRoster.add(t)
 	}
 	return t
 }
@@ -238,7 +253,7 @@ func (d *Dispatcher) findFormat(name string) (int, bool) {
 
 // looking reports whether there may be jobs that the dispatcher has not had the time to find.
 func (d *Dispatcher) looking() bool {
-	return d.misses >= maxMisses || len(d.scans)+len(d.searches) > 0 || d.timerDue()
+	return d.misses >= maxMisses || len(d.searches) > 0 || d.canScan() || d.scanIsDue() || d.timerDue()
 }
 
 // TakeDecisions returns the commands, other than grants, that were decided on since the last call.
@@ -282,8 +297,11 @@ func (d *Dispatcher) unreserve(t *table, cell catalog.Cell, positions []catalog.
 	if were {
 		s := catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
 		t.forgetSinking(s)
-		d.runs = t.Around(s, 1, d.runs)
-		d.Freed(t.Table, s, d.runs)
+		if t.Try(func() { d.runs = t.Around(s, 1, d.runs) }) {
+			d.Freed(t.Table, s, d.runs)
+		} else if t.Planned() {
+			d.scanCell(t, cell)
+		}
 	}
 	return were
 }

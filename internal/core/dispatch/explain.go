@@ -14,6 +14,8 @@ import (
 // An explanation reads at most this many runs and timers.
 const maxExplained = 4096
 
+const stillLooking = "The leader is still looking through the table's runs. Ask again in a moment."
+
 type findings []*tampv1.Finding
 
 func (f *findings) add(kind tampv1.FindingKind, format string, args ...any) {
@@ -37,19 +39,36 @@ func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
 		found.add(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
 			troubled-quarantined, d.explainTrouble(t, false))
 	}
+	foreseen := d.foresee(t)
 	d.explainReady(t, &found)
 	if jobs > troubled || t.OpenMerges() > quarantined {
 		found.add(tampv1.FindingKind_FINDING_KIND_MERGING, "It is merging. Jobs under way: %d.%s", jobs-troubled, explainMerges(t))
 	}
-	d.explainSetAside(t, &found)
-	d.explainTimers(t, &found)
+	var rest string
+	inMemory := d.explainSetAside(t, &found) && foreseen && t.Try(func() {
+		if d.explainTimers(t, &found); len(found) == 0 {
+			rest = d.explainRest(t)
+		}
+	})
+	if !inMemory && len(found) == 0 {
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, stillLooking)
+	}
 	if t.Spec().GetPolicy().GetOwnPlanner() {
 		found.add(tampv1.FindingKind_FINDING_KIND_OWN_PLANNER, "The table has its own planner, so it merges only the jobs that are submitted.")
 	}
 	if len(found) == 0 {
-		found.add(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE, "There is nothing to merge: %s.", d.explainRest(t))
+		found.add(tampv1.FindingKind_FINDING_KIND_NOTHING_TO_MERGE, "There is nothing to merge: %s.", rest)
 	}
 	return found
+}
+
+// foresee notes the first of the cells that the leader has put off, and reports whether those were in memory.
+func (d *Dispatcher) foresee(t *table) bool {
+	if _, ok := d.later.ofTable[t.ID()]; !ok {
+		return true
+	}
+	_, end := d.scanTurn(newScan(t, futureWork, rangeOf(allCells)), d.noteRuns)
+	return end != scanReads
 }
 
 func explainMerges(t *table) string {
@@ -69,8 +88,8 @@ func (d *Dispatcher) explainReady(t *table, found *findings) {
 			humanize.IBytes(t.Spec().GetPolicy().GetFullRunBytes()))
 	case ok:
 		found.add(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot.")
-	case t.searching || d.scanning(t.Table):
-		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, "The leader is still looking through the table's runs. Ask again in a moment.")
+	case t.searching || t.coldCells > 0 || d.scanning(t):
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, stillLooking)
 	}
 }
 
@@ -83,18 +102,36 @@ func (c *choice) needsCuts() bool {
 	return c.job != nil && c.job.HasCutKeys()
 }
 
-// explainSetAside names a cell that would merge on a worker that honours cut keys.
-func (d *Dispatcher) explainSetAside(t *table, found *findings) {
-	policy := t.Spec().GetPolicy()
-	for _, c := range t.asideCells[:min(len(t.asideCells), maxExplained/widest(policy))] {
-		p := picker{Dispatcher: d, table: t, cell: &cell{Cell: c}, cuts: true}
-		if p.space() != nil || p.settle(true) != nil || p.hasTombstones() {
-			found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
-				"Partition %q, window %d has runs of %s or more. They merge, or have a very large purge, only on a worker that honours cut keys, and none has asked for them.",
-				c.Partition, c.Window, humanize.IBytes(policy.GetFullRunBytes()))
-			return
-		}
+// explainSetAside names a cell that would merge on a worker that honours cut keys. It reports whether its runs were in memory.
+func (d *Dispatcher) explainSetAside(t *table, found *findings) bool {
+	aside, ok := t.format.aside.Get(t.ID())
+	if !ok {
+		return true
 	}
+	var cells []catalog.Cell
+	_, end := d.scanTurn(newScan(t, workForCutters, aside.all()), func(s *scan, runs []seenRun, _ bool) int {
+		if !s.inCell {
+			cells = append(cells, runs[0].Cell)
+		}
+		return cellWork
+	})
+	return end != scanReads && t.Try(func() {
+		for _, c := range cells {
+			p := picker{Dispatcher: d, table: t, cell: &cell{Cell: c}, cuts: true}
+			if p.space() != nil || p.settle(true) != nil || p.hasTombstones() {
+				found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+					"Partition %q, window %d has runs of %s or more. They merge, or have a very large purge, only on a worker that honours cut keys, and none has asked for them.",
+					c.Partition, c.Window, humanize.IBytes(p.policy().GetFullRunBytes()))
+				return
+			}
+		}
+	})
+}
+
+// isAside reports whether a cell may be among those that wait for a cutter.
+func (t *table) isAside(c catalog.Cell) bool {
+	aside, ok := t.format.aside.Get(t.ID())
+	return ok && aside.all().first.Compare(c) <= 0 && !aside.all().endsBefore(c)
 }
 
 // explainTimers describes the next merge that only time holds up, of each kind. It tries the rules as they will then
@@ -109,7 +146,7 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 			break
 		}
 		left--
-		p := picker{Dispatcher: d, table: t, cell: c, cuts: !t.isAside[c.Cell]}
+		p := picker{Dispatcher: d, table: t, cell: c, cuts: !t.isAside(c.Cell)}
 		if t.turns.has(c) {
 			continue // It waits for a slot, and not for time.
 		}
@@ -136,6 +173,9 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
 			`Partition %q, window %d may have deleted rows, and their purge starts within %v. "tamp table merge" starts it now.`,
 			c.Partition, c.Window, in(purgeDueMs(policy, c.tombstoneMs)))
+	}
+	if later, ok := d.later.ofTable[t.ID()]; ok && quiet == nil && purge == nil && t.Files() > scanTurnWork {
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING, "Some cells may wait to be quiet, or for a purge. The leader looks at them in %v.", in(later.atMs))
 	}
 }
 

@@ -36,6 +36,19 @@ func (l *cellList) pushBack(c *cell) {
 	l.len++
 }
 
+// pushFront adds a cell, or moves it to the front.
+func (l *cellList) pushFront(c *cell) {
+	l.remove(c)
+	c.links[l.kind] = links{next: l.front, listed: true}
+	if l.front == nil {
+		l.back = c
+	} else {
+		l.front.links[l.kind].previous = c
+	}
+	l.front = c
+	l.len++
+}
+
 // remove takes a cell out, if it is there.
 func (l *cellList) remove(c *cell) {
 	own := c.links[l.kind]

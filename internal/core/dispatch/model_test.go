@@ -111,17 +111,18 @@ func (m *modelRun) end(job *wire.Outcome) {
 }
 
 // reload replaces the catalog by its snapshot, under a new leader.
-func (m *modelRun) reload() {
+func (r *rig) reload() {
 	var saved bytes.Buffer
-	_, err := m.catalog.Freeze().WriteTo(&saved)
+	_, err := r.catalog.Freeze().WriteTo(&saved)
 	loaded, loadErr := catalog.Load(&saved)
-	if err != nil || loadErr != nil || loaded.Digest() != m.catalog.Digest() {
-		m.Fatalf("the snapshot differs, or fails: %v, %v", err, loadErr)
+	if err != nil || loadErr != nil || loaded.Digest() != r.catalog.Digest() {
+		r.Fatalf("the snapshot differs, or fails: %v, %v", err, loadErr)
 	}
-	now := m.now
-	m.Dispatcher = New(loaded)
-	m.SetTime(now)
-	m.Lead()
+	now, bounds := r.now, r.bounds
+	r.Dispatcher = New(loaded)
+	r.bounds = bounds
+	r.SetTime(now)
+	r.Lead()
 }
 
 func (m *modelRun) mustBeSound() {

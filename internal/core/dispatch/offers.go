@@ -63,7 +63,7 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 				UsualJob: int64(f.queue.usualTime),
 				Step:     int64(t.weighed(t.expect(t.usualBytes))) / int64(f.queue.Len()),
 			})
-		} else if n := len(f.forCutters); n > 0 {
+		} else if n := len(f.forCutters) + f.aside.Len(); n > 0 {
 			clock := int64(f.queue.clock + f.offset)
 			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(n), NeedsCuts: true, Clock: clock, Finish: clock})
 		}
@@ -74,7 +74,7 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 // tableOnOffer returns the table whose job would start next, or nil. While grants flow and blocks wait, there is no
 // need to look: that would be done again for the claim, and an offer that proves empty costs only that claim.
 func (d *Dispatcher) tableOnOffer(f *format) *table {
-	if t := f.queue.next(""); t != nil && t.ready.blocks > 0 && f.recent >= flowingGrants {
+	if t := f.queue.next(""); t != nil && t.ready.blocks > 0 && t.coldCells == 0 && f.recent >= flowingGrants {
 		f.noteWait(d.now, t.turns.front.since)
 		return t
 	}

@@ -66,13 +66,18 @@ func plainRuns(seen []seenRun) []catalog.Run {
 	return runs
 }
 
-// firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
-func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
+// isSmallJob reports whether a merge is sure to be just one ordinary job.
+func isSmallJob(t *catalog.Table, c *choice) bool {
 	policy, packedBytes := t.Spec().GetPolicy(), 0
 	for i := range c.inputs {
 		packedBytes += c.inputs[i].PackedBytes()
 	}
-	if small := min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()); !c.purge && c.bytes() < small && packedBytes <= rules.MaxJobPackedBytes {
+	return !c.purge && c.bytes() < min(policy.GetTargetFileBytes()/2, policy.GetFullRunBytes()) && packedBytes <= rules.MaxJobPackedBytes
+}
+
+// firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
+func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
+	if isSmallJob(t, c) {
 		return nil
 	}
 	runs, p := plainRuns(c.inputs), firstPlanner(t, c, cuts)
@@ -113,7 +118,7 @@ func (d *Dispatcher) planNextRound() {
 		if !state.GetEnding() {
 			round.Parts = p.round(catalog.Islands(runs))
 		}
-		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && planned(m.Table) {
+		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && m.Table.Planned() {
 			d.noteSinking(d.table(m.Table), runs)
 		}
 		for _, run := range runs {

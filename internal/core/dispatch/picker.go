@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -24,8 +23,6 @@ import (
 const (
 	// DefaultPurgeMs is the purge period of a policy that gives none.
 	DefaultPurgeMs = 24 * 3600 * 1000
-	// The age of a tombstone that nothing is known of.
-	longAgoMs = math.MinInt64 / 2
 
 	// A merge's run should stay within these, which leave room below what one import takes.
 	maxRunFiles       = 8000

@@ -40,7 +40,7 @@ func (c *cell) rarePurges() *purges {
 
 // noteSinking precedes the last step of a purge that lacks the cell's oldest run. One that is given up has none, and is planned anew.
 func (d *Dispatcher) noteSinking(t *table, runs []catalog.Run) {
-	c := t.findCell(runs[0].Cell)
+	c := d.findCell(t, runs[0].Cell)
 	sunk := c.rarePurges().sunkMs
 	maps.DeleteFunc(sunk, func(_ sinking, ms int64) bool { return purgeDueMs(t.Spec().GetPolicy(), ms) <= d.ageMs() })
 	sunk[sinkingOf(runs[0].Position, &runs[len(runs)-1])] = d.ageMs()

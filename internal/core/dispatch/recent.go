@@ -6,7 +6,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 )
 
-// A new leader's scan of millions of runs takes seconds. But if workers were idle, the jobs that its predecessor left
+// A new leader's scan takes seconds if millions of runs are not at rest. But if workers were idle, the jobs that its predecessor left
 // waiting are those of the last changes. So every replica remembers where those were, and a new leader looks there first.
 
 // This is the changes of about a second, if one shard has 500 jobs in each.
@@ -18,7 +18,6 @@ type recent struct {
 	cells []tableCell // A ring, once it is full.
 	count int
 	label string // The last cell's partition, which the next usually shares.
-	quiet fallingQuiet
 }
 
 type tableCell struct {
@@ -31,17 +30,10 @@ func (r *recent) Ingested(t *catalog.Table, at catalog.Place, _ uint64, facts ca
 	if fanIn := t.FanIn(); fanIn > 0 && (facts.Last+1)%fanIn == 0 {
 		r.note(t, at.Cell)
 	}
-	if facts.First > 0 {
-		r.quiet.noteIngest(t, at.Cell, facts.ArrivedMs)
-	}
 }
 
 // Freed implements catalog.Observer.
-func (r *recent) Freed(t *catalog.Table, s catalog.Span, around []catalog.Run) {
-	if r.note(t, s.Cell); len(around) == 1 && s.Holds(around[0].Position) {
-		r.quiet.forget(t, s.Cell)
-	}
-}
+func (r *recent) Freed(t *catalog.Table, s catalog.Span, _ []catalog.Run) { r.note(t, s.Cell) }
 
 func (r *recent) note(t *catalog.Table, c catalog.Cell) {
 	if c.Partition != r.label {
@@ -61,18 +53,9 @@ func (d *Dispatcher) scanRecent() {
 		c := d.recent.cells[(d.recent.count-1-back)%recentChanges]
 		if !started[c] {
 			started[c] = true
-			if s := d.scanOfCell(c); s != nil {
-				s.recent = true
-				d.scans = append(d.scans, s)
+			if t := d.catalog.TableByID(c.table); t != nil && t.Planned() {
+				d.scanCell(d.table(t), c.Cell)
 			}
 		}
 	}
-}
-
-// scanOfCell returns nil if there is nothing to find.
-func (d *Dispatcher) scanOfCell(c tableCell) *scan {
-	if t := d.catalog.TableByID(c.table); t != nil {
-		return newScan(t, onlyCell(c.Cell))
-	}
-	return nil
 }

@@ -12,20 +12,18 @@ func settled(t *catalog.Table, runs []seenRun) bool {
 	if len(runs) > 1 && t.Forced(runs[1].Place) {
 		return false
 	}
-	var newer catalog.Weight
-	for i := len(runs) - 1; i >= 0; i-- {
-		run := &runs[i]
-		times := uint64(2)
-		if i == 0 && t.NewestWins() {
-			times = 4
-		}
-		if fragmented(t, run) || (i < len(runs)-1 && !t.Outweighs(catalog.Weight{Bytes: run.Bytes, Rows: run.Rows}, newer, times)) {
-			return false
-		}
-		newer.Bytes += run.Bytes
-		newer.Rows += run.Rows
+	u := unrestOf(t, runs)
+	u.TombstoneMs = runstore.Never
+	return !u.Restless(t.Spec().GetPolicy().GetTargetFileBytes())
+}
+
+// unrestOf is given all the runs of a cell.
+func unrestOf(t *catalog.Table, runs []seenRun) runstore.Unrest {
+	counter := runstore.NewUnrestCounter(t.NewestWins())
+	for i := range runs {
+		counter.See(&runs[i].Run, &runs[i].Facts)
 	}
-	return true
+	return counter.Unrest()
 }
 
 // restlessBytes estimates what will merge of a quiet or a forced cell's runs.
@@ -60,4 +58,6 @@ func fragmented(t *catalog.Table, run *seenRun) bool {
 }
 
 // tooManyFiles reports whether some files, less one, average under half of the target size.
-func tooManyFiles(targetBytes, files, bytes uint64) bool { return files > 1+2*bytes/targetBytes }
+func tooManyFiles(targetBytes, files, bytes uint64) bool {
+	return targetBytes > runstore.TidyAbove(files, bytes)
+}

@@ -2,12 +2,14 @@ package dispatch
 
 import (
 	"math"
-	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// The catalog's index sums up the unrest of each range of cells. A scan reads only the ranges that it wants by that, and
+// notes their cells (noting.go). Of the others it keeps just the time at which the first will be wanted (later.go).
 
 const (
 	// One step of the loop does this much work, which takes under a millisecond. Reading a run counts as 1.
@@ -16,233 +18,320 @@ const (
 	scanTurnWork = 1024
 	// Noting a cell that is not at rest, or a run in it, counts as this much more.
 	cellWork, runWork = 24, 2
+	// Asking the index counts as this much, and is done again after so many runs that were read in vain.
+	skipWork = 32
 	// A cell with more runs than this is not taken to be at rest.
 	maxRunsAtRest = 64
+	// No further scan has a turn while this many wait for the disk.
+	maxReadingScans = 64
+	// No further table's scan begins by itself while this many wait for a turn.
+	maxOpenScans = 4096
 )
+
+// A scanGoal says which cells a scan wants.
+type scanGoal uint8
+
+const (
+	// Those that may have a merge now. Only its runs tell whether a cell that is not yet quiet has a complete block.
+	anyWork scanGoal = iota
+	// The same, for a worker that honours cut keys, of those that have full runs.
+	workForCutters
+	// Those to which time soon brings a merge.
+	dueWork
+	// Those to which time ever does.
+	futureWork
+	// Those that an operator's merge has yet to change.
+	forcedWork
+)
+
+var allCells = &tampv1.Cells{}
+
+// A cellRange is the cells from one to another, both included, or to the table's end.
+type cellRange struct {
+	first, last catalog.Cell
+	toEnd       bool
+}
+
+func (r cellRange) endsBefore(c catalog.Cell) bool { return !r.toEnd && r.last.Compare(c) < 0 }
+
+func rangeOf(cells *tampv1.Cells) cellRange {
+	minWindow, maxWindow := runstore.WindowsOf(cells)
+	return cellRange{
+		catalog.Cell{Partition: cells.GetPartition(), Window: minWindow},
+		catalog.Cell{Partition: cells.GetPartition(), Window: maxWindow},
+		cells.Partition == nil,
+	}
+}
 
 // A scan derives hints and timers from a table's runs, a few at a time. What changes meanwhile is reported by the
 // catalog as usual, so it does not matter whether the scan sees that too.
 type scan struct {
-	table *catalog.Table
+	table *table
+	era   int // The table's, when it began.
+	goal  scanGoal
+	cellRange
 	cells *tampv1.Cells
-	next  catalog.Place
-	// The last run that it saw.
-	lastCell   catalog.Cell
+	// The position up to which merges are forced there.
+	forced catalog.Position
+	// Its one cell has lately changed.
+	recent bool
+
+	next catalog.Place
+	// Set while it is in the middle of a cell, with the last run that it saw.
+	inCell     bool
 	lastNumber uint64
 	lastBytes  uint64
-	cell       *cell
-	// recent says that its one cell has lately changed, and fellQuiet that it has just fallen quiet.
-	recent, fellQuiet bool
+	// How many cells it has noted that only wait for time.
+	early int
 }
 
-func onlyCell(c catalog.Cell) *tampv1.Cells {
-	return &tampv1.Cells{Partition: new(c.Partition), MinWindow: new(c.Window), MaxWindow: new(c.Window)}
+// scans are those of one table.
+type scans struct {
+	// A change of policy starts an era, and ends the scans of the one before.
+	era                 int
+	openScans, dueScans int
+	// These wait until the table has few ready cells.
+	pausedScans []*scan
 }
 
-// startScan scans some cells, or all if that is nil.
-func (d *Dispatcher) startScan(t *catalog.Table, cells *tampv1.Cells) {
-	if s := newScan(t, cells); s != nil {
-		d.scans = append(d.scans, s)
-	}
-}
-
-// newScan returns nil if there is nothing to find.
-func newScan(t *catalog.Table, cells *tampv1.Cells) *scan {
-	if !planned(t) || t.Bytes() == 0 {
-		return nil
-	}
-	s := &scan{table: t, cells: cells}
-	if cells == nil {
-		s.cells = &tampv1.Cells{}
-	}
-	s.next.Partition, s.next.Window = s.cells.GetPartition(), math.MinInt64
-	if s.cells.MinWindow != nil {
-		s.next.Window = s.cells.GetMinWindow()
+func newScan(t *table, goal scanGoal, r cellRange) *scan {
+	s := &scan{table: t, era: t.era, goal: goal, cellRange: r, cells: allCells, next: catalog.Place{Cell: r.first}}
+	if forced := t.ForcedMerges(); len(forced) > 0 && (goal == workForCutters || r.first == r.last) {
+		s.forced = catalog.Position(forced[len(forced)-1].GetThrough())
 	}
 	return s
 }
 
+func (d *Dispatcher) startScan(s *scan) {
+	s.count(+1)
+	d.scans = append(d.scans, s)
+}
+
+func (s *scan) count(sign int) {
+	if s.table.openScans += sign; s.goal == dueWork {
+		s.table.dueScans += sign
+	}
+}
+
+// scanCell finds the work of a cell that has lately changed.
+func (d *Dispatcher) scanCell(t *table, c catalog.Cell) {
+	s := newScan(t, anyWork, cellRange{first: c, last: c})
+	s.recent = true
+	d.startScan(s)
+}
+
+// scanTable finds all of a table's work. One that has none yet needs no state.
+func (d *Dispatcher) scanTable(of *catalog.Table) {
+	if !of.Restless() {
+		return
+	}
+	u, sieve := of.Unrest(), d.newSieve(of, anyWork, 0)
+	if sieve.wants(u) {
+		d.startScan(newScan(d.table(of), anyWork, rangeOf(allCells)))
+	}
+	d.leave(&sieve, rangeOf(allCells))
+	for _, f := range of.ForcedMerges() {
+		if through := catalog.Position(f.GetThrough()); u.Forcible <= through {
+			d.scanForced(of, f.GetCells(), through)
+		}
+	}
+}
+
 // Forced implements catalog.Observer.
-func (d *Dispatcher) Forced(t *catalog.Table, cells *tampv1.Cells) { d.startScan(t, cells) }
+func (d *Dispatcher) Forced(of *catalog.Table, cells *tampv1.Cells) {
+	if of.Planned() {
+		d.scanForced(of, cells, math.MaxUint64-1)
+	}
+}
+
+func (d *Dispatcher) scanForced(of *catalog.Table, cells *tampv1.Cells, through catalog.Position) {
+	s := newScan(d.table(of), forcedWork, rangeOf(cells))
+	s.cells, s.forced = cells, through
+	d.startScan(s)
+}
 
 // TableChanged implements catalog.Observer. It starts to derive the table's work afresh. The catalog goes on to
 // report each of its waiting jobs.
 func (d *Dispatcher) TableChanged(of *catalog.Table) {
-	d.scans = slices.DeleteFunc(d.scans, func(s *scan) bool { return s.table == of })
-	d.startScan(of, nil)
-	t := d.tables[of.ID()]
-	if t == nil {
-		return
+	d.later.remove(of.ID())
+	for _, f := range d.formats {
+		f.aside.Delete(of.ID())
 	}
+	if t := d.tables[of.ID()]; t != nil {
+		d.reset(t)
+	}
+	d.scanTable(of)
+}
+
+func (d *Dispatcher) reset(t *table) {
 	for _, jobs := range t.waiting {
 		for _, w := range jobs.items {
 			delete(d.retries.due, w.ID)
 		}
 	}
 	t.count(workload{jobs: t.ready.jobs, jobBytes: t.ready.jobBytes}.negated())
-	t.waiting, t.asideCells, t.isAside = newWaitingJobs(), nil, nil
-	// The scan brings each cell up to date, which costs far less than making them all again. But hints are
-	// for blocks of one fan-in.
-	if fanIn := of.Spec().GetPolicy().GetFanIn(); !planned(of) || fanIn != t.fanIn {
-		d.timers.remove(t)
-		d.cellTimers -= t.timers.len()
-		t.count(t.ready.negated())
-		if len(t.known) > 0 {
-			clear(d.cache)
-		}
-		t.cells, t.fanIn = newCells(), fanIn
+	t.waiting, t.scans = newWaitingJobs(), scans{era: t.era + 1}
+	// The scan brings each cell up to date, and jobs go on meanwhile. But hints are for blocks of one fan-in.
+	if fanIn := t.Spec().GetPolicy().GetFanIn(); !t.Planned() || fanIn != t.fanIn {
+		d.forgetCells(t)
+		t.fanIn = fanIn
 	}
-	if of.Dropped() {
+	if t.Dropped() {
 		t.format.tentative -= t.unsettled
-		t.format.queue.remove(t)
-		delete(d.tables, of.ID())
-	} else if of.WorkKind() != t.format.name {
-		t.moveTo(d.formatOf(of))
+		d.forgetTable(t)
+	} else if t.WorkKind() != t.format.name {
+		t.moveTo(d.formatOf(t.Table))
 	}
 }
 
-func (d *Dispatcher) scanning(t *catalog.Table) bool {
-	return slices.ContainsFunc(d.scans, func(s *scan) bool { return s.table == t })
+// scanning reports whether the leader may have yet to find some of a table's cells.
+func (d *Dispatcher) scanning(t *table) bool {
+	return t.openScans > 0 || (d.walking && d.walked < t.ID() && t.Restless())
+}
+
+func (d *Dispatcher) canScan() bool {
+	return (d.walking || len(d.scans) > 0) && len(d.reading) < maxReadingScans
+}
+
+// walkTables starts the scans of some more of the tables that a new leader finds restless.
+func (d *Dispatcher) walkTables() {
+	left := min(scanStepWork/cellWork, maxOpenScans-len(d.scans))
+	if !d.walking || left <= 0 {
+		return
+	}
+	for t := range d.catalog.RestlessAfter(d.walked) {
+		d.scanTable(t)
+		if d.walked, left = t.ID(), left-1; left == 0 {
+			return
+		}
+	}
+	d.walking = false
 }
 
 func (d *Dispatcher) scanStep() {
-	if len(d.scans) == 0 {
-		d.quietSoon = nil
+	d.walkTables()
+	d.scanWhatIsDue()
+	left := scanStepWork
+	// Those that wait for the disk go first, or what they have read might leave memory again.
+	for n := len(d.reading); n > 0 && left > scanTurnWork; n-- {
+		left -= d.giveTurn(popFirst(&d.reading))
 	}
-	d.scanQuiet()
-	for left := scanStepWork; left > 0 && len(d.scans) > 0; {
-		s := d.scans[0]
-		work, done := d.scanTurn(s)
-		d.scans[0] = nil
-		d.scans, left = d.scans[1:], left-max(work, cellWork)
-		if !done {
-			d.scans = append(d.scans, s)
-		}
+	for left > 0 && len(d.scans) > 0 && len(d.reading) < maxReadingScans {
+		left -= d.giveTurn(popFirst(&d.scans))
 	}
 }
 
-// scanTurn gathers each cell's runs before it notes anything of them, since most cells of a large table are at rest.
-func (d *Dispatcher) scanTurn(s *scan) (work int, done bool) {
-	runs := d.view[:0]
-	defer func() { d.view = runs }()
-	for run := range s.table.StoredFrom(s.next) {
-		if n := len(runs); n > 0 && (run.Cell != runs[0].Cell || n == maxRunsAtRest) {
-			work += d.scanRuns(s, runs, run.Cell != runs[0].Cell)
-			runs = runs[:0]
-		}
-		if len(runs) == 0 && work >= scanTurnWork {
-			s.next = run.Place
-			return work, false
-		}
-		work++
-		if run.In(s.cells) {
-			if s.table.Live(run) {
-				runs = append(runs, seenRun{Run: *run, Facts: run.Facts()})
+func popFirst[T any](queue *[]*T) *T {
+	first := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
+}
+
+func (d *Dispatcher) giveTurn(s *scan) (work int) {
+	switch t := s.table; {
+	case s.era != t.era:
+		return 1
+	case !s.recent && d.hasEnoughReady(t):
+		t.pausedScans = append(t.pausedScans, s)
+		return 1
+	}
+	work, end := d.scanTurn(s, d.noteRuns)
+	switch end {
+	case scanGoesOn:
+		d.scans = append(d.scans, s)
+	case scanReads:
+		d.reading = append(d.reading, s)
+	case scanEnded:
+		s.count(-1)
+	}
+	return max(work, cellWork)
+}
+
+// resumeScans follows a look at a table's ready cells.
+func (d *Dispatcher) resumeScans(t *table) {
+	if len(t.pausedScans) > 0 && !d.hasEnoughReady(t) {
+		d.scans, t.pausedScans = append(d.scans, t.pausedScans...), nil
+	}
+}
+
+type turnEnd uint8
+
+const (
+	scanGoesOn turnEnd = iota
+	scanReads
+	scanEnded
+)
+
+// A visitor takes the next runs of a cell that a scan wants, and returns the work that they were.
+type visitor func(s *scan, runs []seenRun, endsCell bool) (work int)
+
+func (d *Dispatcher) scanTurn(s *scan, visit visitor) (work int, end turnEnd) {
+	sieve, from, more := d.newSieve(s.table.Table, s.goal, s.forced), s.next.Cell, true
+	inMemory := s.table.Try(func() {
+		for more && work < scanTurnWork {
+			if s.next.Position == 0 && (s.toEnd || s.next.Cell != s.last) {
+				work += skipWork
+				s.next.Cell, more = s.table.SkipResting(s.next.Cell, sieve.wants)
 			}
-		} else if s.cells.Partition != nil {
-			break // It is past the last window of the only partition.
+			more = more && !s.endsBefore(s.next.Cell) && d.readOn(s, &sieve, visit, &work)
 		}
+	})
+	s.next.Cell = s.next.Detached()
+	d.leave(&sieve, cellRange{from, s.next.Cell, !more && (s.toEnd || from != s.last)})
+	switch {
+	case !inMemory:
+		return work, scanReads
+	case more:
+		return work, scanGoesOn
 	}
-	return work + d.scanRuns(s, runs, true), true
+	return work, scanEnded
 }
 
-// scanRuns takes the next runs of one cell, and returns the work that they were.
-func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int) {
-	if len(runs) == 0 {
-		return 0
-	}
-	beginsCell := s.lastBytes == 0 || s.lastCell != runs[0].Cell
-	if beginsCell && endsCell && settled(s.table, runs) {
-		oldest := oldestTombstoneMs(runs)
-		if oldest == runstore.Never {
-			return 0
-		}
-		t := d.table(s.table)
-		c := t.scannedCell(runs, true)
-		c.tombstoneMs = min(c.tombstoneMs, oldest)
-		if d.purgeDue(t, c) {
-			d.makeReady(t, c)
+// readOn reads until the turn is over, or it is time to ask the index again, and reports whether any run may be left.
+// It may be abandoned at any read, so the scan moves on only past runs that it has dealt with.
+func (d *Dispatcher) readOn(s *scan, sieve *sieve, visit visitor, work *int) (more bool) {
+	runs, inVain := d.view[:0], 0
+	take := func(endsCell bool) {
+		if !s.inCell && endsCell && !sieve.wantsCell(runs) {
+			inVain += len(runs)
 		} else {
-			d.setTimer(t, c)
+			inVain, *work = 0, *work+visit(s, runs, endsCell)
 		}
-		return cellWork
+		s.inCell, runs = !endsCell, runs[:0]
+		d.view = runs
 	}
-	t := d.table(s.table)
-	c := t.scannedCell(runs, endsCell)
-	if s.cell != c {
-		// The scan derives its hints afresh, and they must not count twice.
-		s.cell = c
-		for len(c.hints) > 0 {
-			t.dropHint(c)
+	for run := range s.table.StoredFrom(s.next) {
+		if n := len(runs); n > 0 && run.Cell != runs[0].Cell {
+			take(true)
+		} else if n == maxRunsAtRest {
+			if !s.inCell && d.sparesDeepCell(s, run.Cell) {
+				s.next = catalog.Place{Cell: run.Cell, Position: math.MaxUint64}
+				s.inCell = true
+				return true
+			}
+			take(false)
+		}
+		if len(runs) == 0 {
+			if s.inCell = s.inCell && run.Cell == s.next.Cell; s.inCell {
+				s.next = run.Place
+			} else if run.Cell != s.next.Cell {
+				s.next = catalog.Place{Cell: run.Cell}
+			}
+			if s.endsBefore(run.Cell) {
+				return false
+			} else if *work >= scanTurnWork || inVain >= skipWork {
+				return true
+			}
+		}
+		if *work++; run.In(s.cells) && s.table.Live(run) {
+			runs = append(runs, seenRun{Run: *run, Facts: run.Facts()})
+		} else if *work >= scanTurnWork {
+			s.next.Position = run.Position + 1
+			return true
 		}
 	}
-	c.spaceUntried, c.quietUntried = true, true
-	for i := range runs {
-		run, oldest := &runs[i], beginsCell && i == 0
-		if run.Tombstones.NeedPurge(oldest) {
-			c.tombstoneMs = min(c.tombstoneMs, run.TombstoneMs)
-		}
-		if !oldest {
-			d.hintAtPair(t, c, s, run)
-		}
-		s.lastCell, s.lastNumber, s.lastBytes = run.Cell, run.First, run.Bytes
+	if len(runs) > 0 {
+		take(true)
 	}
-	if slices.ContainsFunc(c.hints, hint.isBlock) {
-		t.noteLatest(c)
-		d.noteFresh(t, c)
-	} else if s.recent && len(c.hints) > 0 {
-		d.noteFresh(t, c)
-	}
-	if d.needsLook(t, c) {
-		if d.makeReady(t, c); s.fellQuiet {
-			d.noteFresh(t, c)
-		}
-		if forced := t.Forced(runs[0].Place); beginsCell && (forced || d.quiet(t, c)) && !slices.ContainsFunc(c.hints, hint.isBlock) {
-			t.setReadyBytes(c, restlessBytes(t.Table, runs, forced))
-		}
-	} else {
-		d.setTimer(t, c)
-	}
-	return cellWork + runWork*len(runs)
-}
-
-// scannedCell returns the cell of some runs. The scan will see all its tombstones, so a new one starts with none.
-func (t *table) scannedCell(runs []seenRun, endsCell bool) *cell {
-	newest := &runs[len(runs)-1]
-	c := t.known[newest.Cell]
-	if c == nil {
-		facts := newest.Facts
-		if !endsCell {
-			facts, _ = t.Newest(newest.Cell)
-		}
-		c = t.addCell(newest.Cell)
-		c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
-	}
-	return c
-}
-
-// hintAtPair adds the hint for a run and the one that the scan saw before it.
-func (d *Dispatcher) hintAtPair(t *table, c *cell, s *scan, run *seenRun) {
-	// Only a block with two runs can have work, and the smallest that has these two is where to start.
-	fanIn := uint64(t.Spec().GetPolicy().GetFanIn())
-	h := hint{position: run.Position, number: run.First, size: commonBlock(s.lastNumber, run.First, fanIn)}
-	if h.size > fanIn && t.hasHintFor(c, s.lastNumber, fanIn) {
-		return // That hint leads to this block too.
-	}
-	// A block counts towards holding writers back only if it is sure to merge, on any worker.
-	if h.size == fanIn && s.lastBytes <= 2*run.Bytes && !run.Full {
-		h.bytes = run.Bytes * fanIn
-	}
-	d.hintOnce(t, c, h)
-}
-
-// needsLook reports whether a cell may have a merge now that no hint leads to.
-func (d *Dispatcher) needsLook(t *table, c *cell) bool {
-	return d.quiet(t, c) || pressed(t.Table) || mayWasteSpace(t.Table) || t.Forced(catalog.Place{Cell: c.Cell}) || d.purgeDue(t, c)
-}
-
-// hasHintFor reports whether the cell's last hint is for the block of a size that holds a number.
-func (*table) hasHintFor(c *cell, number, size uint64) bool {
-	n := len(c.hints)
-	return n > 0 && c.hints[n-1].size == size && c.hints[n-1].number/size == number/size
+	return false
 }

@@ -1,11 +1,9 @@
 package dispatch
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -77,11 +75,7 @@ func TestABusyNewLeaderSoonFindsAJobAmongCellsThatAreNotAtRest(t *testing.T) {
 
 // newStockedRig has tables whose cells all hold full runs that its workers may not merge. The last is named "t".
 func newStockedRig(t *testing.T, tables int, cells int64) *rig {
-	names := make([]string, tables)
-	for i := range names {
-		names[i] = fmt.Sprint("t", i)
-	}
-	names[tables-1] = "t"
+	names := tableNames(tables)
 	r := newRig(t, &tampv1.Policy{FullRunBytes: 100, QuietMs: 60_000}, names...)
 	for _, name := range names {
 		for window := range cells {
@@ -104,7 +98,7 @@ func (r *rig) turnsUntilAJob() (turns int) {
 
 func TestAJobWaitsBehindNoTablesThatHaveNone(t *testing.T) {
 	r := newStockedRig(t, 1000, 20)
-	for r.lead(); len(r.scans) > 0; {
+	for r.lead(); r.canScan(); {
 		r.SetTime(r.now)
 	}
 	r.ingest("t", -1, ones(10)...)
@@ -141,28 +135,13 @@ func TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds(t *testing.T) {
 	}
 }
 
-func TestKnownBugALeaderThatHasJustLoadedASnapshotFindsAQuietCellByItsScan(t *testing.T) {
+func TestALeaderThatHasJustLoadedASnapshotFindsAQuietCellAtOnce(t *testing.T) {
 	const cells = 20_000
 	r := newStockedRig(t, 1, cells)
 	r.ingest("t", cells, 1, 1)
-	(&modelRun{engine: &engine{rig: r}}).reload()
+	r.reload()
 	r.SetTime(r.now + time.Minute)
-	var late error
 	if turns := r.turnsUntilAJob(); turns > 20 {
-		late = fmt.Errorf("the job took %d turns, which grows with the table", turns)
-	}
-	known.Bug(t, late)
-}
-
-func TestAReplicaForgetsTheCellsThatHaveFallenQuietOrMerged(t *testing.T) {
-	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
-	for window := range int64(maxQuietCells / 4) {
-		r.ingest("t", window, 100, 1)
-		r.SetTime(r.now + 10*time.Millisecond)
-	}
-	before := len(r.recent.quiet.cells)
-	r.ingest("t", -1, ones(10)...)
-	if r.drain(); before > maxQuietCells/8 || len(r.recent.quiet.cells) > before {
-		t.Errorf("it remembers %d cells, and %d after one more has merged", before, len(r.recent.quiet.cells))
+		t.Errorf("the job took %d turns, which grows with the table", turns)
 	}
 }

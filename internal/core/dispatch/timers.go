@@ -138,8 +138,8 @@ func (d *Dispatcher) wake(t *table, c *cell) {
 	d.stopTimer(t, c)
 	c.spaceUntried, c.spaceSoon = c.spaceUntried || c.spaceSoon, false
 	d.makeReady(t, c)
-	if len(c.hints) > 0 {
-		return // It waits for a slot already.
+	if len(c.hints) > 0 || t.coldCells >= maxColdCells {
+		return // It waits for its turn.
 	}
 	if found, ok := d.lookAt(t, c, t.format.lastClaimCuts); ok {
 		t.setReadyBytes(c, found.bytes())
