@@ -16,6 +16,9 @@ var (
 	ErrClosed = errors.New("the client is closed")
 	// ErrLeaseLost is the cause of a lease's context when the cluster has said that the lease is closed.
 	ErrLeaseLost = errors.New("the lease is lost")
+	// ErrOvertaken is the cause of an attempt's context when it has taken far longer than its table's jobs do, and another
+	// worker is idle. Release it. A result that is ready can still be committed.
+	ErrOvertaken = errors.New("the attempt is slow, and an idle worker will take over")
 	// ErrCutOff means that a follower or a snapshot has not heard from the cluster for so long that its listing is no longer safe to rely on.
 	ErrCutOff = errors.New("the reader is cut off, and the files of its last listing may soon be deleted")
 	// ErrListingBroken means that a streamed listing broke off and its version of the table is gone.

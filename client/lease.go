@@ -44,6 +44,7 @@ type Lease struct {
 }
 
 // Context ends when the lease does. If the cluster closed it, the cause is [ErrLeaseLost].
+// An attempt's may end sooner, with [ErrOvertaken].
 func (l *Lease) Context() context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -112,6 +113,15 @@ func (l *Lease) drop(cause error) bool {
 		l.end(cause)
 	}
 	return true
+}
+
+// interrupt ends the lease's context, if anything has asked for that. The lease is still held.
+func (l *Lease) interrupt(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.end != nil {
+		l.end(cause)
+	}
 }
 
 // handBack releases the lease, if it is still held.

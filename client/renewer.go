@@ -105,6 +105,9 @@ func (l *Lease) heed(answer *tampv1.Answer, asked time.Duration) {
 	case tampv1.VerdictKind_VERDICT_KIND_UNSPECIFIED: // A refusal says nothing about the lease.
 	case tampv1.VerdictKind_VERDICT_KIND_RENEWED:
 		l.unrenewed.Store(0)
+		if verdict.GetHandBack() {
+			l.interrupt(ErrOvertaken)
+		}
 		if until := l.safeUntil.Load(); until != 0 {
 			l.safeUntil.CompareAndSwap(until, max(until, int64(asked+l.duration())))
 		}

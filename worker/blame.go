@@ -131,7 +131,10 @@ func releaseFor(err error) *tampv1.ReleaseRequest {
 	release := &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_FAILED, Reason: err.Error()}
 	_, down := errors.AsType[*StoreDownError](err)
 	bad, isBad := errors.AsType[*BadInputError](err)
+	noRoom, isTooLarge := errors.AsType[*noRoomError](err)
 	switch {
+	case isTooLarge:
+		release.Cause, release.NeedsMemoryBytes = tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, uint64(noRoom.needs)
 	case down:
 		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN
 	case errors.Is(err, errResultTooLarge):

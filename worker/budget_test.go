@@ -61,7 +61,7 @@ func TestJobsWaitForMemoryAndOneThatCanNeverFitFailsAlone(t *testing.T) {
 			poll.Answer(scripted.Grant(uint64(i + 1)))
 		}
 		release := r.calls(t, 2)["release"][0].Calls[0].GetRelease()
-		if release.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_FAILED || !strings.Contains(release.GetReason(), "needs 90 MiB") {
+		if release.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM || !strings.Contains(release.GetReason(), "needs 90 MiB") {
 			t.Fatalf("got %v", release)
 		}
 		for _, want := range []time.Duration{time.Second, 2 * time.Second} {

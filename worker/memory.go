@@ -36,6 +36,14 @@ func newMemory(bytes uint64, slots int64) *memory {
 	return &memory{semaphore.NewWeighted(scratch), semaphore.NewWeighted(total - scratch), total - scratch}
 }
 
+// A noRoomError has the job go to a worker with more memory.
+type noRoomError struct{ needs, has int64 }
+
+func (e *noRoomError) Error() string {
+	return fmt.Sprintf("the job needs %s of memory, and this worker's budget has %s for merging; give it more",
+		humanize.IBytes(uint64(e.needs)), humanize.IBytes(uint64(e.has)))
+}
+
 // MemoryLimit returns the most that [Task.ReserveMemory] can give. Outside [Run] there is no limit.
 func (t *Task) MemoryLimit() int64 {
 	if t.memory == nil {
@@ -51,8 +59,7 @@ func (t *Task) ReserveMemory(ctx context.Context, bytes int64) (release func(), 
 		return func() {}, nil
 	}
 	if bytes > t.memory.workingBytes {
-		return nil, fmt.Errorf("the job needs %s of memory, and this worker's budget has %s for merging; give it more",
-			humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(t.memory.workingBytes)))
+		return nil, &noRoomError{bytes, t.memory.workingBytes}
 	}
 	release = func() { t.memory.working.Release(bytes) }
 	if t.memory.working.TryAcquire(bytes) {

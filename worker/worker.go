@@ -85,6 +85,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 
 	w.memory = newMemory(w.MemoryBytes, int64(poll.GetSlots()))
+	poll.MemoryBytes = uint64(w.memory.workingBytes)
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -191,7 +192,7 @@ func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
 	if ended := context.Cause(lease.Context()); ended != nil {
 		// Whatever the merger made of being interrupted, neither the job nor its files are at fault.
 		err, release = ended, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK}
-		if errors.Is(ended, client.ErrLeaseLost) {
+		if errors.Is(ended, client.ErrLeaseLost) || errors.Is(ended, client.ErrOvertaken) {
 			w.warn("attempt given up", lease, err)
 		}
 	} else if release.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN && !onlyItsTable {

@@ -149,7 +149,7 @@ func quarantinedPart(ctx context.Context, conn *connection, table string, run *t
 	defer cancel()
 	failing, err := conn.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})
 	for _, status := range failing.GetJobs() {
-		if status.GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
+		if state := status.GetState(); state != tampv1.JobState_JOB_STATE_QUARANTINED && state != tampv1.JobState_JOB_STATE_SUSPECTED {
 			continue
 		}
 		part := status.GetJob().GetInputs()[0]

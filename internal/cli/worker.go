@@ -50,7 +50,7 @@ type workerCmd struct {
 	Slots         uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
 	Name          string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build         string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
-	Memory        byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, or merges in passes. By default, jobs get half of what the machine or cgroup allows."`
+	Memory        byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, merges in passes, or goes to a larger worker. By default, jobs get half of what the machine or cgroup allows."`
 	Grace         time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
 	Format        string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec          []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`

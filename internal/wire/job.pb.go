@@ -463,7 +463,14 @@ type Narrow struct {
 	// If set, the job keeps only the run at this position, quarantined. Otherwise it splits in half.
 	Quarantine uint64 `protobuf:"varint,2,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// The bad file, if it is known. A part of a merge keeps only this file.
-	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	// With quarantine: see Trouble.
+	Suspected bool `protobuf:"varint,4,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// If set, the job is too large for its workers. A part, or a job of up to two runs, gives way to rounds of parts of
+	// about this size. Any other splits in half, and a half of one run is freed.
+	PartBytes uint64 `protobuf:"varint,5,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	// As in MergeRound, for a merge that this begins.
+	MayCut        bool `protobuf:"varint,6,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +524,27 @@ func (x *Narrow) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Narrow) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
+func (x *Narrow) GetPartBytes() uint64 {
+	if x != nil {
+		return x.PartBytes
+	}
+	return 0
+}
+
+func (x *Narrow) GetMayCut() bool {
+	if x != nil {
+		return x.MayCut
+	}
+	return false
 }
 
 type SavedJob struct {
@@ -667,7 +695,10 @@ type SavedMerge struct {
 	MayCut            bool     `protobuf:"varint,10,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
 	Rounds            uint32   `protobuf:"varint,11,opt,name=rounds,proto3" json:"rounds,omitempty"`
 	// Its last round has begun.
-	Ending        bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
+	// The size of its parts, if a Narrow has made that less than the policy's, and how many rounds had begun then.
+	PartBytes     uint64 `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	NarrowedIn    uint32 `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +817,20 @@ func (x *SavedMerge) GetEnding() bool {
 	return false
 }
 
+func (x *SavedMerge) GetPartBytes() uint64 {
+	if x != nil {
+		return x.PartBytes
+	}
+	return 0
+}
+
+func (x *SavedMerge) GetNarrowedIn() uint32 {
+	if x != nil {
+		return x.NarrowedIn
+	}
+	return 0
+}
+
 // A job's attempts that did not commit.
 type Trouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,6 +848,12 @@ type Trouble struct {
 	Blames      []*Blame        `protobuf:"bytes,7,rep,name=blames,proto3" json:"blames,omitempty"`
 	Narrowed    bool            `protobuf:"varint,8,opt,name=narrowed,proto3" json:"narrowed,omitempty"`
 	Quarantined bool            `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// With quarantined: no worker that is known to be sound has failed on the run, so users are not told that it is bad.
+	Suspected bool `protobuf:"varint,10,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// The attempts at this job itself that were handed back after they had reported progress.
+	Interruptions uint32 `protobuf:"varint,11,opt,name=interruptions,proto3" json:"interruptions,omitempty"`
+	// The most that a worker has found it to need.
+	NeedsMemoryBytes uint64 `protobuf:"varint,12,opt,name=needs_memory_bytes,json=needsMemoryBytes,proto3" json:"needs_memory_bytes,omitempty"`
 	// How many results were too large for one commit.
 	Oversized uint32 `protobuf:"varint,70,opt,name=oversized,proto3" json:"oversized,omitempty"`
 	// When a quarantined job last began to wait, on the age clock. 0 if that was at level 1.
@@ -902,6 +953,27 @@ func (x *Trouble) GetQuarantined() bool {
 		return x.Quarantined
 	}
 	return false
+}
+
+func (x *Trouble) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
+func (x *Trouble) GetInterruptions() uint32 {
+	if x != nil {
+		return x.Interruptions
+	}
+	return 0
+}
+
+func (x *Trouble) GetNeedsMemoryBytes() uint64 {
+	if x != nil {
+		return x.NeedsMemoryBytes
+	}
+	return 0
 }
 
 func (x *Trouble) GetOversized() uint32 {
@@ -1022,13 +1094,17 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
 	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
-	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\"N\n" +
+	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\"\xa4\x01\n" +
 	"\x06Narrow\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
 	"quarantine\x18\x02 \x01(\x04R\n" +
 	"quarantine\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"\xe7\x02\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x1c\n" +
+	"\tsuspected\x18\x04 \x01(\bR\tsuspected\x12\x1d\n" +
+	"\n" +
+	"part_bytes\x18\x05 \x01(\x04R\tpartBytes\x12\x17\n" +
+	"\amay_cut\x18\x06 \x01(\bR\x06mayCut\"\xe7\x02\n" +
 	"\bSavedJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
@@ -1042,7 +1118,7 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\atrouble\x18\n" +
 	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
-	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\"\xce\x02\n" +
+	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\"\x8e\x03\n" +
 	"\n" +
 	"SavedMerge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1057,7 +1133,11 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\amay_cut\x18\n" +
 	" \x01(\bR\x06mayCut\x12\x16\n" +
 	"\x06rounds\x18\v \x01(\rR\x06rounds\x12\x16\n" +
-	"\x06ending\x18\f \x01(\bR\x06ending\"\xe7\x02\n" +
+	"\x06ending\x18\f \x01(\bR\x06ending\x12\x1d\n" +
+	"\n" +
+	"part_bytes\x18\r \x01(\x04R\tpartBytes\x12\x1f\n" +
+	"\vnarrowed_in\x18\x0e \x01(\rR\n" +
+	"narrowedIn\"\xd9\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1068,6 +1148,10 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\x06blames\x18\a \x03(\v2\x10.tamp.wire.BlameR\x06blames\x12\x1a\n" +
 	"\bnarrowed\x18\b \x01(\bR\bnarrowed\x12 \n" +
 	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x1c\n" +
+	"\tsuspected\x18\n" +
+	" \x01(\bR\tsuspected\x12$\n" +
+	"\rinterruptions\x18\v \x01(\rR\rinterruptions\x12,\n" +
+	"\x12needs_memory_bytes\x18\f \x01(\x04R\x10needsMemoryBytes\x12\x1c\n" +
 	"\toversized\x18F \x01(\rR\toversized\x12%\n" +
 	"\x0ewaits_since_ms\x18\xa1\x01 \x01(\x03R\fwaitsSinceMs\"O\n" +
 	"\x05Blame\x12\x1a\n" +

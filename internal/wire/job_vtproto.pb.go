@@ -464,6 +464,31 @@ func (m *Narrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayCut {
+		i--
+		if m.MayCut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.PartBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Suspected {
+		i--
+		if m.Suspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Path) > 0 {
 		i -= len(m.Path)
 		copy(dAtA[i:], m.Path)
@@ -647,6 +672,16 @@ func (m *SavedMerge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NarrowedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowedIn))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.PartBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartBytes))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Ending {
 		i--
 		if m.Ending {
@@ -790,6 +825,26 @@ func (m *Trouble) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.NeedsMemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsMemoryBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Interruptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Interruptions))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Suspected {
+		i--
+		if m.Suspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Quarantined {
 		i--
@@ -1112,6 +1167,15 @@ func (m *Narrow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Suspected {
+		n += 2
+	}
+	if m.PartBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartBytes))
+	}
+	if m.MayCut {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1218,6 +1282,12 @@ func (m *SavedMerge) SizeVT() (n int) {
 	if m.Ending {
 		n += 2
 	}
+	if m.PartBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartBytes))
+	}
+	if m.NarrowedIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NarrowedIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1262,6 +1332,15 @@ func (m *Trouble) SizeVT() (n int) {
 	}
 	if m.Quarantined {
 		n += 2
+	}
+	if m.Suspected {
+		n += 2
+	}
+	if m.Interruptions != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Interruptions))
+	}
+	if m.NeedsMemoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NeedsMemoryBytes))
 	}
 	if m.Oversized != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Oversized))
@@ -2515,6 +2594,65 @@ func (m *Narrow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Path = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspected = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartBytes", wireType)
+			}
+			m.PartBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayCut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3282,6 +3420,44 @@ func (m *SavedMerge) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ending = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartBytes", wireType)
+			}
+			m.PartBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowedIn", wireType)
+			}
+			m.NarrowedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NarrowedIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3591,6 +3767,64 @@ func (m *Trouble) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quarantined = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspected = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interruptions", wireType)
+			}
+			m.Interruptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Interruptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsMemoryBytes", wireType)
+			}
+			m.NeedsMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeedsMemoryBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Oversized", wireType)

@@ -396,9 +396,11 @@ type Offer struct {
 	// The jobs are only for workers that honour cut keys.
 	NeedsCuts bool `protobuf:"varint,8,opt,name=needs_cuts,json=needsCuts,proto3" json:"needs_cuts,omitempty"`
 	// How long the jobs of this shard usually hold a slot, in nanoseconds.
-	UsualJob      int64 `protobuf:"varint,9,opt,name=usual_job,json=usualJob,proto3" json:"usual_job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsualJob int64 `protobuf:"varint,9,opt,name=usual_job,json=usualJob,proto3" json:"usual_job,omitempty"`
+	// The jobs are not for workers that declare less memory than this.
+	NeedsMemoryBytes uint64 `protobuf:"varint,10,opt,name=needs_memory_bytes,json=needsMemoryBytes,proto3" json:"needs_memory_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -490,6 +492,13 @@ func (x *Offer) GetNeedsCuts() bool {
 func (x *Offer) GetUsualJob() int64 {
 	if x != nil {
 		return x.UsualJob
+	}
+	return 0
+}
+
+func (x *Offer) GetNeedsMemoryBytes() uint64 {
+	if x != nil {
+		return x.NeedsMemoryBytes
 	}
 	return 0
 }
@@ -758,7 +767,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x18\n" +
 	"\astalled\x18\n" +
 	" \x01(\bR\astalled\x12\x14\n" +
-	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\xdd\x01\n" +
+	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\x8b\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
@@ -769,7 +778,9 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04step\x18\a \x01(\x03R\x04step\x12\x1d\n" +
 	"\n" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
-	"\tusual_job\x18\t \x01(\x03R\busualJob\"\xf3\x06\n" +
+	"\tusual_job\x18\t \x01(\x03R\busualJob\x12,\n" +
+	"\x12needs_memory_bytes\x18\n" +
+	" \x01(\x04R\x10needsMemoryBytes\"\xf3\x06\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +

@@ -369,6 +369,11 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsMemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsMemoryBytes))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UsualJob != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsualJob))
 		i--
@@ -940,6 +945,9 @@ func (m *Offer) SizeVT() (n int) {
 	}
 	if m.UsualJob != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsualJob))
+	}
+	if m.NeedsMemoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NeedsMemoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2082,6 +2090,25 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsualJob |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsMemoryBytes", wireType)
+			}
+			m.NeedsMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeedsMemoryBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

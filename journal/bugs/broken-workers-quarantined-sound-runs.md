@@ -17,3 +17,5 @@ The job is tried every 4 s until a worker in better standing has had it. Where w
 
 **With no sound worker, no fix is possible.** Take two clusters. In one every worker is broken, and in the other every run of the table is bad. Both leaders get the same polls and the same failures, so both decide alike.
 The second must quarantine its runs, or a job that kills workers is granted for ever and `tamp put --replaces` mends nothing. So the first does too. It loses no row, and the runs merge at their next try: `TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns`.
+
+**Later.** [Setting a run apart no longer calls it bad](../an-uneven-fleet.md). That replaced the rules for a quarantine here, and the expected failures now assert that none happens.

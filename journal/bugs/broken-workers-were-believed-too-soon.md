@@ -18,3 +18,5 @@ An attempt that is handed back, or meets an outage, decides nothing: a sound wor
 
 A sound worker protects nothing before its first commit, or a minute after its last: `TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit`. On real processes that still cost 2 or 3 runs in 4 of 12 starts of the first case, all at the first split.
 Waiting for workers that hold a job and have not failed would narrow this, and was not tried. It would miss a sound worker that has had no job yet.
+
+**Later.** [Setting a run apart no longer calls it bad](../an-uneven-fleet.md). That replaced the rules for a quarantine here, and the expected failures now assert that none happens.

@@ -15,3 +15,5 @@ So can broken ones in a fleet whose jobs take minutes, from a minute after a new
 
 **Tests.** `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob` and `TestABadRunIsQuarantinedThoughEachWorkerDoesOneJobInEachOfItsSlots`. `TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays` guards against ending the wait too readily.
 `TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob` is the expected failure for the cost.
+
+**Later.** [Setting a run apart no longer calls it bad](../an-uneven-fleet.md). That replaced the rules for a quarantine here, and the expected failures now assert that none happens.

@@ -95,6 +95,7 @@ type Catalog struct {
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
 	failingJobs    int64
+	suspected      int64                      // Of the quarantined runs.
 	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
 	stale          []*Table
 	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
@@ -226,7 +227,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()
-	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined), uint64(c.failingJobs)
+	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined-c.suspected), uint64(c.failingJobs)
 	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
 	s.ExpiredLeases = c.totals.GetExpiredLeases()
 	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()

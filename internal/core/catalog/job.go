@@ -66,6 +66,9 @@ func (j *Job) Merge() *Merge { return j.merge }
 // HasCutKeys reports whether the job needs a worker that honours cuts.
 func (j *Job) HasCutKeys() bool { return len(j.part.GetCutKeys()) > 0 }
 
+// MayDropTombstones reports whether no older file has any of the job's keys.
+func (j *Job) MayDropTombstones() bool { return j.mayDropTombstones }
+
 // Indivisible reports whether the job cannot be split: it is one run or, in a merge, one file.
 func (j *Job) Indivisible() bool {
 	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).files == 1)
@@ -88,14 +91,31 @@ func (j *Job) Worker() string { return j.worker }
 // LeaseRanOut reports whether the job's last failure was a lease that expired.
 func (j *Job) LeaseRanOut() bool { return j.Trouble.GetReason() == expiryReason }
 
+// WentSilent reports whether the job's last failure is one that no worker reported.
+func (j *Job) WentSilent() bool { return j.LeaseRanOut() || j.Trouble.GetReason() == noProgressReason }
+
+// Attempt returns the job of an open lease, or nil, and for how long it has run. That is 0 if it is not known.
+func (c *Catalog) Attempt(counter uint64) (j *Job, ranMs int64) {
+	l := c.leases.find(counter)
+	if l == nil || l.job == nil {
+		return nil, 0
+	}
+	return l.job, c.timeMs - cmp.Or(l.job.grantedMs, c.timeMs)
+}
+
 // spec returns the table's spec as the job's next attempt should see it.
 func (j *Job) spec() *tampv1.TableSpec {
-	widenings := j.Trouble.GetOversized()
-	if widenings == 0 {
+	target := j.Table.spec.GetPolicy().GetTargetFileBytes()
+	switch widenings := j.Trouble.GetOversized(); {
+	case widenings > 0:
+		target = min(target, 1<<40) << (widenBits * widenings)
+	case j.part.GetPosition() != 0 && !j.HasCutKeys():
+		target = PieceBytes(j.Table.spec.GetPolicy(), j.merge.saved.GetPartBytes())
+	default:
 		return j.Table.spec
 	}
 	spec := clone(j.Table.spec)
-	spec.Policy.TargetFileBytes = min(spec.Policy.TargetFileBytes, 1<<40) << (widenBits * widenings)
+	spec.Policy.TargetFileBytes = target
 	return spec
 }
 
@@ -250,6 +270,10 @@ func (c *Catalog) countJob(j *Job, n int64) {
 		j.Table.quarantined += n
 		c.gauges.quarantined += n
 	}
+	if j.Trouble.GetSuspected() {
+		j.Table.suspected += n
+		c.suspected += n
+	}
 }
 
 func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
@@ -325,6 +349,8 @@ func (j *Job) status() func() *tampv1.JobStatus {
 	}
 	if j.lease != nil {
 		s.State = tampv1.JobState_JOB_STATE_RUNNING
+	} else if j.Trouble.GetSuspected() {
+		s.State = tampv1.JobState_JOB_STATE_SUSPECTED
 	} else if j.Trouble.GetQuarantined() {
 		s.State = tampv1.JobState_JOB_STATE_QUARANTINED
 	}

@@ -168,7 +168,7 @@ func (c *Catalog) closeLease(l *lease, v verdict) {
 func (c *Catalog) abandon(l *lease, why *tampv1.ReleaseRequest) {
 	c.closeLease(l, lateVerdict)
 	if l.job != nil {
-		c.endAttempt(l.job, l.counter, why)
+		c.endAttempt(l, why)
 	}
 }
 
@@ -251,7 +251,7 @@ func (c *Catalog) renew(owner uint64, req *tampv1.RenewRequest) *wire.Outcome {
 		return answer
 	}
 	l = c.keepOpen(l)
-	limitMs, reason := c.Settings().GetNoProgressMs(), "it made no progress within the limit"
+	limitMs, reason := c.Settings().GetNoProgressMs(), noProgressReason
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		limitMs, reason = c.Settings().GetMaxPinMs(), "the pin reached its maximum age"
 	} else if req.GetProgress() != l.progress {

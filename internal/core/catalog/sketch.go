@@ -33,7 +33,7 @@ func (t *Table) JobImage() *JobImage {
 		holds[i] = hold{j.ID, tampv1.RunState_RUN_STATE_WAITING, j.positions}
 		if j.lease != nil {
 			holds[i].state = tampv1.RunState_RUN_STATE_MERGING
-		} else if j.Trouble.GetQuarantined() {
+		} else if j.Trouble.GetQuarantined() && !j.Trouble.GetSuspected() {
 			holds[i].state = tampv1.RunState_RUN_STATE_QUARANTINED
 		}
 	}

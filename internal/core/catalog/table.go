@@ -17,6 +17,7 @@ type Table struct {
 	// The runs that are quarantined, and the jobs that have gone wrong, which is nil until one does.
 	quarantinedRuns Positions
 	troubled        *btree.Map[JobID, *Job]
+	suspected       int64             // How many of those runs are only suspected.
 	pins            btree.Set[uint64] // Their counters.
 	merges          []*Merge          // By rising id.
 	rank            rank

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -11,7 +13,11 @@ import (
 // Enough to find two workers that agree among a few that do not.
 const maxBlames = 8
 
-const expiryReason = "its lease expired"
+const (
+	expiryReason      = "its lease expired"
+	noProgressReason  = "it made no progress within the limit"
+	interruptedReason = "its worker handed it back part-way"
+)
 
 // Each result that is too large for one commit makes the job's target size this many bits larger. Only after
 // the last widening does it count as a failure, since the merger then seems to ignore the target.
@@ -24,13 +30,21 @@ func init() {
 }
 
 // endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
-func (c *Catalog) endAttempt(j *Job, counter uint64, why *tampv1.ReleaseRequest) {
+func (c *Catalog) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
+	j := l.job
 	trouble := clone(j.Trouble)
 	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
-	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), counter)
+	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), l.counter)
 	switch cause := why.GetCause(); {
 	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
 		trouble.Outages = 0
+		if why != nil && l.progress != 0 && !trouble.GetQuarantined() {
+			trouble.Interruptions++
+			trouble.Reason = interruptedReason
+		}
+	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM:
+		trouble.Outages++
+		trouble.Reason, trouble.NeedsMemoryBytes = why.GetReason(), max(trouble.GetNeedsMemoryBytes(), why.GetNeedsMemoryBytes())
 	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE && trouble.Oversized < maxWidenings:
 		trouble.Oversized++
 		trouble.Outages, trouble.Reason = 0, why.GetReason()
@@ -60,7 +74,7 @@ func (c *Catalog) startWait(trouble *wire.Trouble) {
 	}
 }
 
-// HasQuarantine reports whether any run is quarantined.
+// HasQuarantine reports whether any run is quarantined or suspected.
 func (c *Catalog) HasQuarantine() bool { return c.gauges.quarantined > 0 }
 
 // positionOf returns the position of the input that holds a path, or 0.
@@ -76,13 +90,16 @@ func (j *Job) positionOf(path string) Position {
 // narrow replaces a waiting job by smaller ones, or by one that is quarantined.
 func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	j, bad := c.waiting[JobID(req.GetJob())], req.GetQuarantine()
+	if j != nil && req.GetPartBytes() != 0 && !j.SplitsByRuns() {
+		return c.narrowByKeys(j, req)
+	}
 	if j == nil || (bad == 0 && j.Indivisible()) || (bad != 0 && !slices.Contains(j.positions, Position(bad))) {
 		return NoJob()
 	}
 	var pieces []*Job
 	switch {
 	case j.merge == nil:
-		pieces = c.narrowRuns(j, Position(bad))
+		pieces = c.narrowRuns(j, Position(bad), req.GetPartBytes() != 0)
 	case bad == 0:
 		pieces = c.splitPart(j)
 	default:
@@ -91,8 +108,11 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	for _, piece := range pieces {
 		trouble := clone(j.Trouble)
 		// The attempts so far were at another job, so they stay late whatever becomes of this one.
-		trouble.Counters, trouble.Strikes = nil, 0
-		trouble.Narrowed, trouble.Quarantined = true, bad != 0
+		trouble.Counters, trouble.Strikes, trouble.Interruptions = nil, 0, 0
+		trouble.Narrowed, trouble.Quarantined, trouble.Suspected = true, bad != 0, bad != 0 && req.GetSuspected()
+		if bad == 0 {
+			trouble.NeedsMemoryBytes = 0
+		}
 		trouble.Blames = slices.DeleteFunc(trouble.GetBlames(), func(b *wire.Blame) bool { return piece.positionOf(b.GetPath()) == 0 })
 		piece.worker, piece.build = j.worker, j.build
 		c.startWait(trouble)
@@ -102,18 +122,55 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	return &wire.Outcome{}
 }
 
-// narrowRuns replaces a job of whole runs by its two halves, or by the bad run if that is not 0.
-func (c *Catalog) narrowRuns(j *Job, bad Position) (pieces []*Job) {
+// narrowRuns replaces a job of whole runs by its two halves, or by the bad run if that is not 0. A half of one run
+// serves only to show whether that is at fault, so a job that is just too large has none.
+func (c *Catalog) narrowRuns(j *Job, bad Position, tooLarge bool) (pieces []*Job) {
 	half := len(j.positions) / 2
 	parts := [][]Position{j.positions[:half], j.positions[half:]}
 	if bad != 0 {
 		parts = [][]Position{{bad}}
+	} else if tooLarge && half == 1 {
+		parts = parts[1:]
 	}
 	c.cancel(j)
 	for _, part := range parts {
 		pieces = append(pieces, c.reserve(j.Table, c.lastJob+1, j.spans[0].Cell, part))
 	}
 	return pieces
+}
+
+// SplitsByRuns reports whether halving the job's runs leaves any to merge.
+func (j *Job) SplitsByRuns() bool { return j.merge == nil && len(j.positions) > 2 }
+
+// Inputs returns the job's runs. Those of a part have only its files, and no facts.
+func (j *Job) Inputs() []Run { return runsOf(j.inputs) }
+
+// narrowByKeys ends a job, and leaves its files to further rounds of its merge, or of a new one, with smaller parts.
+func (c *Catalog) narrowByKeys(j *Job, req *wire.Narrow) *wire.Outcome {
+	m := j.merge
+	if m != nil {
+		c.endJob(j)
+	} else {
+		c.cancel(j)
+		if m = c.startMerge(j.Table, j.spans[0].Cell, j.positions, &wire.MergeRound{MayCut: req.GetMayCut()}); m == nil {
+			return &wire.Outcome{} // An own planner chose runs that are not adjacent.
+		}
+	}
+	m.saved.PartBytes = min(req.GetPartBytes(), cmp.Or(m.saved.GetPartBytes(), math.MaxUint64))
+	m.saved.NarrowedIn, m.saved.Ending = m.saved.GetRounds(), false
+	if m.BetweenRounds() {
+		c.observer.RoundEnded(m)
+	}
+	return &wire.Outcome{}
+}
+
+// PieceBytes returns the size of the files into which a merge breaks a large one, to learn of keys at which to cut.
+// The size of its parts is 0 unless it has been narrowed.
+func PieceBytes(p *tampv1.Policy, partBytes uint64) uint64 {
+	if partBytes == 0 {
+		return p.GetTargetFileBytes()
+	}
+	return min(p.GetTargetFileBytes(), partBytes/2+1)
 }
 
 // splitPart replaces a pack by two with half of its islands each. An island cannot be halved, so each of its

@@ -63,7 +63,10 @@ func (c *Catalog) Worst() []*tampv1.Table {
 // countTroubled keeps the index of jobs that have gone wrong, so that status need not look at the sound ones.
 func (c *Catalog) countTroubled(j *Job, n int64) {
 	setbacks := j.Trouble.GetFailures() + j.Trouble.GetOutages()
-	if setbacks >= failingAfter {
+	if n := j.Trouble.GetInterruptions(); n >= failingAfter {
+		setbacks += n
+	}
+	if setbacks >= failingAfter || j.Trouble.GetSuspected() {
 		c.failingJobs += n
 	}
 	switch {
@@ -98,10 +101,13 @@ func (t *Table) Status() *tampv1.Table {
 	return info
 }
 
-// JobCounts returns how many jobs the table has, how many of them have gone wrong, and how many of those are quarantined.
+// JobCounts returns how many jobs the table has, how many of them have gone wrong, and how many of those are quarantined or suspected.
 func (t *Table) JobCounts() (all, troubled, quarantined int) {
 	if t.troubled != nil {
 		troubled = t.troubled.Len()
 	}
 	return int(t.jobs), troubled, int(t.quarantined)
 }
+
+// Suspected returns how many of the table's runs are.
+func (t *Table) Suspected() int { return int(t.suspected) }

@@ -7,7 +7,9 @@
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
 // the same for each job whatever the size of the table. A slot goes to the table that is furthest behind in its share
 // of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go).
-// Jobs that fail are retried or split (retries.go), and workers that keep failing back off (failures.go).
+// Jobs that fail are retried (retries.go) or split (narrowing.go), and workers that keep failing back off (failures.go).
+// Some jobs wait for a worker with more memory (room.go), or one that is known to be sound (witnesses.go), and a slow
+// worker is asked to make way for an idle one (stragglers.go).
 //
 // Invariant: in a merging table that is not being scanned, every merge that the picker would choose is in a cell
 // that is ready, or has a timer for when it will be. So no chance to merge is lost. A cell that is ready may turn
@@ -72,6 +74,7 @@ type plans struct {
 	retries    retries
 	failures   failures
 	crowding   crowding
+	roomWaits  []roomWait // In order.
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
@@ -95,6 +98,9 @@ type format struct {
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
 	lastCommit    lastCommit
+	room
+	testimony
+	stragglers []*straggler
 
 	ready     workload
 	tentative int // Grants that are planned and not yet settled.
@@ -178,7 +184,8 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	d.wakeCells()
 	d.misses = 0 // Claims have looks of their own.
 	d.wakeRetries()
-	d.failures.prune(now)
+	d.giveUpOnRoom()
+	d.forgetWorkers()
 }
 
 func (d *Dispatcher) followAge() {
@@ -215,7 +222,10 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 func (d *Dispatcher) formatOf(of *catalog.Table) *format {
 	i, found := d.findFormat(of.WorkKind())
 	if !found {
-		d.formats = slices.Insert(d.formats, i, &format{name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true})
+		d.formats = slices.Insert(d.formats, i, &format{
+			name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true,
+			room: room{needRoom: newChoosyJobs()}, testimony: newTestimony(),
+		})
 	}
 	return d.formats[i]
 }

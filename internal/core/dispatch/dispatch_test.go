@@ -18,10 +18,11 @@ import (
 type rig struct {
 	testing.TB
 	*Dispatcher
-	calls     uint64
-	rewritten uint64
-	everyStep func() // Called by work, if it is set.
-	cuts      bool   // Its workers honour cut keys.
+	calls       uint64
+	rewritten   uint64
+	everyStep   func() // Called by work, if it is set.
+	cuts        bool   // Its workers honour cut keys.
+	memoryBytes uint64 // What they declare.
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
@@ -80,7 +81,7 @@ func (r *rig) ingest(table string, window int64, sizes ...uint64) {
 
 func (r *rig) plan(worker string) *wire.Grant {
 	r.calls++
-	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker, HonoursCuts: r.cuts}}
+	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker, HonoursCuts: r.cuts, MemoryBytes: r.memoryBytes}}
 	for {
 		r.SetTime(r.now)
 		g := r.Plan(claim, 1)
@@ -127,6 +128,21 @@ func (r *rig) fail(job *wire.Outcome, cause tampv1.ReleaseCause, badPath string)
 }
 
 func (r *rig) runs() uint64 { return r.catalog.Table("t").Info().GetRuns() }
+
+// quarantined returns how many runs status calls so.
+func (r *rig) quarantined() int { return int(r.status().GetQuarantinedRuns()) }
+
+func (r *rig) status() *tampv1.ShardStatus {
+	status := &tampv1.ShardStatus{}
+	r.catalog.Describe(status)
+	return status
+}
+
+// setApart counts the suspected runs too.
+func (r *rig) setApart(table string) int {
+	_, _, n := r.catalog.Table(table).JobCounts()
+	return n
+}
 
 func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
 
@@ -245,7 +261,7 @@ func TestABlockThatFillsMergesAtOnceOnEachSideOfAQuarantinedRun(t *testing.T) {
 		r.ingest("t", 0, ones(2*fanIn)...)
 		r.drain()
 		r.ingest("t", 0, ones(fanIn)...)
-		for _, worker := range []string{"w1", "w2"} {
+		for _, worker := range []string{"w", "w2"} {
 			job := r.grant(r.plan(worker))
 			r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
 		}

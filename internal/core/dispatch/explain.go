@@ -28,14 +28,19 @@ func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
 		found.add(tampv1.FindingKind_FINDING_KIND_PAUSED, `Merging is paused. "tamp resume" starts it again.`)
 	}
 	jobs, troubled, quarantined := t.JobCounts()
-	if quarantined > 0 {
+	if n := quarantined - t.Suspected(); n > 0 {
 		found.add(tampv1.FindingKind_FINDING_KIND_QUARANTINED,
 			`Quarantined runs: %d. No merge can cross them, and no tombstone after one can go. %s See "tamp jobs --failing".`,
-			quarantined, d.explainTrouble(t, true))
+			n, d.explainTrouble(t, true, false))
+	}
+	if n := t.Suspected(); n > 0 {
+		found.add(tampv1.FindingKind_FINDING_KIND_FAILING,
+			`Suspected runs: %d. The rest merges around them, and the fault may be that of the workers that tried them. %s See "tamp jobs --failing".`,
+			n, d.explainTrouble(t, true, true))
 	}
 	if troubled > quarantined {
 		found.add(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
-			troubled-quarantined, d.explainTrouble(t, false))
+			troubled-quarantined, d.explainTrouble(t, false, false))
 	}
 	d.explainReady(t, &found)
 	if jobs > troubled || t.OpenMerges() > quarantined {
@@ -196,10 +201,10 @@ func (d *Dispatcher) explainRest(t *table) string {
 	return "no cell has two runs"
 }
 
-// explainTrouble describes the table's oldest job that is quarantined, or that has failed and is not.
-func (d *Dispatcher) explainTrouble(t *table, quarantined bool) string {
+// explainTrouble describes the table's oldest job that is quarantined, suspected, or has failed and is neither.
+func (d *Dispatcher) explainTrouble(t *table, quarantined, suspected bool) string {
 	for j := range t.Troubled {
-		if j.Trouble.GetQuarantined() != quarantined {
+		if j.Trouble.GetQuarantined() != quarantined || j.Trouble.GetSuspected() != suspected {
 			continue
 		}
 		next := "is being tried again"
@@ -207,6 +212,8 @@ func (d *Dispatcher) explainTrouble(t *table, quarantined bool) string {
 			next = `waits for "tamp jobs retry"`
 		} else if due > d.now && d.catalog.Waiting(j.ID) != nil {
 			next = fmt.Sprintf("is tried again in %v", roundUp(due-d.now))
+		} else if needs := j.Trouble.GetNeedsMemoryBytes(); needs != 0 && d.catalog.Waiting(j.ID) != nil {
+			next = fmt.Sprintf("waits for a worker that can give it %s of memory", humanize.IBytes(needs))
 		} else if d.catalog.Waiting(j.ID) != nil {
 			next = "waits to be tried again"
 		}

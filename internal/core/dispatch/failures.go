@@ -18,8 +18,8 @@ import (
 // most one attempt, beyond the one for each pause.
 //
 // Several broken workers would still spend a job's attempts between them while the sound ones are busy. So a worker that
-// fails everything while others commit does not get a job split, and is not believed when it names a bad file. A quarantine
-// for failures alone needs more: the word of a worker that has just shown that it can merge.
+// fails everything while others commit does not get a job split, and is not believed when it names a bad file.
+// A quarantine needs more: see witnesses.go.
 //
 // A worker that has let a lease run out may be frozen, or poll and never read, and would hold each job for a whole lease.
 // So until it commits again, other workers have that moment at every job.
@@ -39,12 +39,8 @@ const (
 
 // failures remembers the workers that have lately failed.
 type failures struct {
-	workers map[string]*failingWorker
-	lostAt  map[string]time.Duration // When each last let a lease run out.
-	// When each last committed.
-	committedAt map[string]time.Duration
-	// Those of them that have been given a job since a commit.
-	cameBack map[string]bool
+	workers  map[string]*failingWorker
+	lostAt   map[string]time.Duration // When each last let a lease run out.
 	prunedAt time.Duration
 	commits  uint64 // Of all workers.
 }
@@ -68,17 +64,13 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	w := f.workers[worker]
 	if end.Committed {
 		delete(f.lostAt, worker)
-		if f.committedAt == nil {
-			f.committedAt, f.cameBack = map[string]time.Duration{}, map[string]bool{}
-		}
-		f.committedAt[worker] = now
 		f.commits++
 	}
 	if end.Committed && w != nil {
 		w.inARow, w.sinceCommit = 0, 0
 		delete(w.tables, table)
 	}
-	blames := end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT || end.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
+	blames := blamesFile(end.Cause)
 	if !blames && !mayBeWorkersFault(end.Cause) {
 		return
 	}
@@ -108,17 +100,15 @@ func (f *failures) note(now time.Duration, worker string, table catalog.TableID,
 	}
 }
 
-func (f *failures) noteGrant(worker string) {
-	if _, committed := f.committedAt[worker]; committed {
-		f.cameBack[worker] = true
-	}
-}
-
 func (f *failures) noteLoss(now time.Duration, worker string) {
 	if f.lostAt == nil {
 		f.lostAt = map[string]time.Duration{}
 	}
 	f.lostAt[worker] = now
+}
+
+func blamesFile(cause tampv1.ReleaseCause) bool {
+	return cause == tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT || cause == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
 }
 
 // mayBeWorkersFault reports whether another worker might have done better. A bad input is no sign of that. A store that
@@ -132,17 +122,6 @@ func mayBeWorkersFault(cause tampv1.ReleaseCause) bool {
 type lastCommit struct {
 	number uint64
 	at     time.Duration
-	worker string
-	// Since this time commits have kept coming, but no worker of them had been given a job after a commit.
-	onlyFirstsSince time.Duration
-}
-
-// noteCommit records a commit, which is of the first jobs that its worker took, or not.
-func (c *lastCommit) noteCommit(number uint64, now time.Duration, worker string, first bool) {
-	if !first || c.number == 0 || now-c.at >= failureMemory {
-		c.onlyFirstsSince = now
-	}
-	c.number, c.at, c.worker = number, now, worker
 }
 
 // recentCommit returns the last commit of a worker that could have a job, if that was lately.
@@ -165,19 +144,6 @@ func (d *Dispatcher) doubts(worker string, j *catalog.Job) bool {
 	return ok && last.number > w.commitsBefore
 }
 
-// awaitsSoundWorker reports whether a job that has failed too often should be tried by a worker in better standing before it is
-// quarantined. One that has just committed is sound enough. A job that may kill its workers does not wait. Nor does any
-// job where workers do not come back after a commit, since none in better standing would ever ask for it.
-func (d *Dispatcher) awaitsSoundWorker(j *catalog.Job) bool {
-	last, ok := d.recentCommit(j)
-	if !ok || last.worker == j.Worker() || j.LeaseRanOut() || d.now-last.onlyFirstsSince >= failureMemory {
-		return false
-	}
-	_, committed := d.failures.committedAt[j.Worker()]
-	w := d.failures.workers[j.Worker()]
-	return !committed || (w != nil && w.sinceCommit > 1)
-}
-
 // paused reports whether the worker, which may be nil, is in a pause of its backoff from a table.
 func (w *failingWorker) paused(now time.Duration, table catalog.TableID) bool {
 	return w != nil && w.tables[table] != nil && now < w.tables[table].until
@@ -197,13 +163,16 @@ func (w *failingWorker) tries(now time.Duration, table catalog.TableID) {
 	}
 }
 
-func (f *failures) prune(now time.Duration) {
-	if now-f.prunedAt >= failureMemory {
-		f.prunedAt = now
-		maps.DeleteFunc(f.workers, func(_ string, w *failingWorker) bool { return now-w.failedAt >= failureMemory })
-		longAgo := func(_ string, at time.Duration) bool { return now-at >= lossMemory }
-		maps.DeleteFunc(f.lostAt, longAgo)
-		maps.DeleteFunc(f.committedAt, longAgo)
-		maps.DeleteFunc(f.cameBack, func(worker string, _ bool) bool { _, committed := f.committedAt[worker]; return !committed })
+// forgetWorkers drops what is known of workers that have not been heard of for long.
+func (d *Dispatcher) forgetWorkers() {
+	f, now := &d.failures, d.now
+	if now-f.prunedAt < failureMemory {
+		return
+	}
+	f.prunedAt = now
+	maps.DeleteFunc(f.workers, func(_ string, w *failingWorker) bool { return now-w.failedAt >= failureMemory })
+	maps.DeleteFunc(f.lostAt, func(_ string, at time.Duration) bool { return now-at >= lossMemory })
+	for _, format := range d.formats {
+		maps.DeleteFunc(format.witnesses, func(_ string, w *witness) bool { return now-w.at >= lossMemory })
 	}
 }

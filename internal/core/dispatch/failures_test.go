@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -180,14 +179,14 @@ func TestBrokenWorkersBesideABusySoundOneQuarantineNothing(t *testing.T) {
 				r.fail(job, failed, "")
 			}
 		}
-		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 || r.now > time.Hour {
+		if quarantined := r.quarantined(); quarantined > 0 || r.now > time.Hour {
 			t.Fatalf("at %v, %d of %d sound runs are quarantined", r.now, quarantined, r.runs())
 		}
 	}
 }
 
 // Only one worker may have the bad table, and it has nothing else to do, so it looks broken.
-func TestBadRunsAreQuarantinedThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
+func TestBadRunsAreSetApartThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
 	r := newRig(t, nil, "bad", "sound")
 	r.ingest("bad", 0, ones(10)...)
 	claim := func(pool string) *wire.Outcome {
@@ -224,7 +223,7 @@ func TestABadRunIsQuarantinedOnASoundWorkersWordBesideBrokenOnes(t *testing.T) {
 			}
 		}
 	}
-	if jobs, _, quarantined := r.catalog.Table("t").JobCounts(); jobs != 1 || quarantined != 1 {
+	if jobs, _, quarantined := r.catalog.Table("t").JobCounts(); jobs != 1 || r.quarantined() != 1 {
 		t.Errorf("%d jobs are left, and %d are quarantined", jobs, quarantined)
 	}
 }
@@ -250,8 +249,7 @@ func besideBrokenWorkers(t *testing.T, broken int, fail func(*rig, *wire.Outcome
 				fail(r, job)
 			}
 		}
-		_, _, quarantined := r.catalog.Table("t").JobCounts()
-		check(r, quarantined)
+		check(r, r.quarantined())
 	}
 }
 
@@ -269,22 +267,27 @@ func blameFirstFile(r *rig, job *wire.Outcome) {
 	r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, inputs(job)[0].GetFiles()[0].GetPath())
 }
 
-func TestWorkersThatCallEveryFileBadAreSoonNotBelieved(t *testing.T) {
-	besideBrokenWorkers(t, 2, blameFirstFile, func(r *rig, quarantined int) {
-		if quarantined > failuresInARow {
-			t.Fatalf("at %v, %d runs are quarantined", r.now, quarantined)
-		}
-	})
+func TestWorkersThatCallEveryFileBadQuarantineNothing(t *testing.T) {
+	besideBrokenWorkers(t, 2, blameFirstFile, func(r *rig, _ int) { r.mustHaveNoQuarantine() })
 }
 
-func TestKnownBugTwoWorkersFirstFalseReportsQuarantineSoundRuns(t *testing.T) {
-	var wrong error
-	besideBrokenWorkers(t, 2, blameFirstFile, func(_ *rig, quarantined int) {
-		if quarantined > 0 {
-			wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
-		}
-	})
-	known.Bug(t, wrong)
+func (r *rig) mustHaveNoQuarantine() {
+	r.Helper()
+	if n := r.quarantined(); n > 0 {
+		r.Fatalf("at %v, %d sound runs are quarantined", r.now, n)
+	}
+}
+
+// mustClearSuspects has a worker commit one job of a new cell. It must then be given every suspected run, with no wait.
+func (r *rig) mustClearSuspects() {
+	r.Helper()
+	if r.setApart("t") == 0 {
+		r.Fatal("no run is suspected")
+	}
+	r.ingest("t", -100, ones(10)...)
+	if r.drain(); r.setApart("t") > 0 {
+		r.Fatalf("%d runs are still set apart", r.setApart("t"))
+	}
 }
 
 func TestManyBadFilesAreAllQuarantinedBesideSoundJobs(t *testing.T) {
@@ -303,7 +306,7 @@ func TestManyBadFilesAreAllQuarantinedBesideSoundJobs(t *testing.T) {
 			}
 		}
 	}
-	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != badCells {
+	if quarantined := r.quarantined(); quarantined != badCells {
 		t.Errorf("%d runs are quarantined", quarantined)
 	}
 }
@@ -321,13 +324,13 @@ func TestASoundWorkerThatOnlyGivesAJobBackDoesNotConfirmItsFailures(t *testing.T
 		}
 		r.pass(5 * time.Second)
 		r.fail(r.grant(r.plan("sound")), cause, "")
-		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+		if quarantined := r.quarantined(); quarantined > 0 {
 			t.Errorf("%v had a run quarantined", cause)
 		}
 	}
 }
 
-func TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit(t *testing.T) {
+func TestBrokenWorkersQuarantineNothingBeforeASoundOnesFirstCommit(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
 	r.ingest("t", 0, 1, 1)
 	running := r.grant(r.plan("sound"))
@@ -339,15 +342,12 @@ func TestKnownBugBrokenWorkersQuarantineRunsBeforeASoundOnesFirstCommit(t *testi
 			}
 		}
 	}
+	r.mustHaveNoQuarantine()
 	r.merge(running)
-	var wrong error
-	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
-		wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
-	}
-	known.Bug(t, wrong)
+	r.mustClearSuspects()
 }
 
-func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob(t *testing.T) {
+func TestABadRunIsSetApartThoughEachWorkerDoesOneJob(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
 	r.ingest("t", -1, 1, 1)
 	first := r.start()
@@ -364,12 +364,12 @@ func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJob(t *testing.T) {
 			}
 		}
 	}
-	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != 1 {
-		t.Errorf("%d runs are quarantined", quarantined)
+	if n := r.setApart("t"); n != 1 {
+		t.Errorf("%d runs are set apart", n)
 	}
 }
 
-func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJobInEachOfItsSlots(t *testing.T) {
+func TestABadRunIsSetApartThoughEachWorkerDoesOneJobInEachOfItsSlots(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
 	r.ingest("t", -1, 1, 1)
 	first := r.start()
@@ -390,15 +390,14 @@ func TestABadRunIsQuarantinedThoughEachWorkerDoesOneJobInEachOfItsSlots(t *testi
 			}
 		}
 	}
-	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined != 1 {
-		t.Errorf("%d runs are quarantined", quarantined)
+	if n := r.setApart("t"); n != 1 {
+		t.Errorf("%d runs are set apart", n)
 	}
 }
 
-func TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob(t *testing.T) {
+func TestBrokenWorkersQuarantineNothingBesideSoundOnesThatEachDoOneJob(t *testing.T) {
 	r := newRig(t, &tampv1.Policy{FanIn: 2}, "t")
-	var wrong error
-	for ; r.now < 2*failureMemory && wrong == nil; r.pass(time.Second) {
+	for ; r.now < 2*failureMemory; r.pass(time.Second) {
 		r.ingest("t", 2*r.now.Milliseconds(), 1, 1)
 		r.merge(r.grant(r.plan(fmt.Sprint("sound", r.now))))
 		r.ingest("t", 2*r.now.Milliseconds()+1, 1, 1)
@@ -407,14 +406,9 @@ func TestKnownBugBrokenWorkersQuarantineRunsBesideSoundOnesThatEachDoOneJob(t *t
 				r.fail(job, failed, "")
 			}
 		}
-		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
-			wrong = fmt.Errorf("at %v, %d sound runs are quarantined", r.now, quarantined)
-		}
+		r.mustHaveNoQuarantine()
 	}
-	if r.now < failureMemory {
-		t.Fatalf("this is another bug: %v", wrong)
-	}
-	known.Bug(t, wrong)
+	r.mustClearSuspects()
 }
 
 func TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays(t *testing.T) {
@@ -435,7 +429,7 @@ func TestBrokenOneJobWorkersQuarantineNothingBesideASoundOneThatStays(t *testing
 				r.fail(job, failed, "")
 			}
 		}
-		if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
+		if quarantined := r.quarantined(); quarantined > 0 {
 			t.Fatalf("at %v, %d runs are quarantined", r.now, quarantined)
 		}
 	}

@@ -63,12 +63,31 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 				UsualJob: int64(f.queue.usualTime),
 				Step:     int64(t.weighed(t.expect(t.usualBytes))) / int64(f.queue.Len()),
 			})
-		} else if n := len(f.forCutters); n > 0 {
-			clock := int64(f.queue.clock + f.offset)
-			offers = append(offers, &wire.Offer{Format: f.name, Jobs: uint32(n), NeedsCuts: true, Clock: clock, Finish: clock})
+		} else {
+			offers = d.appendLimitedOffers(offers, f)
 		}
 	}
 	return offers, d.looking()
+}
+
+// appendLimitedOffers adds those of a format's jobs that only some workers may have.
+func (d *Dispatcher) appendLimitedOffers(offers []*wire.Offer, f *format) []*wire.Offer {
+	add := func(o *wire.Offer) {
+		clock := int64(f.queue.clock + f.offset)
+		o.Format, o.Clock, o.Finish = f.name, clock, clock
+		offers = append(offers, o)
+	}
+	if n := len(f.forCutters); n > 0 {
+		add(&wire.Offer{Jobs: uint32(n), NeedsCuts: true})
+	}
+	if w := d.leastChoosy(f, f.needRoom); w != nil {
+		add(&wire.Offer{Jobs: uint32(f.needRoom.Len()), NeedsMemoryBytes: w.needsMemory})
+	}
+	// No door can tell whom these are for, so they ask for one worker at a time.
+	if d.seeksWitness(f) || d.hasStraggler(f) {
+		add(&wire.Offer{Jobs: 1})
+	}
+	return offers
 }
 
 // tableOnOffer returns the table whose job would start next, or nil. While grants flow and blocks wait, there is no
@@ -78,7 +97,7 @@ func (d *Dispatcher) tableOnOffer(f *format) *table {
 		f.noteWait(d.now, t.turns.front.since)
 		return t
 	}
-	if c, ok := d.next(f, taker{cuts: true}); ok {
+	if c, ok := d.nextInQueue(f, taker{cuts: true}); ok {
 		return c.table
 	}
 	return nil

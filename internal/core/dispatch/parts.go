@@ -49,6 +49,17 @@ type partPlanner struct {
 	drops, purge, mayCut bool
 	// The round is only to make fewer files.
 	tidies bool
+	// The size of a part, if the policy's has proved too large.
+	partBytes uint64
+}
+
+// plannerOf returns the planner of a merge's next round.
+func plannerOf(m *catalog.Merge) partPlanner {
+	state := m.State()
+	return partPlanner{
+		policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(), purge: state.GetPurge(),
+		mayCut: state.GetMayCut() && uint64(state.GetRounds()-state.GetNarrowedIn()) < cutRounds(m.Runs()), partBytes: state.GetPartBytes(),
+	}
 }
 
 func firstPlanner(t *catalog.Table, c *choice, cuts bool) partPlanner {
@@ -84,11 +95,16 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
 	}
-	if len(parts) == 1 && parts[0].GetPosition() == 0 && !p.sinks() &&
-		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey {
+	if isOnePack(parts, islands) && !p.sinks() {
 		return nil
 	}
 	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts}
+}
+
+// isOnePack reports whether some parts are just one job of all the islands.
+func isOnePack(parts []*wire.Part, islands []catalog.Island) bool {
+	return len(parts) == 1 && parts[0].GetPosition() == 0 &&
+		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey
 }
 
 // RoundEnded implements catalog.Observer. The next round is planned later, so that the apply stays short.
@@ -105,11 +121,7 @@ func (d *Dispatcher) planNextRound() {
 		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
-		p := partPlanner{
-			policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(),
-			purge: state.GetPurge(), mayCut: state.GetMayCut() && uint64(state.GetRounds()) < cutRounds(m.Runs()),
-		}
-		runs := m.Runs()
+		p, runs := plannerOf(m), m.Runs()
 		if !state.GetEnding() {
 			round.Parts = p.round(catalog.Islands(runs))
 		}
@@ -200,7 +212,7 @@ func (p *partPlanner) spares(island *catalog.Island) bool {
 
 // jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata. A job can always fill one output.
 func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
-	jobBytes := max(p.policy.GetFullRunBytes(), p.policy.GetTargetFileBytes())
+	jobBytes := cmp.Or(p.partBytes, max(p.policy.GetFullRunBytes(), p.policy.GetTargetFileBytes()))
 	return max(float64(bytes)/float64(jobBytes), float64(packedBytes)/(rules.MaxJobPackedBytes/2))
 }
 
@@ -222,7 +234,7 @@ func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.P
 	if counts[guide] == 1 {
 		// No key inside the island is known. Rewriting its largest file, into several, gives some.
 		largest := slices.MaxFunc(island.Files, func(a, b catalog.FileOutline) int { return cmp.Compare(a.Bytes, b.Bytes) })
-		if largest.Bytes <= p.policy.GetTargetFileBytes() || largest.MinKey == largest.MaxKey {
+		if largest.Bytes <= catalog.PieceBytes(p.policy, p.partBytes) || largest.MinKey == largest.MaxKey {
 			return nil
 		}
 		return []*wire.Part{largest.InPlace(nil)}

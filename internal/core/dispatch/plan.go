@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -14,10 +15,12 @@ const missesForEachGrant = 4
 
 // A taker is the worker that a job is sought for.
 type taker struct {
-	cuts    bool
-	tables  string         // The prefix of its pool, if it is in one.
-	failing *failingWorker // Nil unless it has lately failed.
-	unheard bool           // It has let a lease run out, and committed nothing since.
+	name        string
+	memoryBytes uint64 // 0 if it does not say.
+	cuts        bool
+	tables      string         // The prefix of its pool, if it is in one.
+	failing     *failingWorker // Nil unless it has lately failed.
+	unheard     bool           // It has let a lease run out, and committed nothing since.
 	// The table whose work for cutters this claim has brought back. Other workers have had their chance at that.
 	broughtBack *table
 }
@@ -28,6 +31,11 @@ func (by taker) barred() jobKind {
 		return 0
 	}
 	return hasCutKeys
+}
+
+// serves reports whether a table is in the worker's pool.
+func (by taker) serves(t *catalog.Table) bool {
+	return strings.HasPrefix(t.Spec().GetName(), by.tables)
 }
 
 // A choice is a waiting job, or the inputs of a new merge.
@@ -52,6 +60,13 @@ func (c *choice) bytes() uint64 {
 
 // next finds the job that should start next.
 func (d *Dispatcher) next(f *format, by taker) (c choice, ok bool) {
+	if w := d.choosyJobFor(f, by); w != nil {
+		return choice{table: d.table(w.Table), job: w, since: w.since}, true
+	}
+	return d.nextInQueue(f, by)
+}
+
+func (d *Dispatcher) nextInQueue(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
 	for t := f.queue.next(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.next(by.tables) {
 		d.searchIfInDoubt(t)
@@ -116,7 +131,10 @@ func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
 // The claim is one of a batch of the given size.
 func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	poll := claim.GetPoll()
-	by := taker{cuts: poll.GetHonoursCuts(), tables: poll.GetTables(), failing: d.failures.workers[poll.GetWorker()]}
+	by := taker{
+		name: poll.GetWorker(), memoryBytes: poll.GetMemoryBytes(), cuts: poll.GetHonoursCuts(), tables: poll.GetTables(),
+		failing: d.failures.workers[poll.GetWorker()],
+	}
 	_, by.unheard = d.failures.lostAt[poll.GetWorker()]
 	d.turn++
 	d.passed = false
@@ -127,6 +145,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		}
 		f := d.formats[i]
 		f.lastClaimCuts = by.cuts
+		f.noteRoom(d.now, by.memoryBytes)
 		if by.cuts {
 			by.broughtBack = d.noteCutter(f)
 		}
@@ -136,12 +155,12 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 				g.Capability = c.table.NeededOfWorkers()
 				d.account(&c, claim, batch)
 				by.failing.tries(d.now, c.table.ID())
-				d.failures.noteGrant(g.Worker)
 				return g
 			}
 			d.misses++
 		}
 	}
+	d.overtake(poll.GetFormats(), by)
 	return nil
 }
 
@@ -181,7 +200,9 @@ func (d *Dispatcher) account(c *choice, claim *wire.Claim, batch int) {
 	if claim.GetClockFormat() == f.name && claim.GetPoll().GetTables() == "" {
 		f.offset = max(f.offset, time.Duration(claim.GetClock())-f.queue.usualJob()-t.finish)
 	}
-	f.queue.setClock(claim.GetPoll().GetTables(), t.tag-t.weighed(t.expected))
+	if c.job == nil || c.job.among == nil { // Any other job has gone out of turn.
+		f.queue.setClock(claim.GetPoll().GetTables(), t.tag-t.weighed(t.expected))
+	}
 	t.charge(min(c.bytes(), 2*t.Spec().GetPolicy().GetFullRunBytes()))
 	// Each job leaves a few looks behind that find nothing, and a large batch of claims must not run out of them.
 	d.misses -= missesForEachGrant

@@ -142,7 +142,7 @@ func TestKnownBugLargeValuesThatSmallOnesOverwriteStay(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-func TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns(t *testing.T) {
+func TestAFleetOfBrokenWorkersQuarantinesNothing(t *testing.T) {
 	r := newRig(t, nil, "t")
 	r.ingest("t", 0, ones(100)...)
 	for ; r.now < time.Minute; r.pass(100 * time.Millisecond) {
@@ -152,11 +152,10 @@ func TestKnownBugSeveralBrokenWorkersQuarantineSoundRuns(t *testing.T) {
 			}
 		}
 	}
-	var wrong error
-	if _, _, quarantined := r.catalog.Table("t").JobCounts(); quarantined > 0 {
-		wrong = fmt.Errorf("%d sound runs are quarantined", quarantined)
-	}
-	known.Bug(t, wrong)
+	r.lead()
+	r.decide()
+	r.mustHaveNoQuarantine()
+	r.mustClearSuspects()
 }
 
 // commitFiles names some files, and commits them as one run.

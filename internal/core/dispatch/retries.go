@@ -17,11 +17,10 @@ const (
 	firstBackoff = time.Second
 	// Each worker also backs off from a store that is down, so this only has to prevent a storm.
 	maxOutageBackoff = 8 * time.Second
-	// A job is narrowed after this many failures, and its parts after fewer.
-	maxStrikes         = 5
-	maxNarrowedStrikes = 2
-	quarantineRetry    = 10 * time.Minute
-	never              = 100 * 365 * 24 * time.Hour
+	// A suspected run waits this long for any worker, and twice as long after each failure, up to a quarantined one's wait.
+	suspectRetry    = 15 * time.Second
+	quarantineRetry = 10 * time.Minute
+	never           = 100 * 365 * 24 * time.Hour
 )
 
 // retries holds the leader's plans for the jobs that wait.
@@ -51,7 +50,7 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 		d.failures.noteLoss(d.now, j.Worker())
 	}
 	if n := d.narrowing(j); n != nil {
-		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_Narrow{Narrow: n}})
+		d.narrow(n)
 		return
 	}
 	due := d.now + backoff(j)
@@ -60,48 +59,14 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 	}
 	d.retries.due[j.ID] = due
 	d.retries.timers.Set(timer{due, j.ID})
+	d.seekWitness(j)
 	d.wakeRetries()
-}
-
-// narrowing decides whether a job has failed too often to be tried again as it is.
-func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
-	trouble := j.Trouble
-	if trouble.GetQuarantined() {
-		return nil
-	}
-	if trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK || trouble.GetOutages() > 0 {
-		return nil // This attempt says nothing of the job, so it must not confirm those that were doubted.
-	}
-	blames := trouble.GetBlames()
-	for i, a := range blames {
-		for _, b := range blames[:i] {
-			if a.GetPath() == b.GetPath() && a.GetWorker() != b.GetWorker() && (!d.doubts(a.GetWorker(), j) || !d.doubts(b.GetWorker(), j)) {
-				return &wire.Narrow{Job: uint64(j.ID), Quarantine: a.GetPosition(), Path: a.GetPath()}
-			}
-		}
-	}
-	if strikes := trouble.GetStrikes(); strikes < maxStrikes && (!trouble.GetNarrowed() || strikes < maxNarrowedStrikes) {
-		return nil
-	}
-	if d.doubts(j.Worker(), j) || (j.Indivisible() && d.awaitsSoundWorker(j)) {
-		return nil
-	}
-	// Halving would not find a file that is sound by itself.
-	if trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT && len(blames) > 0 {
-		last := blames[len(blames)-1]
-		return &wire.Narrow{Job: uint64(j.ID), Quarantine: last.GetPosition(), Path: last.GetPath()}
-	}
-	// Where no two workers name a file, halving finds the run, while the sound halves merge.
-	if j.Indivisible() {
-		return &wire.Narrow{Job: uint64(j.ID), Quarantine: uint64(j.Positions()[0])}
-	}
-	return &wire.Narrow{Job: uint64(j.ID)}
 }
 
 // staysUnmerged reports whether a job holds a file that does not fit its neighbours. Tried alone it could pass, and would
 // then fail beside them again.
 func staysUnmerged(j *catalog.Job) bool {
-	return j.Trouble.GetQuarantined() && j.Trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_UNFIT_INPUT
+	return j.Trouble.GetQuarantined() && isUnfit(j)
 }
 
 func backoff(j *catalog.Job) time.Duration {
@@ -115,6 +80,10 @@ func backoff(j *catalog.Job) time.Duration {
 	switch {
 	case staysUnmerged(j):
 		return never
+	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM:
+		return min(doubling(trouble.GetOutages()), maxOutageBackoff)
+	case trouble.GetSuspected():
+		return min(suspectRetry<<min(trouble.GetStrikes(), 16), quarantineRetry)
 	case trouble.GetQuarantined():
 		return quarantineRetry
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
@@ -165,6 +134,11 @@ type waitingJob struct {
 	kind  jobKind
 	since time.Duration
 	slot  int
+	// Set if it waits there, and not with its table.
+	among *choosyJobs
+	// The job's, when it began to wait.
+	trouble     *wire.Trouble
+	needsMemory uint64
 }
 
 func (a *waitingJob) before(b *waitingJob) bool {
@@ -184,8 +158,8 @@ func newWaitingJobs() (jobs waitingJobs) {
 	return jobs
 }
 
-func (d *Dispatcher) addWaiting(j *catalog.Job) {
-	t, w := d.table(j.Table), &waitingJob{Job: j, since: d.now}
+func (d *Dispatcher) newWaitingJob(j *catalog.Job) *waitingJob {
+	w := &waitingJob{Job: j, since: d.now, trouble: j.Trouble, needsMemory: j.Trouble.GetNeedsMemoryBytes()}
 	if j.Merge() != nil && j.Trouble == nil {
 		w.rank = j.Merge().State().GetBytes()
 	}
@@ -195,12 +169,25 @@ func (d *Dispatcher) addWaiting(j *catalog.Job) {
 	if d.failures.jobIsFailing(d.now, j) {
 		w.kind |= isFailing
 	}
+	return w
+}
+
+func (d *Dispatcher) addWaiting(j *catalog.Job) {
+	t, w := d.table(j.Table), d.newWaitingJob(j)
+	if w.needsMemory != 0 {
+		d.waitForRoom(t.format, w)
+		return
+	}
 	t.waiting[w.kind].set(w)
 	t.count(workload{jobs: 1, jobBytes: int64(j.Bytes())})
 	t.enqueue()
 }
 
 func (t *table) removeWaiting(w *waitingJob) {
+	if w.among != nil {
+		w.among.Delete(w)
+		return
+	}
 	t.waiting[w.kind].remove(w)
 	t.count(workload{jobs: -1, jobBytes: -int64(w.Bytes())})
 }

@@ -41,6 +41,7 @@ type share struct {
 	// Moving averages over the attempts that committed. They are 0 before the first.
 	usualTime  time.Duration
 	usualBytes uint64
+	commits    int
 	// The attempts that this leader granted and that have not ended, and what they were expected to take.
 	running  int
 	expected time.Duration
@@ -178,10 +179,11 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 		t.enqueue() // That may have been the last cutter.
 	}
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
+	d.noteTestimony(t.format, j, end)
 	if end.Committed {
-		first := !d.failures.cameBack[j.Worker()]
-		t.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), first)
-		t.format.lastCommit.noteCommit(d.failures.commits, d.now, j.Worker(), first)
+		t.commits++
+		t.lastCommit = lastCommit{d.failures.commits, d.now}
+		t.format.lastCommit = t.lastCommit
 	}
 }
 

@@ -40,11 +40,21 @@ type waiter struct {
 
 // slots are a session's idle waiters for the same formats. Finished ones are skipped.
 type slots struct {
-	formats     []string
+	formats []string
+	ability
+	tables  string // The prefix of their pool, if they are in one.
+	waiters []*waiter
+	open    int // Its unfinished waiters, with those that wait for a claim.
+}
+
+// An ability is what decides which of a format's offers are for a worker.
+type ability struct {
 	honoursCuts bool
-	tables      string // The prefix of their pool, if they are in one.
-	waiters     []*waiter
-	open        int // Its unfinished waiters, with those that wait for a claim.
+	memoryBytes uint64
+}
+
+func (a ability) meets(o *wire.Offer) bool {
+	return (a.honoursCuts || !o.GetNeedsCuts()) && (a.memoryBytes == 0 || a.memoryBytes >= o.GetNeedsMemoryBytes())
 }
 
 func (d *Door) park(s *Session, call Call) {
@@ -54,9 +64,10 @@ func (d *Door) park(s *Session, call Call) {
 	if ms := claim.GetPoll().GetWaitMs(); ms > 0 {
 		wait = time.Duration(ms) * time.Millisecond
 	}
-	formats, cuts, tables := claim.GetPoll().GetFormats(), claim.GetPoll().GetHonoursCuts(), claim.GetPoll().GetTables()
+	formats, tables := claim.GetPoll().GetFormats(), claim.GetPoll().GetTables()
+	able := ability{claim.GetPoll().GetHonoursCuts(), claim.GetPoll().GetMemoryBytes()}
 	i := slices.IndexFunc(s.idle, func(group *slots) bool {
-		return slices.Equal(group.formats, formats) && group.honoursCuts == cuts && group.tables == tables
+		return slices.Equal(group.formats, formats) && group.ability == able && group.tables == tables
 	})
 	bytes := waiterBytes + claim.GetPoll().SizeVT() + formatBytes*len(formats)
 	if refusal := d.refusePoll(s, bytes, i < 0); refusal != nil {
@@ -65,7 +76,7 @@ func (d *Door) park(s *Session, call Call) {
 		return
 	}
 	if i < 0 {
-		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, honoursCuts: cuts, tables: tables})
+		i, s.idle = len(s.idle), append(s.idle, &slots{formats: formats, ability: able, tables: tables})
 	}
 	w := &waiter{session: s, call: call.ID, command: call.Command, slots: s.idle[i], deadline: d.now + wait, bytes: bytes}
 	w.worker = d.workerOf(s, claim.GetPoll())

@@ -46,7 +46,7 @@ func (d *Door) linkForPool(s *Session, group *slots) (*link, *wire.Offer) {
 			if d.now < d.poolPauses[poolAtShard{group.tables, format, l.shard}] {
 				continue
 			}
-			if offer := l.offerFor(d.now, s, &slots{formats: []string{format}, honoursCuts: group.honoursCuts}); offer != nil {
+			if offer := l.offerFor(d.now, s, &slots{formats: []string{format}, ability: group.ability}); offer != nil {
 				return l, offer
 			}
 		}

@@ -54,7 +54,7 @@ func (d *Door) fairOffer(s *Session, l *link, group *slots) *wire.Offer {
 	if offer == nil {
 		return nil
 	}
-	same := &slots{formats: []string{offer.GetFormat()}, honoursCuts: group.honoursCuts}
+	same := &slots{formats: []string{offer.GetFormat()}, ability: group.ability}
 	for _, other := range d.links {
 		if rival := other.offerFor(d.now, s, same); rival != nil && other.finish(rival)+clockTolerance < l.finish(offer) {
 			return nil
@@ -132,7 +132,7 @@ func (s *Session) avoid(l *link, now time.Duration, ms uint64) {
 // offerFor returns an offer that has a job left for one of the formats, or nil.
 func (l *link) offerFor(now time.Duration, s *Session, group *slots) *wire.Offer {
 	i := slices.IndexFunc(l.offers, func(o *wire.Offer) bool {
-		return l.unclaimed(o) > s.jobsToLeave && slices.Contains(group.formats, o.GetFormat()) && (group.honoursCuts || !o.GetNeedsCuts())
+		return l.unclaimed(o) > s.jobsToLeave && slices.Contains(group.formats, o.GetFormat()) && group.meets(o)
 	})
 	if i < 0 || l.silent(now) || now < s.avoidUntil[l] || l.stalled && s.passesStalled {
 		return nil

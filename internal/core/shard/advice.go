@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // adviseWriter sends the holder of a block back to BeginIngest if that would now tell it something: that the table
@@ -16,6 +17,13 @@ func (l *leader) adviseWriter(cmd *wire.Command, outcome *wire.Outcome) {
 	}
 	t := l.catalog.TableByID(token.Table)
 	outcome.Verdict.AskAgain = t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
+}
+
+// adviseWorker tells a straggler, as it renews, that an idle worker would take over.
+func (l *leader) adviseWorker(cmd *wire.Command, outcome *wire.Outcome) {
+	if verdict := outcome.GetVerdict(); verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED {
+		verdict.HandBack = l.dispatcher.Renewed(cmd.GetRenew().GetToken().GetCounter())
+	}
 }
 
 // epoch changes whenever writers must forget what they know of the shard's tables.

@@ -326,6 +326,7 @@ func (l *leader) applyNext() {
 	}
 	for i, outcome := range outcomes {
 		l.adviseWriter(p.requests[i].command, outcome)
+		l.adviseWorker(p.requests[i].command, outcome)
 		l.answer(p.requests[i], outcome)
 	}
 	l.settle(p)

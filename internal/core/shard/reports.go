@@ -137,7 +137,7 @@ func (l *leader) report() (more bool) {
 func hasNewFormat(offers, before []*wire.Offer) bool {
 	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool {
 		return !slices.ContainsFunc(before, func(old *wire.Offer) bool {
-			return old.GetFormat() == offer.GetFormat() && old.GetNeedsCuts() == offer.GetNeedsCuts()
+			return old.GetFormat() == offer.GetFormat() && old.GetNeedsCuts() == offer.GetNeedsCuts() && old.GetNeedsMemoryBytes() <= offer.GetNeedsMemoryBytes()
 		})
 	})
 }

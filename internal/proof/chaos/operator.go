@@ -264,7 +264,8 @@ func (r *run) retryQuarantined(ctx context.Context) error {
 	listed, err := r.operator.ListJobs(ctx, &tampv1.ListJobsRequest{Failing: true})
 	for _, job := range listed.GetJobs() {
 		ours := strings.HasPrefix(job.GetTable(), r.plan.Name)
-		if job.GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || !ours || !r.storeWasLost.Load() && !isOf(job.GetTable(), failingTable, damagedTable) {
+		apart := job.GetState() == tampv1.JobState_JOB_STATE_QUARANTINED || job.GetState() == tampv1.JobState_JOB_STATE_SUSPECTED
+		if !apart || !ours || !r.storeWasLost.Load() && !isOf(job.GetTable(), failingTable, damagedTable) {
 			continue
 		}
 		cancel := &tampv1.CancelJobRequest{Table: job.GetTable(), Job: job.GetJob().GetId()}

@@ -206,10 +206,31 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 	if l.attempt > freeRetries && c.earliest(l.limit) <= due {
 		return // It may have been ended for making no progress, which is a failure.
 	}
+	if l.mayBeSuspected() || l.mayHaveBeenSplitForSize() {
+		return
+	}
 	// The second failure of a job that has been split is its last.
 	if l.attempt == 1 || c.quarantineFrom(l) > due+startBound {
 		c.checkStart(7, room, l, cause, due, l.successor())
 	}
+}
+
+// mayHaveBeenSplitForSize reports whether an attempt was its job's last, and the job's files had been handed back or
+// left so often that smaller jobs may have taken its place. Those need not have all its files.
+func (l *lease) mayHaveBeenSplitForSize() bool {
+	const interruptionsForSplit = 3
+	next := l.successor()
+	return (next == nil || next.job != l.job) && l.attempt > 1 && l.inputs[0].attemptsThrough(l) >= interruptionsForSplit &&
+		slices.ContainsFunc(l.uses, func(u use) bool { return u.release && !u.failed })
+}
+
+// mayBeSuspected reports whether an attempt may have been at a run that is set apart, which backs off however an attempt ends.
+func (l *lease) mayBeSuspected() bool {
+	return len(l.inputRuns) == 1 && slices.ContainsFunc(l.inputs, func(f *file) bool {
+		return f.attemptsThrough(l)-int(l.attempt) >= strikesForQuarantine || slices.ContainsFunc(f.takers, func(earlier *lease) bool {
+			return l.follows(earlier) && f.blamedByTwoWorkers(earlier)
+		})
+	})
 }
 
 // failedBefore reports whether a failure was reported before a time. Its worker, or its whole table, may then be backing off.

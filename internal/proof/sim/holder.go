@@ -43,6 +43,11 @@ func (h *holder) renew() {
 		h.progress++
 	}
 	h.call(&tampv1.Call{Request: &tampv1.Call_Renew{Renew: &tampv1.RenewRequest{Token: h.lease.GetToken(), Progress: h.progress}}}, func(a *tampv1.Answer) {
+		if a.GetVerdict().GetHandBack() && h.plan.fleet.slowdown > 0 {
+			h.reach("straggler makes way")
+			h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
+			return
+		}
 		if a.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED {
 			h.after(h.plan.lease()/3, h.renew)
 			return

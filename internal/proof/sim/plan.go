@@ -43,6 +43,7 @@ type plan struct {
 	losingOutputs bool
 	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.
 	failingPartition bool
+	fleet            fleet
 	// In a moving run, members are added and removed.
 	moving bool
 	// calmFor is how long the load goes on once the cluster has recovered from the last fault. Every time bound holds then.

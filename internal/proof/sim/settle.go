@@ -141,8 +141,8 @@ func (w *world) allSlotsBusy() bool {
 func (w *world) hastenQuarantine() {
 	for _, g := range w.groups {
 		if h := w.leaderOf(g); h != nil {
-			if s := h.shard.Status(); s.GetQuarantinedRuns() > 0 && s.GetOpenLeases() == 0 {
-				w.reach("run quarantined")
+			if s := h.shard.Status(); h.shard.Catalog().HasQuarantine() && s.GetOpenLeases() == 0 {
+				w.reach(map[bool]string{true: "run quarantined", false: "run suspected"}[s.GetQuarantinedRuns() > 0])
 				w.jumpBy(h.node, quarantineWait)
 			}
 		}

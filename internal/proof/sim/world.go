@@ -31,6 +31,8 @@ type world struct {
 	dropped map[uint64]bool
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
 	pausedSince map[uint64]time.Duration
+	// refusedForRoom holds the jobs of which the cluster has heard how much memory they need.
+	refusedForRoom map[jobKey]bool
 
 	// copied says that its data folders know that they are copies. takenOver is set once an operator has asked for a takeover.
 	copied, takenOver bool

@@ -24,7 +24,7 @@ const (
 type ReleaseCause int32
 
 const (
-	// The holder is finished or shutting down. It costs the job no attempt.
+	// The holder is finished or shutting down. It is no failure, but a job that is often handed back part-way is split.
 	ReleaseCause_RELEASE_CAUSE_HANDED_BACK ReleaseCause = 0
 	// The object store did not serve. It costs the job no attempt.
 	ReleaseCause_RELEASE_CAUSE_STORE_DOWN ReleaseCause = 1
@@ -37,6 +37,8 @@ const (
 	ReleaseCause_RELEASE_CAUSE_WORKER_FAULT ReleaseCause = 70
 	// The outputs are too many for one commit. The next attempt gets a larger target_file_bytes.
 	ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE ReleaseCause = 71
+	// The job needs more memory than the worker has: see needs_memory_bytes. It costs the job no attempt.
+	ReleaseCause_RELEASE_CAUSE_NO_ROOM ReleaseCause = 4
 )
 
 // Enum value maps for ReleaseCause.
@@ -49,6 +51,7 @@ var (
 		260: "RELEASE_CAUSE_UNFIT_INPUT",
 		70:  "RELEASE_CAUSE_WORKER_FAULT",
 		71:  "RELEASE_CAUSE_RESULT_TOO_LARGE",
+		4:   "RELEASE_CAUSE_NO_ROOM",
 	}
 	ReleaseCause_value = map[string]int32{
 		"RELEASE_CAUSE_HANDED_BACK":      0,
@@ -58,6 +61,7 @@ var (
 		"RELEASE_CAUSE_UNFIT_INPUT":      260,
 		"RELEASE_CAUSE_WORKER_FAULT":     70,
 		"RELEASE_CAUSE_RESULT_TOO_LARGE": 71,
+		"RELEASE_CAUSE_NO_ROOM":          4,
 	}
 )
 
@@ -747,6 +751,8 @@ type PollRequest struct {
 	HonoursCuts bool `protobuf:"varint,6,opt,name=honours_cuts,json=honoursCuts,proto3" json:"honours_cuts,omitempty"`
 	// As in BeginIngestRequest. The jobs of a table that needs one are offered under its name, in place of the format's.
 	Capabilities []string `protobuf:"bytes,7,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	// The most memory that the worker can give one job. A job that is known to need more goes to another. 0 says nothing.
+	MemoryBytes uint64 `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Only jobs of tables whose names start with this. A credential that is limited to some tables sets it by itself.
 	Tables        string `protobuf:"bytes,120,opt,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -830,6 +836,13 @@ func (x *PollRequest) GetCapabilities() []string {
 		return x.Capabilities
 	}
 	return nil
+}
+
+func (x *PollRequest) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
 }
 
 func (x *PollRequest) GetTables() string {
@@ -1282,13 +1295,15 @@ func (x *CellVersion) GetWritten() uint64 {
 }
 
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Cause         ReleaseCause           `protobuf:"varint,2,opt,name=cause,proto3,enum=tamp.v1.ReleaseCause" json:"cause,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	BadPath       string                 `protobuf:"bytes,4,opt,name=bad_path,json=badPath,proto3" json:"bad_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Cause   ReleaseCause           `protobuf:"varint,2,opt,name=cause,proto3,enum=tamp.v1.ReleaseCause" json:"cause,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	BadPath string                 `protobuf:"bytes,4,opt,name=bad_path,json=badPath,proto3" json:"bad_path,omitempty"`
+	// With NO_ROOM: the least memory_bytes of a poll that should have the job.
+	NeedsMemoryBytes uint64 `protobuf:"varint,5,opt,name=needs_memory_bytes,json=needsMemoryBytes,proto3" json:"needs_memory_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -1349,6 +1364,13 @@ func (x *ReleaseRequest) GetBadPath() string {
 	return ""
 }
 
+func (x *ReleaseRequest) GetNeedsMemoryBytes() uint64 {
+	if x != nil {
+		return x.NeedsMemoryBytes
+	}
+	return 0
+}
+
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  VerdictKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.v1.VerdictKind" json:"kind,omitempty"`
@@ -1357,7 +1379,10 @@ type Verdict struct {
 	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For a commit with a token from a block: the table has been altered since the token's revision, or its writers
 	// are held back. Begin its next ingest with BeginIngest.
-	AskAgain      bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// For the renewal of an attempt: it has taken far longer than its table's jobs do, and another worker is idle.
+	// The holder may hand it back, or go on.
+	HandBack      bool `protobuf:"varint,5,opt,name=hand_back,json=handBack,proto3" json:"hand_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1441,13 @@ func (x *Verdict) GetReason() string {
 func (x *Verdict) GetAskAgain() bool {
 	if x != nil {
 		return x.AskAgain
+	}
+	return false
+}
+
+func (x *Verdict) GetHandBack() bool {
+	if x != nil {
+		return x.HandBack
 	}
 	return false
 }
@@ -1542,7 +1574,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xe3\x01\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x86\x02\n" +
 	"\vPollRequest\x12\x18\n" +
 	"\aformats\x18\x01 \x03(\tR\aformats\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x14\n" +
@@ -1550,7 +1582,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\rR\x05slots\x12!\n" +
 	"\fhonours_cuts\x18\x06 \x01(\bR\vhonoursCuts\x12\"\n" +
-	"\fcapabilities\x18\a \x03(\tR\fcapabilities\x12\x16\n" +
+	"\fcapabilities\x18\a \x03(\tR\fcapabilities\x12!\n" +
+	"\fmemory_bytes\x18\b \x01(\x04R\vmemoryBytes\x12\x16\n" +
 	"\x06tables\x18x \x01(\tR\x06tables\"@\n" +
 	"\x0eDeclineRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
@@ -1587,24 +1620,26 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\vCellVersion\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x18\n" +
-	"\awritten\x18\x03 \x01(\x04R\awritten\"\x96\x01\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\"\xc4\x01\n" +
 	"\x0eReleaseRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12+\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x19\n" +
-	"\bbad_path\x18\x04 \x01(\tR\abadPath\"\x82\x01\n" +
+	"\bbad_path\x18\x04 \x01(\tR\abadPath\x12,\n" +
+	"\x12needs_memory_bytes\x18\x05 \x01(\x04R\x10needsMemoryBytes\"\x9f\x01\n" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
-	"\task_again\x18\x04 \x01(\bR\baskAgain\"\xae\x01\n" +
+	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x1b\n" +
+	"\thand_back\x18\x05 \x01(\bR\bhandBack\"\xae\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\x12\x1c\n" +
-	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\xe6\x01\n" +
+	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\x81\x02\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +
@@ -1612,7 +1647,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x17RELEASE_CAUSE_BAD_INPUT\x10\x03\x12\x1e\n" +
 	"\x19RELEASE_CAUSE_UNFIT_INPUT\x10\x84\x02\x12\x1e\n" +
 	"\x1aRELEASE_CAUSE_WORKER_FAULT\x10F\x12\"\n" +
-	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G*\xa7\x02\n" +
+	"\x1eRELEASE_CAUSE_RESULT_TOO_LARGE\x10G\x12\x19\n" +
+	"\x15RELEASE_CAUSE_NO_ROOM\x10\x04*\xa7\x02\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16VERDICT_KIND_COMMITTED\x10\x01\x12\"\n" +

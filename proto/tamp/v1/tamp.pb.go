@@ -30,6 +30,8 @@ const (
 	JobState_JOB_STATE_WAITING JobState = 2
 	// Holds one run with a bad file, and is retried now and then.
 	JobState_JOB_STATE_QUARANTINED JobState = 3
+	// Holds one run that has not merged, though that may be the fault of the workers that tried. The rest merges around it.
+	JobState_JOB_STATE_SUSPECTED JobState = 4
 )
 
 // Enum value maps for JobState.
@@ -39,12 +41,14 @@ var (
 		1: "JOB_STATE_RUNNING",
 		2: "JOB_STATE_WAITING",
 		3: "JOB_STATE_QUARANTINED",
+		4: "JOB_STATE_SUSPECTED",
 	}
 	JobState_value = map[string]int32{
 		"JOB_STATE_UNSPECIFIED": 0,
 		"JOB_STATE_RUNNING":     1,
 		"JOB_STATE_WAITING":     2,
 		"JOB_STATE_QUARANTINED": 3,
+		"JOB_STATE_SUSPECTED":   4,
 	}
 )
 
@@ -2551,12 +2555,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fOverviewRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12-\n" +
 	"\x10history_after_ms\x18x \x01(\x04H\x00R\x0ehistoryAfterMs\x88\x01\x01B\x13\n" +
-	"\x11_history_after_ms*n\n" +
+	"\x11_history_after_ms*\x87\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
-	"\x15JOB_STATE_QUARANTINED\x10\x032\xda\x16\n" +
+	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xda\x16\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +

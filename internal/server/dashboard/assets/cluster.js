@@ -153,7 +153,7 @@ export function worst({ genesis, shards, worst_tables, slots }) {
   ];
 }
 
-const jobTones = { running: "accent", waiting: "warn", quarantined: "bad" };
+const jobTones = { running: "accent", waiting: "warn", suspected: "warn", quarantined: "bad" };
 
 export function failing({ jobs, more }) {
   return [heading("Failing jobs", more && `the first ${jobs.length}; “tamp jobs” lists more`), grid(jobs, [
