@@ -51,6 +51,8 @@ type Config struct {
 	Build string
 	// Logger is told of failures. The default is slog's.
 	Logger *slog.Logger
+	// Began, if set, is called concurrently as each merge starts, and ended as its merger returns.
+	Began func(lease *tampv1.Lease) (ended func())
 	// Settled, if set, is told how each attempt ended: with a nil error if it committed.
 	// It is called concurrently and must not block.
 	Settled func(lease *tampv1.Lease, err error)
@@ -83,6 +85,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	}
 
 	w.memory = newMemory(w.MemoryBytes, int64(poll.GetSlots()))
+	poll.MemoryBytes = uint64(w.memory.workingBytes)
 
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -166,6 +169,9 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 			err = task.blameStore(lease.Context(), outage)
 		}
 	}()
+	if w.Began != nil {
+		defer w.Began(lease.Lease)()
+	}
 	result, err = merger.Merge(lease.Context(), task)
 	if err == nil && slices.Contains(result.Files, nil) {
 		err = errors.New("the merger returned a nil file")
@@ -186,7 +192,7 @@ func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
 	if ended := context.Cause(lease.Context()); ended != nil {
 		// Whatever the merger made of being interrupted, neither the job nor its files are at fault.
 		err, release = ended, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK}
-		if errors.Is(ended, client.ErrLeaseLost) {
+		if errors.Is(ended, client.ErrLeaseLost) || errors.Is(ended, client.ErrOvertaken) {
 			w.warn("attempt given up", lease, err)
 		}
 	} else if release.Cause == tampv1.ReleaseCause_RELEASE_CAUSE_STORE_DOWN && !onlyItsTable {

@@ -99,6 +99,7 @@ type Catalog struct {
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
 	failingJobs    int64
+	suspected      int64                      // Of the quarantined runs.
 	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
 	stale          []*Table
 	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
@@ -230,7 +231,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()
-	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined), uint64(c.failingJobs)
+	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined-c.suspected), uint64(c.failingJobs)
 	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
 	s.ExpiredLeases = c.totals.GetExpiredLeases()
 	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()
@@ -246,6 +247,6 @@ func (Nobody) Reserved(*Table, []Position)           {}
 func (Nobody) JobWaits(*Job)                         {}
 func (Nobody) AttemptEnded(*Job, AttemptEnd)         {}
 func (Nobody) RoundEnded(*Merge)                     {}
+func (Nobody) Uses(*Table) bool                      { return false }
 func (Nobody) TableChanged(*Table)                   {}
 func (Nobody) Forced(*Table, *tampv1.Cells)          {}
-func (Nobody) Uses(*Table) bool                      { return false }

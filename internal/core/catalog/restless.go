@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/core/runstore"
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // Try runs a function that reads the table's runs, and reports whether all were in memory. If not, the function was
 // abandoned at the first that was cold, and that is being read.
@@ -16,13 +19,19 @@ func (t *Table) SkipResting(from Cell, want func(runstore.Unrest) bool) (next Ce
 
 // Restless reports whether time alone may give a planner work in the table.
 func (t *Table) Restless() bool {
-	if !t.Merging() || t.cached.ownPlanner {
+	if !t.Planned() {
 		return false
 	}
 	unrest := t.Unrest()
 	forced := len(t.forced) > 0 && Position(t.forced[len(t.forced)-1].GetThrough()) >= unrest.Forcible
 	return forced || unrest.Restless(t.spec.GetPolicy().GetTargetFileBytes())
 }
+
+// Planned reports whether Tamp chooses the table's merges now.
+func (t *tableState) Planned() bool { return t.Merging() && !t.cached.ownPlanner }
+
+// ForcedMerges returns the operators' latest requests to merge, which may be done. They must not be changed.
+func (t *tableState) ForcedMerges() []*wire.ForcedMerge { return t.forced }
 
 // RestlessAfter yields the tables with higher ids that are Restless, by rising id. It wakes each.
 func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {

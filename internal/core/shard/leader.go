@@ -209,6 +209,9 @@ func (l *leader) cut() *proposal {
 		requests = l.appendExpiries(requests, entry.GetTimeMs())
 	}
 	requests, l.carried = l.fit(requests)
+	if len(requests) > 0 && l.outbox.StoreClock != nil {
+		entry.UnixMs = l.outbox.StoreClock()
+	}
 	entry.Commands = make([]*wire.Command, len(requests))
 	work := 0
 	for i, r := range requests {
@@ -332,6 +335,7 @@ func (l *leader) applyNext() {
 	}
 	for i, outcome := range outcomes {
 		l.adviseWriter(p.requests[i].command, outcome)
+		l.adviseWorker(p.requests[i].command, outcome)
 		l.answer(p.requests[i], outcome)
 	}
 	l.settle(p)
