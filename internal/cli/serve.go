@@ -25,16 +25,17 @@ func (f logFlags) logger(out *console) *slog.Logger {
 }
 
 type serverCmd struct {
-	Data        string            `required:"" placeholder:"DIR" help:"The folder for the log and snapshots. It is made if it is missing."`
-	Listen      string            `default:"${listen}" help:"The address for clients, peers and HTTP."`
-	Secrets     string            `placeholder:"DIR" help:"The folder \"node\" of \"tamp secure\". It turns on TLS and credentials."`
-	Insecure    bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
-	Name        string            `help:"This member's name, such as n2. Needed with --join. A node that is added takes it."`
-	Zone        string            `help:"The machines that may fail together with this one, such as a rack. A shard's replicas are kept in separate zones."`
-	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
-	Advertise   string            `placeholder:"ADDR" help:"This member's new address, if it is no longer the one given at init. The others learn it at once."`
-	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
-	MarkerDir   string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
+	Data          string            `required:"" placeholder:"DIR" help:"The folder for the log and snapshots. It is made if it is missing."`
+	Listen        string            `default:"${listen}" help:"The address for clients, peers and HTTP."`
+	Secrets       string            `placeholder:"DIR" help:"The folder \"node\" of \"tamp secure\". It turns on TLS and credentials."`
+	Insecure      bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
+	Name          string            `help:"This member's name, such as n2. Needed with --join. A node that is added takes it."`
+	Zone          string            `help:"The machines that may fail together with this one, such as a rack. A shard's replicas are kept in separate zones."`
+	Join          []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
+	Advertise     string            `placeholder:"ADDR" help:"This member's new address, if it is no longer the one given at init. The others learn it at once."`
+	PeerAddress   map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
+	MarkerDir     string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
+	CatalogMemory byteSize          `placeholder:"SIZE" help:"How much of the catalog to keep in memory, such as 2GiB. The rest is read from the data folder. Default a fifth of the memory."`
 	logFlags
 
 	TestSyncDelayFile string `hidden:"" commandLineOnly:"" help:"A file that holds a duration to add to every sync."`
@@ -56,17 +57,18 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 		Secrets:  secrets,
 		Insecure: c.Insecure,
 		Node: node.Config{
-			DataDir:       c.Data,
-			Name:          c.Name,
-			Zone:          c.Zone,
-			Join:          c.Join,
-			Advertise:     c.Advertise,
-			PeerAddresses: c.PeerAddress,
-			MarkerDir:     c.MarkerDir,
-			SyncDelayFile: c.TestSyncDelayFile,
-			SnapshotFloor: c.TestSnapshotFloor,
-			Logger:        c.logger(out),
-			Build:         version(),
+			DataDir:            c.Data,
+			Name:               c.Name,
+			Zone:               c.Zone,
+			Join:               c.Join,
+			Advertise:          c.Advertise,
+			PeerAddresses:      c.PeerAddress,
+			MarkerDir:          c.MarkerDir,
+			CatalogMemoryBytes: uint64(c.CatalogMemory),
+			SyncDelayFile:      c.TestSyncDelayFile,
+			SnapshotFloor:      c.TestSnapshotFloor,
+			Logger:             c.logger(out),
+			Build:              version(),
 		},
 	})
 }

@@ -14,19 +14,18 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// A failed copy is reported no sooner than this, so that a dead donor is not dialled in a tight loop.
-const failedCopyPause = 100 * time.Millisecond
-
 // load adds the snapshot to what the log holds of the shard. If that is damaged, the shard
 // starts empty and recovers from its other replicas, if it has any.
 func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	err := h.loadSnapshot(&boot)
-	if !errors.Is(err, logstore.ErrCorrupt) {
+	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) {
 		return boot, err
 	}
 	if h.member.genesis.Replicas == 1 {
 		return boot, withoutOtherReplica(err)
 	}
+	h.segments.Close()
+	h.segments = h.openSegments()
 	aside, moveErr := h.node.folder.SetAside(h.id)
 	if moveErr == nil {
 		moveErr = h.member.log.log.Forget(h.id)
@@ -48,12 +47,13 @@ func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
 		if boot.Snapshot, err = h.snapshots.Load(file, h.decode); err != nil {
 			return err
 		}
+		h.segments.Hold(file, boot.Snapshot.(*shard.State).Segments())
 	}
 	return h.snapshots.KeepOnly(file)
 }
 
 func (h *shardHost) decode(r io.Reader) (any, error) {
-	return shard.Decode(stoppableReader{h.node.ctx, r})
+	return shard.Decode(stoppableReader{h.node.ctx, r}, h.segments)
 }
 
 func (h *shardHost) noteState(state *wire.DiskState) {
@@ -90,10 +90,8 @@ func (h *shardHost) inBackground(work func()) {
 // SaveSnapshot implements replica.Env.
 func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.inBackground(func() {
-		h.node.savingSnapshot.Lock()
-		defer h.node.savingSnapshot.Unlock()
 		start := time.Now()
-		size, err := h.snapshots.Save(file, stoppableState{h.ctx, state})
+		size, err := h.save(file, state)
 		if h.ctx.Err() != nil {
 			return
 		}
@@ -106,43 +104,18 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 	})
 }
 
-// FetchSnapshot implements replica.Env.
-func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
-	// The replica has given up any earlier one, which would only compete with this.
-	h.stopFetch()
-	ctx, stop := context.WithCancel(h.ctx)
-	h.stopFetch = stop
-	h.inBackground(func() {
-		defer stop()
-		start := time.Now()
-		var snapshot *wire.Snapshot
-		var state any
-		receive := func(donated *wire.Snapshot, r io.Reader) (err error) {
-			if state, donated.Bytes, err = h.snapshots.Receive(file, r, h.decode); err == nil {
-				snapshot = donated
-			} else if !errors.Is(err, logstore.ErrBadSource) {
-				h.node.fail(h.node.diskFault("store a snapshot", err))
-			}
-			return err
-		}
-		err := h.node.copyTurns.take(ctx, from, h.snapshotBytes.Load(), h.node.freeDisk, func() error {
-			return h.member.transport.CopySnapshot(ctx, from, &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}, receive)
-		})
-		switch {
-		case h.ctx.Err() != nil:
-			return
-		case err != nil:
-			h.logger.Warn("could not copy a snapshot; will try again", "from", h.member.name(from), "cause", err)
-			time.Sleep(failedCopyPause - time.Since(start))
-		default:
-			h.logger.Info("copied a snapshot", "from", h.member.name(from), "bytes", snapshot.GetBytes(), "took", time.Since(start))
-		}
-		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFetched(now, file, snapshot, state) })
-	})
+func (h *shardHost) save(file uint64, state io.WriterTo) (bytes uint64, err error) {
+	if err := h.holdSegments(file, segment.SetOf(state)); err != nil {
+		return 0, err
+	}
+	h.node.savingSnapshot.Lock()
+	defer h.node.savingSnapshot.Unlock()
+	return h.snapshots.Save(file, stoppableState{h.ctx, state})
 }
 
 // DeleteSnapshot implements replica.Env.
 func (h *shardHost) DeleteSnapshot(file uint64) {
+	h.segments.Release(file)
 	h.inBackground(func() {
 		if err := h.snapshots.Delete(file); err != nil {
 			h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
@@ -183,15 +156,4 @@ type stoppableState struct {
 
 func (s stoppableState) WriteTo(w io.Writer) (int64, error) {
 	return s.state.WriteTo(stoppableWriter{s.ctx, w})
-}
-
-// Segments implements shard.Env.
-func (h *shardHost) Segments() segment.Store { return segment.NewMemory() }
-
-// Load implements shard.Env.
-func (h *shardHost) Load(work func() func()) {
-	h.inBackground(func() {
-		then := work()
-		h.mailbox.post(func(time.Duration) { then() })
-	})
 }

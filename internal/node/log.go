@@ -63,6 +63,7 @@ func (h *logHost) runReplicas(identity *wire.Identity) {
 		shards.Go(func() { s.start(boot) })
 	}
 	shards.Go(h.prepareFiles)
+	shards.Go(func() { h.node.tendSegments(h.member) })
 	shards.Go(func() { h.node.followPlacement(h.member) })
 	h.run()
 	shards.Wait()

@@ -27,6 +27,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
+	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -73,6 +74,8 @@ type Config struct {
 	Logger *slog.Logger
 	// MemoryBytes is the memory that the node plans for. 0 means what the machine allows it.
 	MemoryBytes uint64
+	// CatalogMemoryBytes is how much of the catalogs it keeps in memory. 0 means a fifth of MemoryBytes.
+	CatalogMemoryBytes uint64
 	// Build names this binary in status.
 	Build string
 
@@ -112,6 +115,9 @@ type Node struct {
 	// Shards grow alike, so their snapshots fall due together. They take turns at the disk and the cores.
 	savingSnapshot sync.Mutex
 	copyTurns      copyTurns
+	segments       *segstore.Pool
+	// loading has a value for each read that a shard has under way.
+	loading chan struct{}
 }
 
 // member is the part of a node that exists once it has a genesis. Only its replicas change.
@@ -164,6 +170,8 @@ func Open(cfg Config) (*Node, error) {
 	opened = opened.Add(-time.Duration(opened.Nanosecond()))
 	n := &Node{cfg: cfg, folder: folder, opened: opened, process: rand.Uint64(), started: make(chan struct{}), failed: make(chan error, 1)}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	_, cacheBytes := n.catalogMemory()
+	n.segments, n.loading = segstore.NewPool(cacheBytes), make(chan struct{}, parallelLoads)
 	n.close = sync.OnceValue(n.shutDown)
 	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
 		cfg.Logger.Warn("no sync marker: after every restart this node will wait to hear from its peers; point --marker-dir at a tmpfs to avoid that",
@@ -231,6 +239,9 @@ func (n *Node) shutDown() error {
 		n.wg.Wait()
 		if m != nil {
 			m.snapshotWork.Wait()
+			for _, h := range m.hosted() {
+				h.segments.Close()
+			}
 			m.transport.Close()
 		}
 		done <- n.folder.Close()

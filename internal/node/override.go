@@ -113,23 +113,10 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 
 // preview returns the state that a member's whole log makes.
 func (h *shardHost) preview(ctx context.Context, donor uint64) (state any, err error) {
-	consume := func(_ *wire.Snapshot, r io.Reader) (err error) {
-		state, err = logstore.DecodeSnapshot(r, decodeWithTail)
+	_, err = h.copyFrom(ctx, donor, &wire.CopySnapshotRequest{Shard: h.id, WithTail: true}, func(_ *wire.Snapshot, r io.Reader) (err error) {
+		state, err = logstore.DecodeSnapshot(r, h.decodeWithTail)
 		return err
-	}
-	request := &wire.CopySnapshotRequest{Shard: h.id, WithTail: true}
-	if donor != h.member.id {
-		err = h.member.transport.CopySnapshot(ctx, donor, request, consume)
-		return state, err
-	}
-	_, write, err := receiver{h.node}.Donate(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(write(w)) }()
-	err = consume(nil, r)
+	})
 	return state, err
 }
 
@@ -148,12 +135,12 @@ func (s stateWithTail) WriteTo(w io.Writer) (int64, error) {
 	return int64(n) + rest, err
 }
 
-func decodeWithTail(from io.Reader) (any, error) {
+func (h *shardHost) decodeWithTail(from io.Reader) (any, error) {
 	r, tail := bufio.NewReader(from), &wire.Tail{}
 	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(r, tail); err != nil {
 		return nil, err
 	}
-	state, err := shard.Decode(r)
+	state, err := shard.Decode(r, h.segments)
 	if err != nil {
 		return nil, err
 	}

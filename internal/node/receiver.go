@@ -1,13 +1,9 @@
 package node
 
 import (
-	"context"
-	"errors"
-	"io"
 	"slices"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -75,39 +71,6 @@ func (m *member) deliverReport(b batch, from uint64, r *wire.Report) {
 	if r.Shard < m.genesis.Shards {
 		b.offer(m.door.mailbox, func(now time.Duration) { m.door.door.Report(now, from, r) })
 	}
-}
-
-func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
-	h, err := r.hosting(request.Shard)
-	if err != nil {
-		return nil, nil, err
-	}
-	var state io.WriterTo
-	err = h.await(ctx, func(now time.Duration, c *call) {
-		replica, ticket := h.shard.Replica(), request.Ticket
-		if request.WithTail {
-			ticket = replica.Ticket()
-		} else if refusal := h.shard.RefuseToDonate(); refusal != nil {
-			if c.claim() {
-				c.done <- refusal
-			}
-			return
-		}
-		replica.Donate(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
-			if !c.claim() {
-				return
-			}
-			snapshot, state = at, frozen
-			if request.WithTail && frozen != nil {
-				state = stateWithTail{&wire.Tail{Entries: replica.Unapplied()}, frozen}
-			}
-			c.done <- nil
-		})
-	})
-	if err == nil && state == nil {
-		err = errors.New("it has restarted or entered a new term since it offered")
-	}
-	return snapshot, func(w io.Writer) error { return logstore.SendSnapshot(w, state) }, err
 }
 
 // Founded relies on a shard starting only after all the founders have answered, which they do only after init.

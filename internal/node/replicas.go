@@ -151,6 +151,7 @@ func (h *shardHost) drop() error {
 	}
 	h.cancel()
 	h.background.Wait()
+	h.segments.Close()
 	select {
 	case m.log.forgets <- h.id:
 	case <-stopped:
@@ -158,7 +159,7 @@ func (h *shardHost) drop() error {
 	}
 	select {
 	case <-m.log.forgotten:
-		return h.snapshots.KeepOnly(0)
+		return h.snapshots.DeleteAll()
 	case <-stopped:
 		return ErrClosed
 	}
@@ -178,7 +179,7 @@ func (h *logHost) forgetOtherSeats(boots []replica.Boot) error {
 			}
 		}
 		boots[shard] = replica.Boot{}
-		if err := h.node.folder.Snapshots(shard).KeepOnly(0); err != nil {
+		if err := h.node.folder.Snapshots(shard).DeleteAll(); err != nil {
 			return err
 		}
 	}

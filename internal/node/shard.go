@@ -14,8 +14,10 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -30,6 +32,11 @@ type shardHost struct {
 	mailbox   *mailbox
 	repeater  *heartbeatRepeater
 	snapshots logstore.Snapshots
+	// segments may be replaced until loaded is closed.
+	segments *segstore.Dir
+	received received
+	// damaged is what tendSegments last found.
+	damaged map[segment.ID]error
 
 	// ctx ends when the node stops, or the replica is dropped. background holds its goroutines.
 	ctx        context.Context
@@ -80,6 +87,7 @@ func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost
 	h.mailbox, h.allowCut = m.scheduler.mailbox(h), func(time.Duration) { h.shard.AllowCut() }
 	h.repeater = newHeartbeatRepeater(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
 	h.ctx, h.cancel = context.WithCancel(n.ctx)
+	h.segments = h.openSegments()
 	h.placement.Store(p)
 	h.narrator = narrator{logger: h.logger, member: m}
 	status := &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}

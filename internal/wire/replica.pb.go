@@ -257,7 +257,9 @@ type Snapshot struct {
 	// The timeline of the last override entry that it includes.
 	Era uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
 	// It goes back to another member's memory, and had not been proved when it was saved.
-	Copied        bool `protobuf:"varint,200,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,200,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The size of the segments that the file names.
+	SegmentBytes  uint64 `protobuf:"varint,201,opt,name=segment_bytes,json=segmentBytes,proto3" json:"segment_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Snapshot) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *Snapshot) GetSegmentBytes() uint64 {
+	if x != nil {
+		return x.SegmentBytes
+	}
+	return 0
 }
 
 // One seat's time from one recovery to the next. A higher generation supersedes a lower.
@@ -1702,14 +1711,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x89\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xaf\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x04R\x03era\x12\x17\n" +
-	"\x06copied\x18\xc8\x01 \x01(\bR\x06copied\"\x84\x01\n" +
+	"\x06copied\x18\xc8\x01 \x01(\bR\x06copied\x12$\n" +
+	"\rsegment_bytes\x18\xc9\x01 \x01(\x04R\fsegmentBytes\"\x84\x01\n" +
 	"\n" +
 	"Generation\x12\x1e\n" +
 	"\n" +

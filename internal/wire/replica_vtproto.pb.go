@@ -142,6 +142,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SegmentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentBytes))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Copied {
 		i--
 		if m.Copied {
@@ -1543,6 +1550,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.Copied {
 		n += 3
 	}
+	if m.SegmentBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SegmentBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2442,6 +2452,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Copied = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentBytes", wireType)
+			}
+			m.SegmentBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

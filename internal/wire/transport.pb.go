@@ -488,7 +488,9 @@ type CopySnapshotRequest struct {
 	// Of a SnapshotOffer.
 	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For the preview of an override, which has no ticket. The state is preceded by a Tail, with its length.
-	WithTail      bool `protobuf:"varint,4,opt,name=with_tail,json=withTail,proto3" json:"with_tail,omitempty"`
+	WithTail bool `protobuf:"varint,4,opt,name=with_tail,json=withTail,proto3" json:"with_tail,omitempty"`
+	// The segments that the recipient has. The donor sends its others ahead of the state.
+	Segments      []uint64 `protobuf:"fixed64,5,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *CopySnapshotRequest) GetWithTail() bool {
 		return x.WithTail
 	}
 	return false
+}
+
+func (x *CopySnapshotRequest) GetSegments() []uint64 {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
 }
 
 // The entries of a log that are not yet applied, as the state machine would get them.
@@ -1029,12 +1038,13 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"V\n" +
 	"\aReceipt\x12%\n" +
 	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x18\n" +
-	"\aparcels\x18\x04 \x01(\x04R\aparcelsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x91\x01\n" +
+	"\aparcels\x18\x04 \x01(\x04R\aparcelsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xad\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1b\n" +
-	"\twith_tail\x18\x04 \x01(\bR\bwithTail\" \n" +
+	"\twith_tail\x18\x04 \x01(\bR\bwithTail\x12\x1a\n" +
+	"\bsegments\x18\x05 \x03(\x06R\bsegments\" \n" +
 	"\x04Tail\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"L\n" +
 	"\x05Chunk\x12\x12\n" +

@@ -426,6 +426,15 @@ func (m *CopySnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Segments) > 0 {
+		for iNdEx := len(m.Segments) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Segments[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Segments)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.WithTail {
 		i--
 		if m.WithTail {
@@ -1101,6 +1110,9 @@ func (m *CopySnapshotRequest) SizeVT() (n int) {
 	}
 	if m.WithTail {
 		n += 2
+	}
+	if len(m.Segments) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Segments)*8)) + len(m.Segments)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2233,6 +2245,58 @@ func (m *CopySnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithTail = bool(v != 0)
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Segments = append(m.Segments, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Segments) == 0 {
+					m.Segments = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Segments = append(m.Segments, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

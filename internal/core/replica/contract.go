@@ -157,6 +157,6 @@ type Status struct {
 	Syncs, Snapshots uint64
 	// LogBytes is the size of the log in memory.
 	LogBytes uint64
-	// Damaged is true from Mend until the state has been replaced.
+	// Damaged is true from SetDamaged until the state has been replaced.
 	Damaged bool
 }

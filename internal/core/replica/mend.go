@@ -24,8 +24,8 @@ type mending struct {
 	ledAt uint64
 }
 
-// Mend says that some of what the machine keeps on the disk cannot be read.
-func (r *Replica) Mend() { r.mending.damaged = true }
+// SetDamaged says whether some of what the machine keeps on the disk cannot be read.
+func (r *Replica) SetDamaged(damaged bool) { r.mending.damaged = damaged && !r.applier.restoring }
 
 // awaitsMend reports whether a copy is on its way. The machine stands still meanwhile, so that the log still joins that copy.
 func (r *Replica) awaitsMend() bool { return r.mending.damaged && r.snapshots.fetch != nil }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (r *Replica) saveSnapshotIfDue() {
 	}
 	if snapshot, state := r.freeze(); state != nil {
 		s.saving, s.unwanted, s.requested, snapshot.File = snapshot, false, false, r.newFile()
-		s.extraBytes = 0
+		s.extraBytes, snapshot.SegmentBytes = 0, segment.SetOf(state).Bytes()
 		r.chores = append(r.chores, func() { r.env.SaveSnapshot(snapshot.GetFile(), state) })
 	}
 }

@@ -62,6 +62,16 @@ func (s *Set) Segments() []Info {
 	return infos
 }
 
+// Bytes returns the size of the sealed segments.
+func (s *Set) Bytes() (bytes uint64) {
+	if s != nil {
+		for _, in := range s.sealed {
+			bytes += uint64(in.Bytes)
+		}
+	}
+	return bytes
+}
+
 // WriteTo writes what Open reads: the manifest, and then the root.
 func (c *Checkpoint) WriteTo(to io.Writer) (int64, error) {
 	first, err := to.Write(c.manifest)

@@ -39,6 +39,9 @@ func (m *Memory) Open(info Info) (File, error) {
 	return FileOf(data), nil
 }
 
+// Congested is never true.
+func (*Memory) Congested() bool { return false }
+
 // FileOf returns a File that reads from memory.
 func FileOf(data []byte) File { return memoryFile{bytes.NewReader(data)} }
 

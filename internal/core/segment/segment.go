@@ -108,6 +108,8 @@ type Store interface {
 	Create(info Info, data []byte) File
 	// Open need not read anything. If the segment is absent, either it or the file's reads fail.
 	Open(info Info) (File, error)
+	// Congested reports that the disk is far behind, so whoever can wait should put nothing more.
+	Congested() bool
 	Cache
 }
 

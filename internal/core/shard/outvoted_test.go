@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -28,7 +29,7 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	// A restart has mended it.
 	var saved bytes.Buffer
 	_, _ = follower.catalog.Freeze().WriteTo(&saved)
-	mended, err := Decode(&saved)
+	mended, err := Decode(&saved, segment.NewMemory())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -40,7 +41,7 @@ func NewState(genesis *tampv1.Genesis, shard uint32) *State {
 func stateOf(c *catalog.Catalog) *State { return &State{catalog: c, dispatcher: dispatch.New(c)} }
 
 // Decode reads a snapshot into a *State, which the replica restores. It is slow, so it runs off the loop.
-func Decode(from io.Reader) (any, error) {
+func Decode(from io.Reader, _ segment.Store) (any, error) {
 	r := bufio.NewReader(from)
 	if legacy.IsSnapshot(r) {
 		old, err := legacy.Decode(r)
@@ -112,6 +113,20 @@ func (s *State) freeze() io.WriterTo {
 	}
 	if !s.catalog.Prepare() {
 		return nil
+	}
+	return s.catalog.Freeze()
+}
+
+// Segments returns those that the state has now.
+func (*State) Segments() *segment.Set { return nil }
+
+// SetDamaged says which of the store's segments cannot be read.
+func (*Shard) SetDamaged([]segment.ID) {}
+
+// Whole returns the state as one stream, which is the same on every replica. It is for comparing them.
+func (s *State) Whole() io.WriterTo {
+	if s.old != nil {
+		return s.old.Freeze()
 	}
 	return s.catalog.Freeze()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,7 +23,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 			if _, err := s.freeze().WriteTo(&saved); err != nil {
 				t.Fatal(err)
 			}
-			loaded, err := Decode(&saved)
+			loaded, err := Decode(&saved, segment.NewMemory())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -37,7 +37,7 @@ func (s Snapshots) path(file uint64) string {
 }
 
 func (s Snapshots) write(file uint64, fill func(io.Writer) error) error {
-	if err := makeDir(s.fs, s.dir); err != nil {
+	if err := s.MakeDir(); err != nil {
 		return err
 	}
 	return writeAtomically(s.fs, s.path(file), fill)
@@ -130,3 +130,19 @@ func (s Snapshots) KeepOnly(file uint64) error {
 	}
 	return err
 }
+
+// DeleteAll removes every file of the shard, its segments too.
+func (s Snapshots) DeleteAll() error {
+	names, err := s.fs.List(s.dir)
+	err = unlessMissing(err)
+	for _, name := range names {
+		err = errors.Join(err, s.fs.RemoveAll(s.fs.PathJoin(s.dir, name)))
+	}
+	return err
+}
+
+// Dir returns the shard's folder, which also holds its segments.
+func (s Snapshots) Dir() string { return s.dir }
+
+// MakeDir durably makes that folder.
+func (s Snapshots) MakeDir() error { return makeDir(s.fs, s.dir) }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/logstore"
@@ -137,7 +139,7 @@ func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
 
 // replay returns the state that a shard's snapshot and log make.
 func replay(t *testing.T, folder *logstore.Folder, number uint32, boot replica.Boot) *catalog.Catalog {
-	loaded, err := folder.Snapshots(number).Load(boot.State.Snapshot.File, shard.Decode)
+	loaded, err := folder.Snapshots(number).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return shard.Decode(r, segment.NewMemory()) })
 	must(t, err)
 	state, _ := loaded.(*shard.State)
 	for _, e := range boot.Entries {

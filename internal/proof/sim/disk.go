@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
-	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -19,14 +18,20 @@ type disk struct {
 	state   []byte
 	entries []storedEntry
 	// base is the index of the snapshot that the entries follow.
-	base   uint64
-	files  map[uint64][]byte
-	marker []byte
+	base  uint64
+	files map[uint64]snapshotFile
+	// segments are those that have been synced, and rotten those that a fault has damaged.
+	segments map[segment.ID][]byte
+	rotten   map[segment.ID]bool
+	marker   []byte
 	// forgetful is true from a wipe or a rollback until a recovery has been stored.
 	forgetful bool
 	// joined is true once any recovery has.
 	joined bool
 }
+
+// A snapshotFile is empty until it is finished. Its data differs between replicas, and the whole state that it gives does not.
+type snapshotFile struct{ data, whole []byte }
 
 type storedEntry struct {
 	index uint64
@@ -42,10 +47,15 @@ type storedWrite struct {
 	seated bool
 }
 
-func newDisk() *disk { return &disk{files: map[uint64][]byte{}} }
+func newDisk() *disk {
+	return &disk{files: map[uint64]snapshotFile{}, segments: map[segment.ID][]byte{}, rotten: map[segment.ID]bool{}}
+}
 
 func (d *disk) clone() *disk {
-	return &disk{state: d.state, entries: slices.Clone(d.entries), base: d.base, files: maps.Clone(d.files), joined: d.joined}
+	return &disk{
+		state: d.state, entries: slices.Clone(d.entries), base: d.base, files: maps.Clone(d.files), joined: d.joined,
+		segments: maps.Clone(d.segments), rotten: map[segment.ID]bool{},
+	}
 }
 
 func (d *disk) last() uint64 { return d.base + uint64(len(d.entries)) }
@@ -123,11 +133,12 @@ func (h *host) Write(write *replica.Write) {
 
 // SaveSnapshot implements replica.Env. It writes later, to show a frozen state that still changes.
 func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
-	h.disk.files[file] = []byte("unfinished")
+	h.disk.files[file] = snapshotFile{}
 	h.after(h.diskTime()+h.between(0, 100*ms), func() {
 		h.reach("snapshot saved")
-		h.disk.files[file] = h.bytesOf(state)
-		h.shard.Replica().SnapshotSaved(h.clock(), file, uint64(len(h.disk.files[file])))
+		h.syncSegments(segment.SetOf(state))
+		h.storeSnapshot(file, h.bytesOf(state))
+		h.shard.Replica().SnapshotSaved(h.clock(), file, uint64(len(h.disk.files[file].data)))
 		h.wake(&h.loop)
 	})
 	h.trip("snapshot")
@@ -148,6 +159,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		h.wake(&h.loop)
 	}
 	type donated struct {
+		donor    *host
 		snapshot *wire.Snapshot
 		state    io.WriterTo
 	}
@@ -157,17 +169,21 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 			h.after(h.between(0, 500*ms), func() { finish(nil, nil) })
 			return
 		}
-		h.disk.files[file] = []byte("unfinished")
+		h.disk.files[file] = snapshotFile{}
 		h.after(h.diskTime()+h.between(0, pick(h.world, 20*ms, 300*ms)), func() {
-			h.reach("snapshot copied")
-			data := h.bytesOf(l.state)
-			state, err := shard.Decode(bytes.NewReader(data))
-			if err != nil {
-				h.fail("%v copied a snapshot that does not load: %w", h, err)
+			if err := h.copySegments(l.donor, l.state); err != nil {
+				h.reach("a donor is damaged")
+				delete(h.disk.files, file)
+				finish(nil, nil)
 				return
 			}
-			h.disk.files[file], l.snapshot.Bytes = data, uint64(len(data))
-			finish(l.snapshot, state)
+			h.reach("snapshot copied")
+			h.syncSegments(segment.SetOf(l.state))
+			data := h.bytesOf(l.state)
+			if state := h.storeSnapshot(file, data); state != nil {
+				l.snapshot.Bytes, l.snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
+				finish(l.snapshot, state)
+			}
 		})
 	})
 	// Any boot of the donor may get the request, and long after its offer.
@@ -179,7 +195,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		}
 		donor := s.hosts[h.group.id]
 		donor.after(0, func() {
-			donor.shard.Replica().Donate(donor.clock(), ticket, func(snapshot *wire.Snapshot, state io.WriterTo) { reply(&donated{snapshot, state}) })
+			donor.shard.Replica().Donate(donor.clock(), ticket, func(snapshot *wire.Snapshot, state io.WriterTo) { reply(&donated{donor, snapshot, state}) })
 			donor.wake(&donor.loop)
 		})
 	})
@@ -188,14 +204,3 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 
 // DeleteSnapshot implements replica.Env.
 func (h *host) DeleteSnapshot(file uint64) { delete(h.disk.files, file) }
-
-// Segments implements shard.Env.
-func (h *host) Segments() segment.Store { return segment.NewMemory() }
-
-// Load implements shard.Env.
-func (h *host) Load(work func() func()) {
-	h.after(0, func() {
-		work()()
-		h.wake(&h.loop)
-	})
-}

@@ -157,7 +157,7 @@ func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {
 	}
 	h.compared = min(stored.commit, h.disk.last())
 	if snapshot := write.State.GetSnapshot(); snapshot != nil && write.DropThrough != 0 {
-		h.agree(h.group.snapshots, "snapshot", snapshot.GetIndex(), h.disk.files[snapshot.GetFile()])
+		h.agree(h.group.snapshots, "snapshot", snapshot.GetIndex(), h.disk.files[snapshot.GetFile()].whole)
 	}
 }
 

@@ -64,8 +64,11 @@ type host struct {
 	group *group
 	seat  uint64
 	// dropped says that its seat has moved, so that it takes no more steps.
-	dropped bool
-	disk    *disk
+	dropped  bool
+	disk     *disk
+	segments *segmentStore
+	// reading is true during a read of segments for the shipped code.
+	reading bool
 	shard   *shard.Shard
 	loop    loop
 	// writing is the write in flight, if it is not yet on the disk.
@@ -176,6 +179,7 @@ func (s *server) startHost(g *group, d *disk) *host {
 	s.wake(&h.loop)
 	s.tick(&h.loop, func(now time.Duration) {
 		if !h.dropped {
+			h.reportDamage()
 			h.shard.Tick(now)
 		}
 	})
@@ -208,12 +212,13 @@ func (h *host) load() replica.Boot {
 	for _, e := range d.entries {
 		boot.Entries = append(boot.Entries, decode[wire.LogEntry](h.world, e.data))
 	}
-	kept := map[uint64][]byte{}
+	h.segments = h.openSegments()
+	kept := map[uint64]snapshotFile{}
 	if file := boot.State.GetSnapshot().GetFile(); file != 0 {
 		h.reach("boot from a snapshot")
 		kept[file] = d.files[file]
 		var err error
-		if boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file])); err != nil {
+		if boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments); err != nil {
 			h.fail("%v names a snapshot file that does not load: %w", h, err)
 		}
 	}

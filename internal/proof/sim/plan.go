@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/shipper"
@@ -16,6 +17,8 @@ type plan struct {
 	writers, workers, slots int
 	snapshotFloor           uint64
 	shipping                shipper.Config
+	// pages draws all that concerns the replicas' segments.
+	pages *rand.Rand
 	// choreSpeed says how many times as fast as the world's the chores' clock runs. They rest for longer than most runs last.
 	choreSpeed int64
 	// pageSize is that of the listings whose code leaves it to the store.
@@ -77,6 +80,7 @@ func (w *world) drawPlan() *plan {
 		faultsFor: w.between(4*time.Second, 12*time.Second), faultGap: pick(w, 300*ms, time.Second, time.Second, 5*time.Second),
 	}
 	p.shipping, p.choreSpeed, p.genesis.Settings.ShipEveryMs = w.drawShipping(), 20, pick[uint64](w, 5000, 5000, 40_000)
+	p.pages = rand.New(rand.NewPCG(p.genesis.ClusterId, 0))
 	p.overrides, p.archiving = w.oneIn(6), w.oneIn(2)
 	p.genesis.Settings.BackupsKept = pick[uint32](w, 1, 2)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
@@ -20,12 +21,19 @@ import (
 
 // A folder is what one replica has synced.
 type folder struct {
-	state   *wire.DiskState
-	entries []*wire.LogEntry
-	files   map[uint64][]byte
+	state    *wire.DiskState
+	entries  []*wire.LogEntry
+	files    map[uint64][]byte
+	segments map[segment.ID][]byte
 }
 
-func (f folder) clone() folder { return folder{f.state, slices.Clone(f.entries), maps.Clone(f.files)} }
+func emptyFolder(state *wire.DiskState) folder {
+	return folder{state: state, files: map[uint64][]byte{}, segments: map[segment.ID][]byte{}}
+}
+
+func (f folder) clone() folder {
+	return folder{f.state, slices.Clone(f.entries), maps.Clone(f.files), maps.Clone(f.segments)}
+}
 
 // A host runs one replica. It is that replica's Env, and its chores' shard.
 type host struct {
@@ -63,6 +71,12 @@ func (h *host) Write(w *replica.Write) {
 }
 
 func (h *host) save(file uint64, state io.WriterTo) []byte {
+	set := segment.SetOf(state)
+	for _, info := range set.Segments() {
+		data, err := set.ReadSegment(info.ID, nil)
+		h.c.check(err)
+		h.folder.segments[info.ID] = data
+	}
 	var saved bytes.Buffer
 	_, err := state.WriteTo(&saved)
 	h.c.check(err)
@@ -71,7 +85,7 @@ func (h *host) save(file uint64, state io.WriterTo) []byte {
 }
 
 func (h *host) decode(file uint64) any {
-	state, err := shard.Decode(bytes.NewReader(h.folder.files[file]))
+	state, err := shard.Decode(bytes.NewReader(h.folder.files[file]), h.Segments())
 	h.c.check(err)
 	return state
 }
@@ -101,7 +115,9 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 
 func (h *host) DeleteSnapshot(file uint64) { delete(h.folder.files, file) }
 
-func (h *host) Segments() segment.Store { return segment.NewMemory() }
+func (h *host) Segments() segment.Store {
+	return &segment.Memory{Segments: h.folder.segments, SegmentBytes: 8 << 10, IDs: chores.Machine{}}
+}
 
 func (h *host) Load(work func() func()) { h.later(func() { work()() }) }
 

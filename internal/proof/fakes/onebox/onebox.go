@@ -93,7 +93,7 @@ func New(t *testing.T, o Options) *Cluster {
 	im.folders = make([][]folder, o.Shards)
 	for id := range im.folders {
 		for range o.Members {
-			im.folders[id] = append(im.folders[id], folder{state: replica.Birth().State, files: map[uint64][]byte{}})
+			im.folders[id] = append(im.folders[id], emptyFolder(replica.Birth().State))
 		}
 	}
 	c := im.Start(t)
@@ -187,7 +187,7 @@ func (c *Cluster) Replace(member uint64) {
 	c.turn(func() {
 		for _, group := range c.hosts {
 			h := group[member-1]
-			h.folder = folder{files: map[uint64][]byte{}}
+			h.folder = emptyFolder(nil)
 			c.boot(h)
 		}
 	})

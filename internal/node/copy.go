@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/node/logstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A copy is the donor's segments that the recipient lacks, and then its checkpoint.
+
+const (
+	// A failed copy is reported no sooner than this, so that a dead donor is not dialled in a tight loop.
+	failedCopyPause = 100 * time.Millisecond
+	// What a copy brought is kept this long for the next try.
+	keepReceivedFor = 30 * time.Second
+)
+
+// received keeps the segments that have lately come from one donor, so that a copy which fails or comes too late need not start again.
+type received struct {
+	mu    sync.Mutex
+	donor uint64
+	at    time.Time
+	files []segment.File
+}
+
+func (r *received) add(donor uint64, file segment.File) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if donor != r.donor {
+		r.files = nil
+	}
+	r.donor, r.at, r.files = donor, time.Now(), append(r.files, file)
+}
+
+func (r *received) dropIfOlder(than time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.at) >= than {
+		r.files = nil
+	}
+}
+
+// FetchSnapshot implements replica.Env.
+func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
+	// The replica has given up any earlier one, which would only compete with this.
+	h.stopFetch()
+	ctx, stop := context.WithCancel(h.ctx)
+	h.stopFetch = stop
+	h.inBackground(func() {
+		defer stop()
+		start := time.Now()
+		var snapshot *wire.Snapshot
+		var state any
+		var moved uint64
+		err := h.node.copyTurns.take(ctx, from, h.snapshotBytes.Load()+h.segments.Bytes(), h.node.freeDisk, func() (err error) {
+			request := &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}
+			moved, err = h.copyFrom(ctx, from, request, func(donated *wire.Snapshot, r io.Reader) (err error) {
+				if state, donated.Bytes, err = h.storeCopy(file, r); err == nil {
+					snapshot, donated.SegmentBytes = donated, state.(*shard.State).Segments().Bytes()
+				}
+				return err
+			})
+			return err
+		})
+		switch {
+		case h.ctx.Err() != nil:
+			return
+		case err != nil:
+			h.logger.Warn("could not copy a snapshot; will try again", "from", h.member.name(from), "cause", err)
+			time.Sleep(failedCopyPause - time.Since(start))
+		default:
+			h.received.dropIfOlder(0)
+			h.logger.Info("copied a snapshot", "from", h.member.name(from), "bytes", moved+snapshot.GetBytes(), "took", time.Since(start))
+		}
+		h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFetched(now, file, snapshot, state) })
+	})
+}
+
+// storeCopy makes a snapshot file of a checkpoint whose segments have arrived.
+func (h *shardHost) storeCopy(file uint64, from io.Reader) (state any, bytes uint64, err error) {
+	if state, bytes, err = h.snapshots.Receive(file, from, h.decode); err == nil {
+		err = h.holdSegments(file, state.(*shard.State).Segments())
+	}
+	if err != nil && !errors.Is(err, logstore.ErrBadSource) && h.ctx.Err() == nil {
+		h.node.fail(h.node.diskFault("store a snapshot", err))
+	}
+	return state, bytes, err
+}
+
+// copyFrom stores the segments of a member's state, which may be this member's, and gives its checkpoint to consume.
+func (h *shardHost) copyFrom(ctx context.Context, donor uint64, request *wire.CopySnapshotRequest, consume func(*wire.Snapshot, io.Reader) error) (moved uint64, err error) {
+	files := h.segments.Sound()
+	defer runtime.KeepAlive(files)
+	for id := range files {
+		request.Segments = append(request.Segments, uint64(id))
+	}
+	keep := func(info segment.Info, data []byte) (err error) {
+		files[info.ID], err = h.segments.Receive(info, data)
+		moved += uint64(len(data))
+		h.received.add(donor, files[info.ID])
+		return err
+	}
+	receive := func(snapshot *wire.Snapshot, r io.Reader) error {
+		if err := segment.Receive(r, keep); err != nil {
+			return err
+		}
+		return consume(snapshot, r)
+	}
+	if donor != h.member.id {
+		err = h.member.transport.CopySnapshot(ctx, donor, request, receive)
+		return moved, err
+	}
+	snapshot, write, err := receiver{h.node}.Donate(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(write(w)) }()
+	err = receive(snapshot, r)
+	return moved, err
+}
+
+func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {
+	h, err := r.hosting(request.Shard)
+	if err != nil {
+		return nil, nil, err
+	}
+	var state io.WriterTo
+	var segments *segment.Set
+	err = h.await(ctx, func(now time.Duration, c *call) {
+		replica, ticket := h.shard.Replica(), request.Ticket
+		if request.WithTail {
+			ticket = replica.Ticket()
+		} else if refusal := h.shard.RefuseToDonate(); refusal != nil {
+			if c.claim() {
+				c.done <- refusal
+			}
+			return
+		}
+		replica.Donate(now, ticket, func(at *wire.Snapshot, frozen io.WriterTo) {
+			if !c.claim() {
+				return
+			}
+			snapshot, state, segments = at, frozen, segment.SetOf(frozen)
+			if request.WithTail && frozen != nil {
+				state = stateWithTail{&wire.Tail{Entries: replica.Unapplied()}, frozen}
+			}
+			c.done <- nil
+		})
+	})
+	if err == nil && state == nil {
+		err = errors.New("it has restarted or entered a new term since it offered")
+	}
+	return snapshot, func(w io.Writer) error {
+		if err := segments.Send(w, request.Segments); err != nil {
+			return err
+		}
+		return logstore.SendSnapshot(w, state)
+	}, err
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/segstore"
+)
+
+const (
+	// The catalogs get this part of the node's memory, unless Config says otherwise.
+	catalogMemoryShare = 5
+	// This part of that is for what the shards are changing or about to use. The rest is the cache.
+	workingShare = 3
+	// So many reads for the shards' loops wait for the disk at once.
+	parallelLoads = 128
+
+	tendEvery = time.Second
+	// The scrubber reads this much in each round, so 60 GB in four hours.
+	scrubBytes = 4 << 20
+	// Descriptors that were not used for so many rounds are closed.
+	idleRounds = 60
+	// Only a collection shows which files may go. While the disk is tight, one is forced after so many rounds.
+	tightRounds = 5
+)
+
+// catalogMemory returns the two parts of the catalogs' budget.
+func (n *Node) catalogMemory() (working, cache uint64) {
+	all := n.cfg.CatalogMemoryBytes
+	if all == 0 {
+		all = n.MemoryBytes() / catalogMemoryShare
+	}
+	return all / workingShare, all - all/workingShare
+}
+
+func (h *shardHost) openSegments() *segstore.Dir {
+	n := h.node
+	return n.segments.Dir(segstore.Config{
+		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir,
+		WriteFailed: func(err error) { n.fail(n.diskFault("write its catalog", err)) },
+	})
+}
+
+// Segments implements shard.Env.
+func (h *shardHost) Segments() segment.Store { return h.segments }
+
+// Load implements shard.Env.
+func (h *shardHost) Load(work func() func()) {
+	h.inBackground(func() {
+		select {
+		case h.node.loading <- struct{}{}:
+		case <-h.ctx.Done():
+			return
+		}
+		then := work()
+		<-h.node.loading
+		h.mailbox.post(func(time.Duration) { then() })
+	})
+}
+
+// holdSegments makes those of a snapshot file durable, and keeps them until that is deleted.
+func (h *shardHost) holdSegments(file uint64, set *segment.Set) error {
+	h.segments.Hold(file, set)
+	return h.segments.Sync(h.ctx, set)
+}
+
+// tendSegments deletes the files that are no longer needed and scrubs the others, until the node stops.
+func (n *Node) tendSegments(m *member) {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	for round := 1; ; round++ {
+		select {
+		case <-ticker.C:
+		case <-n.ctx.Done():
+			return
+		}
+		if round%tightRounds == 0 && m.log.diskTight() {
+			runtime.GC()
+		}
+		hosted, budget := m.hosted(), scrubBytes
+		for i := range hosted {
+			if h := hosted[(round+i)%len(hosted)]; h.isLoaded() {
+				budget -= h.segments.Scrub(budget)
+				h.reportDamage()
+				h.sweepSegments(round%idleRounds == 0)
+			}
+		}
+	}
+}
+
+func (h *shardHost) sweepSegments(closeIdle bool) {
+	if err := h.segments.Sweep(); err != nil {
+		h.logger.Warn("could not remove an old piece of the catalog; the next restart will", "cause", err)
+	}
+	h.received.dropIfOlder(keepReceivedFor)
+	if closeIdle {
+		h.segments.CloseIdle()
+	}
+}
+
+func (h *shardHost) reportDamage() {
+	damaged := h.segments.Damaged()
+	for id, cause := range damaged {
+		if h.damaged[id] == nil && h.ctx.Err() == nil {
+			h.logger.Error(`a piece of the catalog is damaged; the shard recovers from its other replicas, if it has any. See "A replica is damaged" in the runbook`, "cause", cause)
+		}
+	}
+	if len(damaged)+len(h.damaged) > 0 {
+		h.mailbox.post(func(time.Duration) { h.shard.SetDamaged(slices.Collect(maps.Keys(h.segments.Damaged()))) })
+	}
+	h.damaged = damaged
+}

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/shard"
+)
+
+// paging says how little of its catalog one boot of a replica keeps in memory. Replicas differ in it, and must still agree.
+type paging struct {
+	segmentBytes, cachedItems int
+	budget                    uint64
+	readTime                  time.Duration
+}
+
+// drawPaging has a source of its own, so that a seed's faults and workload do not depend on it.
+func (p *plan) drawPaging() paging {
+	one := func(choices ...int) int { return choices[p.pages.IntN(len(choices))] }
+	return paging{
+		segmentBytes: one(300, 4000, segment.DefaultBytes), cachedItems: one(0, 0, 4, 1000),
+		budget: uint64(one(1, 2000, 20_000, 1<<30)), readTime: time.Duration(one(50, 500, 2000)) * us,
+	}
+}
+
+// A segmentStore is one boot's segment.Store. What it has reaches the disk only with a snapshot.
+type segmentStore struct {
+	paging
+	random *rand.Rand
+	data   map[segment.ID][]byte
+	cache  map[segment.Ref]string
+	// cached has the cache's items, oldest first.
+	cached []segment.Ref
+	// rotten are the segments that a fault has damaged, and found those of them that a read has failed in.
+	rotten, found map[segment.ID]bool
+	// exposed says that the shipped code is reading. The simulator's own checks see through damage.
+	exposed func() bool
+}
+
+func (h *host) openSegments() *segmentStore {
+	return &segmentStore{
+		paging: h.plan.drawPaging(), random: h.plan.pages, data: maps.Clone(h.disk.segments), cache: map[segment.Ref]string{},
+		rotten: h.disk.rotten, found: map[segment.ID]bool{}, exposed: func() bool { return h.reading || h.running != nil },
+	}
+}
+
+func (s *segmentStore) Next() (segment.ID, int) {
+	return segment.ID(s.random.Uint64() | 1), s.segmentBytes
+}
+
+func (s *segmentStore) Create(info segment.Info, data []byte) segment.File {
+	s.data[info.ID] = data
+	delete(s.rotten, info.ID)
+	delete(s.found, info.ID)
+	return segmentFile{s, info.ID}
+}
+
+func (s *segmentStore) Open(info segment.Info) (segment.File, error) {
+	if s.data[info.ID] == nil {
+		return nil, errors.New("the disk lacks segment " + info.ID.String())
+	}
+	return segmentFile{s, info.ID}, nil
+}
+
+func (*segmentStore) Congested() bool { return false }
+
+func (s *segmentStore) Recall(r segment.Ref) (item string, found bool) {
+	item, found = s.cache[r]
+	return item, found
+}
+
+func (s *segmentStore) Remember(r segment.Ref, item string) {
+	s.cache[r], s.cached = item, append(s.cached, r)
+	if len(s.cached) > s.cachedItems {
+		delete(s.cache, s.cached[0])
+		s.cached = s.cached[1:]
+	}
+}
+
+func (s *segmentStore) Forget(r segment.Ref) { delete(s.cache, r) }
+
+type segmentFile struct {
+	store *segmentStore
+	id    segment.ID
+}
+
+func (f segmentFile) ReadAt(into []byte, offset int64) (int, error) {
+	n := copy(into, f.store.data[f.id][offset:])
+	if !f.store.rotten[f.id] || !f.store.exposed() || n == 0 {
+		return n, nil
+	}
+	if f.store.random.IntN(2) == 0 {
+		return 0, errors.New("input/output error")
+	}
+	into[f.store.random.IntN(n)] ^= 1
+	return n, nil
+}
+
+func (f segmentFile) Failed(error) { f.store.found[f.id] = true }
+
+// Segments implements shard.Env.
+func (h *host) Segments() segment.Store { return h.segments }
+
+// Load implements shard.Env. The read and its event are apart, so that the state may change between them.
+func (h *host) Load(work func() func()) {
+	delay := func() time.Duration { return time.Duration(h.plan.pages.Int64N(int64(h.segments.readTime / 2))) }
+	h.after(delay(), func() {
+		h.reach("a cold read")
+		h.reading = true
+		then := work()
+		h.reading = false
+		h.after(delay(), func() {
+			then()
+			h.wake(&h.loop)
+		})
+	})
+}
+
+// storeSnapshot puts a snapshot file on the disk, with its segments. It returns the state that a boot would find.
+func (h *host) storeSnapshot(file uint64, data []byte) *shard.State {
+	decoded, err := shard.Decode(bytes.NewReader(data), h.segments)
+	if err != nil {
+		h.fail("%v has a snapshot that does not load: %w", h, err)
+		return nil
+	}
+	state := decoded.(*shard.State)
+	h.disk.files[file] = snapshotFile{data, h.bytesOf(state.Whole())}
+	return state
+}
+
+func (h *host) syncSegments(set *segment.Set) {
+	for _, info := range set.Segments() {
+		h.disk.segments[info.ID] = h.segments.data[info.ID]
+	}
+}
+
+// copySegments takes those of a donor's frozen state that this replica lacks.
+func (h *host) copySegments(donor *host, frozen io.WriterTo) error {
+	var has []uint64
+	for _, info := range segment.SetOf(frozen).Segments() {
+		if h.segments.data[info.ID] != nil && !h.segments.found[info.ID] {
+			h.reach("a copy leaves out a segment")
+			has = append(has, uint64(info.ID))
+		}
+	}
+	var link bytes.Buffer
+	donor.reading = true
+	err := segment.SetOf(frozen).Send(&link, has)
+	donor.reading = false
+	return errors.Join(err, segment.Receive(&link, func(info segment.Info, data []byte) error {
+		h.segments.Create(info, data)
+		return nil
+	}))
+}
+
+// reportDamage is what a node's scrubber does, once it has come upon each damaged segment.
+func (h *host) reportDamage() {
+	s := h.segments
+	if len(s.rotten) > 0 && s.random.IntN(40) == 0 {
+		maps.Copy(s.found, s.rotten)
+	}
+	if len(s.found) > 0 || h.status.Damaged {
+		h.shard.SetDamaged(slices.Sorted(maps.Keys(s.found)))
+	}
+}

@@ -1,0 +1,210 @@
+package segstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+)
+
+// Suffix is in the name of every file of a Dir.
+const Suffix = ".piece"
+
+var errClosed = errors.New("this node no longer holds the shard")
+
+// Config describes a Dir.
+type Config struct {
+	FS   vfs.FS
+	Path string
+	// MakeDir durably makes the folder. It is called before the first write.
+	MakeDir func() error
+	// WriteFailed is told of a segment that cannot be stored. That stays readable, from memory.
+	WriteFailed func(error)
+	// SegmentBytes is for tests. Zero means segment.DefaultBytes.
+	SegmentBytes int
+}
+
+// A Dir is one replica's segment.Store. It is safe for concurrent use.
+//
+// A boot opens the checkpoint's segments before it calls anything else. Any other file is then a stray, and is deleted.
+type Dir struct {
+	*Cache
+	pool *Pool
+	cfg  Config
+	// prepare precedes the first write, and removeStrays the first sweep too.
+	prepare, removeStrays func() error
+	writes                sync.WaitGroup
+	// removing is held to delete files, and shared to write them. So no file goes just after it has been received again.
+	removing sync.RWMutex
+
+	mu     sync.Mutex
+	files  map[segment.ID]*file
+	held   map[uint64]*segment.Set
+	closed bool
+}
+
+// Dir returns the segments in a folder. It reads nothing.
+func (p *Pool) Dir(cfg Config) *Dir {
+	d := &Dir{Cache: p.Cache, pool: p, cfg: cfg, files: map[segment.ID]*file{}, held: map[uint64]*segment.Set{}}
+	d.removeStrays = sync.OnceValue(d.removeUnknownFiles)
+	d.prepare = sync.OnceValue(func() error { return cmp.Or(cfg.MakeDir(), d.removeStrays()) })
+	return d
+}
+
+func (d *Dir) path(id segment.ID) string { return d.cfg.FS.PathJoin(d.cfg.Path, id.String()+Suffix) }
+
+// Next implements segment.Store.
+func (d *Dir) Next() (segment.ID, int) {
+	return segment.ID(rand.Uint64() | 1), cmp.Or(d.cfg.SegmentBytes, segment.DefaultBytes)
+}
+
+// Congested implements segment.Store.
+func (d *Dir) Congested() bool { return d.pool.unwritten.Load() > congestedBytes }
+
+// Create implements segment.Store. It waits only for a caller that has long ignored Congested, as a migration does.
+func (d *Dir) Create(info segment.Info, data []byte) segment.File {
+	unwritten := d.pool.unwritten.Add(int64(len(data)))
+	h, w := d.add(info, data, func() { d.pool.unwritten.Add(-int64(len(data))) })
+	if unwritten > 2*congestedBytes {
+		<-w.done
+	}
+	return h
+}
+
+// Receive writes a segment of another replica's, and waits for that. It takes the place of a damaged one.
+func (d *Dir) Receive(info segment.Info, data []byte) (segment.File, error) {
+	h, w := d.add(info, data, func() {})
+	<-w.done
+	return h, w.err
+}
+
+func (d *Dir) add(info segment.Info, data []byte, ended func()) (*handle, *write) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f, w := d.file(info), &write{done: make(chan struct{})}
+	f.write, f.damage, f.suspect = w, nil, false
+	f.unwritten.Store(&data)
+	end := func(err error) {
+		w.err = err
+		ended()
+		close(w.done)
+	}
+	if d.closed {
+		end(errClosed)
+	} else {
+		d.writes.Go(func() { end(f.store(data)) })
+	}
+	return f.handle(), w
+}
+
+// Open implements segment.Store.
+func (d *Dir) Open(info segment.Info) (segment.File, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.files[info.ID] == nil {
+		switch found, err := d.cfg.FS.Stat(d.path(info.ID)); {
+		case errors.Is(err, os.ErrNotExist), err == nil && found.Size() != int64(info.Bytes):
+			return nil, fmt.Errorf("%w: %s is missing, or has another size", segment.ErrDamaged, d.path(info.ID))
+		case err != nil:
+			return nil, err
+		}
+		d.file(info).checkedAt = neverChecked
+	}
+	if d.files[info.ID].Info != info {
+		return nil, fmt.Errorf("two different segments have the ID %v", info.ID)
+	}
+	return d.files[info.ID].handle(), nil
+}
+
+// Sync returns once a Set's segments would survive a power cut.
+func (d *Dir) Sync(ctx context.Context, set *segment.Set) error {
+	infos := set.Segments()
+	if len(infos) == 0 {
+		return nil
+	}
+	for _, info := range infos {
+		d.mu.Lock()
+		w := d.files[info.ID].write
+		d.mu.Unlock()
+		if err := w.wait(ctx); err != nil {
+			return err
+		}
+	}
+	runtime.KeepAlive(set)
+	folder, err := d.cfg.FS.OpenDir(d.cfg.Path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Hold keeps the segments that a snapshot file names, until Release.
+func (d *Dir) Hold(snapshot uint64, set *segment.Set) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held[snapshot] = set
+}
+
+// Release follows the deletion of a snapshot file.
+func (d *Dir) Release(snapshot uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.held, snapshot)
+}
+
+// Sound returns the segments that a copy need not bring. They stay for as long as the result is reachable.
+func (d *Dir) Sound() map[segment.ID]segment.File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	sound := make(map[segment.ID]segment.File, len(d.files))
+	for id, f := range d.files {
+		if f.users > 0 && f.damage == nil && !f.suspect {
+			sound[id] = f.handle()
+		}
+	}
+	return sound
+}
+
+// Bytes returns what the files take.
+func (d *Dir) Bytes() (bytes uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		bytes += uint64(f.Bytes)
+	}
+	return bytes
+}
+
+// Close waits for the writes under way. Later reads fail.
+func (d *Dir) Close() {
+	d.removing.Lock()
+	d.mu.Lock()
+	d.closed = true
+	clear(d.held)
+	d.mu.Unlock()
+	d.removing.Unlock()
+	d.writes.Wait()
+	for _, f := range d.list(func(*file) bool { return true }) {
+		f.closeDescriptor(true)
+	}
+}
+
+// list calls want with the Dir locked.
+func (d *Dir) list(want func(*file) bool) (files []*file) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		if want(f) {
+			files = append(files, f)
+		}
+	}
+	return files
+}

@@ -1,0 +1,42 @@
+// Package segstore keeps the segments of a node's catalogs in files, under one cache.
+//
+// A segment is readable from the moment that it is created, and is written and synced in the background. Its file is
+// deleted once nothing can reach its segment.File, as Go's collector tells. So a listing, a copy or an upload needs
+// only to keep its segment.Set. A checkpoint on the disk keeps its own through Dir.Hold.
+package segstore
+
+import (
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// So many files are written at once, so a sync of the log queues behind little.
+	parallelWrites = 2
+	// With this much waiting for the disk, replicas apply no more. With twice as much, Create waits.
+	congestedBytes = 128 << 20
+	// Segments may take this part of the process's file descriptors.
+	descriptorShare = 4
+)
+
+// A Pool is what a node's folders of segments share. It is safe for concurrent use.
+type Pool struct {
+	*Cache
+	writing         chan struct{}
+	unwritten       atomic.Int64
+	freeDescriptors atomic.Int64
+
+	reads, writtenBytes atomic.Uint64
+}
+
+// NewPool returns one whose cache takes about so much memory.
+func NewPool(cacheBytes uint64) *Pool {
+	p := &Pool{Cache: NewCache(cacheBytes), writing: make(chan struct{}, parallelWrites)}
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Without it, no file stays open.
+	p.freeDescriptors.Store(int64(min(limit.Cur, 1<<20)) / descriptorShare)
+	return p
+}
+
+// Counts returns how many reads have gone to files, and how many bytes have been written to them.
+func (p *Pool) Counts() (reads, writtenBytes uint64) { return p.reads.Load(), p.writtenBytes.Load() }
