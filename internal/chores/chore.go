@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/pager"
 )
 
 const (
@@ -28,6 +29,12 @@ type Shard interface {
 
 // A Step does some of a chore, and says how long to rest before the next.
 type Step func(context.Context) (rest time.Duration, err error)
+
+// take makes an error of a read of the catalog's disk that fails.
+func (s Step) take(ctx context.Context) (rest time.Duration, err error) {
+	defer pager.Catch(&err)
+	return s(ctx)
+}
 
 // A Chore is a step that is repeated for as long as this node leads the shard.
 type Chore struct {
@@ -61,7 +68,7 @@ func (r Runner) Repeat(ctx context.Context, chore Chore) {
 	for backoff := chore.Idle; ; {
 		rest, err := chore.Idle, error(nil)
 		if r.Shard.Leads() {
-			rest, err = chore.Step(ctx)
+			rest, err = chore.Step.take(ctx)
 		} else if chore.Pause != nil {
 			chore.Pause()
 		}

@@ -165,7 +165,7 @@ func resolve(listen string, allowAny bool) (*net.TCPAddr, error) {
 
 func newGRPCServer(service *api.Service, extra ...grpc.ServerOption) *grpc.Server {
 	exempting := []grpc.ServerOption{grpc.ChainStreamInterceptor(intake.ExemptMembers)}
-	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), exempting, service.CheckCluster(), extra),
+	server := grpc.NewServer(append(slices.Concat(node.ServerOptions(), exempting, service.CheckCluster(), api.CatchDiskFaults(), extra),
 		grpc.MaxConcurrentStreams(maxStreamsPerConn),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(greetingLimit),

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -101,14 +102,14 @@ func eachShard(env chores.Env, shards uint32, do func(shard uint32) error) error
 		group.SetLimit(limit)
 		for shard := range shards {
 			group.Go(func() error {
-				errs[shard] = do(shard)
+				errs[shard] = pager.Guard(func() error { return do(shard) })
 				return nil
 			})
 		}
 		return cmp.Or(group.Wait(), cmp.Or(errs...))
 	}
 	for shard := range shards {
-		errs[shard] = do(shard)
+		errs[shard] = pager.Guard(func() error { return do(shard) })
 	}
 	return cmp.Or(errs...)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -97,7 +98,7 @@ func (o Operator) each(n, parallel int, do func(int) error) error {
 	for i := range n {
 		calls.Go(func() error {
 			if failed.Err() == nil {
-				errs[i] = do(i)
+				errs[i] = pager.Guard(func() error { return do(i) })
 			}
 			return errs[i]
 		})

@@ -44,3 +44,9 @@ func Catch(err *error) {
 		panic(why)
 	}
 }
+
+// Guard returns a function's error, or the Fault that it met.
+func Guard(read func() error) (err error) {
+	defer Catch(&err)
+	return read()
+}

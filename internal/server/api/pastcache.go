@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/pager"
 )
 
 const (
@@ -63,7 +64,10 @@ func (c *pastCache) load(ctx context.Context, key pastKey, read func(context.Con
 func (c *pastCache) run(ctx context.Context, load *pastLoad, read func(context.Context) (backup.Past, error)) {
 	ctx, cancel := context.WithTimeout(ctx, pastLoadTimeout)
 	defer cancel()
-	load.past, load.err = read(ctx)
+	load.err = pager.Guard(func() (err error) {
+		load.past, err = read(ctx)
+		return err
+	})
 	close(load.done)
 	time.AfterFunc(pastTableKept, func() {
 		c.mu.Lock()
