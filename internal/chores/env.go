@@ -19,10 +19,15 @@ type Env interface {
 	Uint64() uint64
 	// Parallel returns how many requests to keep in flight, for a chore that would like this many.
 	Parallel(wanted int) int
+	// ScratchDir is where a large catalog that is read from the store is kept meanwhile. Empty means the folder for temporary files.
+	ScratchDir() string
 }
 
 // Machine is the Env of a real process.
-type Machine struct{}
+type Machine struct {
+	// Scratch is what ScratchDir returns.
+	Scratch string
+}
 
 // Now implements Env.
 func (Machine) Now() time.Time { return time.Now() }
@@ -45,3 +50,6 @@ func (Machine) Uint64() uint64 { return rand.Uint64() }
 
 // Parallel implements Env.
 func (Machine) Parallel(wanted int) int { return wanted }
+
+// ScratchDir implements Env.
+func (m Machine) ScratchDir() string { return m.Scratch }

@@ -23,8 +23,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
 	"google.golang.org/grpc"
 
+	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/segstore"
@@ -153,6 +155,9 @@ func Open(cfg Config) (*Node, error) {
 	if len(cfg.Name) > maxNameBytes || len(cfg.Zone) > maxNameBytes || !utf8.ValidString(cfg.Name+cfg.Zone) {
 		return nil, fmt.Errorf("--name and --zone must each be text of at most %d bytes", maxNameBytes)
 	}
+	if most := cmp.Or(cfg.MemoryBytes, heap.Limit()) / 5 * 2; cfg.CatalogMemoryBytes > most {
+		return nil, fmt.Errorf("--catalog-memory may be at most %s, which is two fifths of this node's memory", humanize.IBytes(most))
+	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	if cfg.fs == nil {
 		cfg.fs = vfs.Default
@@ -174,7 +179,7 @@ func Open(cfg Config) (*Node, error) {
 	n.segments, n.loading = segstore.NewPool(cacheBytes), make(chan struct{}, parallelLoads)
 	n.close = sync.OnceValue(n.shutDown)
 	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
-		cfg.Logger.Warn("no sync marker: after every restart this node will wait to hear from its peers; point --marker-dir at a tmpfs to avoid that",
+		cfg.Logger.Warn("no sync marker: after a crash this node will wait to hear from all its peers; point --marker-dir at a tmpfs to avoid that",
 			"cause", err)
 	}
 	if err := n.resume(); err != nil {

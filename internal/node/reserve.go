@@ -31,9 +31,9 @@ type gauge struct {
 	used, warn, large, allTables uint64
 }
 
-// memoryGauge keeps half of the memory free, since a replica that is sent a snapshot holds two catalogs for a moment.
+// memoryGauge leaves room for the heap to grow between collections.
 func memoryGauge(used, limit uint64) gauge {
-	return gauge{name: "memory", used: used, warn: limit / 10 * 3, large: limit / 10 * 4, allTables: limit / 2}
+	return gauge{name: "memory", used: used, warn: limit / 10 * 6, large: limit / 10 * 7, allTables: limit / 10 * 8}
 }
 
 // diskGauge counts the next snapshot as used, since it is written before the old one and its log can go.
@@ -82,6 +82,7 @@ func (n *Node) keepReserves(m *member) {
 		memory := memoryGauge(readMetric("/gc/heap/live:bytes"), memoryLimit)
 		r := judgeReserves(append(n.diskGauges(m.log.nextSnapshot.Load()), memory), m.files())
 		n.reserves.Store(r)
+		n.divideBudgets(m.hosted())
 		if r.shortage != nil || last.shortage != nil {
 			m.door.mailbox.post(func(time.Duration) { m.door.door.SetShortage(r.shortage) })
 		}

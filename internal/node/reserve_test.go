@@ -5,7 +5,7 @@ import "testing"
 func TestAReserveWarnsThenStopsLargeTablesThenAll(t *testing.T) {
 	const gib = 1 << 30
 	for name, steps := range map[string][4]gauge{
-		"memory": {memoryGauge(29, 100), memoryGauge(30, 100), memoryGauge(40, 100), memoryGauge(50, 100)},
+		"memory": {memoryGauge(59, 100), memoryGauge(60, 100), memoryGauge(70, 100), memoryGauge(80, 100)},
 		"disk":   {diskGauge(100*gib, 7*gib, 3*gib), diskGauge(100*gib, 7*gib, 4*gib), diskGauge(100*gib, 5*gib/2, gib), diskGauge(100*gib, 7*gib, 6*gib)},
 	} {
 		for step, g := range steps {

@@ -11,10 +11,6 @@ import (
 )
 
 const (
-	// The catalogs get this part of the node's memory, unless Config says otherwise.
-	catalogMemoryShare = 5
-	// This part of that is for what the shards are changing or about to use. The rest is the cache.
-	workingShare = 3
 	// So many reads for the shards' loops wait for the disk at once.
 	parallelLoads = 128
 
@@ -26,15 +22,6 @@ const (
 	// Only a collection shows which files may go. While the disk is tight, one is forced after so many rounds.
 	tightRounds = 5
 )
-
-// catalogMemory returns the two parts of the catalogs' budget.
-func (n *Node) catalogMemory() (working, cache uint64) {
-	all := n.cfg.CatalogMemoryBytes
-	if all == 0 {
-		all = n.MemoryBytes() / catalogMemoryShare
-	}
-	return all / workingShare, all - all/workingShare
-}
 
 func (h *shardHost) openSegments() *segstore.Dir {
 	n := h.node
@@ -113,3 +100,6 @@ func (h *shardHost) reportDamage() {
 	}
 	h.damaged = damaged
 }
+
+// DataDir returns the data folder.
+func (n *Node) DataDir() string { return n.cfg.DataDir }

@@ -57,6 +57,10 @@ type shardHost struct {
 	stalledRetentions atomic.Uint64
 	snapshotBytes     atomic.Uint64 // Of the one that the log names.
 
+	// The shard is given these at each tick.
+	workingBudget, logBudget atomic.Uint64
+	demand                   demand
+
 	// The leader's commands as of its last turn, for the flusher.
 	waiting, inFlight atomic.Int64
 	// allowCut is an event, made once.
@@ -128,6 +132,8 @@ func (h *shardHost) tick(now time.Duration) {
 		h.shard.SetPlacement(p)
 	}
 	h.repeater.tickTaken()
+	h.shard.SetBudget(h.workingBudget.Load())
+	h.shard.Replica().SetLogBudget(h.logBudget.Load())
 	h.shard.Tick(now)
 	status, last := h.shard.Replica().Status(), h.view.Load()
 	if now-last.at >= publishEvery || status.State != last.status.State || status.Leader != last.status.Leader {

@@ -32,7 +32,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })
-		runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
+		runner := chores.Runner{Env: chores.Machine{Scratch: n.DataDir()}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
 		shipping.MayClaim = (&copyWatch{hosted: hosted{n, service, id}, log: runner.Log}).mayClaim
 		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })

@@ -51,6 +51,8 @@ type Chain struct {
 	LostShards []uint32 `protobuf:"varint,14,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	// The store has refused a link for lack of room.
 	Full bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
+	// A checkpoint. Every piece from before it that it does not have is condemned.
+	Floor string `protobuf:"bytes,50,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Why a migration waits for an operator. A change of stage ends that.
 	HeldUp        string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -190,6 +192,13 @@ func (x *Chain) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Chain) GetFloor() string {
+	if x != nil {
+		return x.Floor
+	}
+	return ""
 }
 
 func (x *Chain) GetHeldUp() string {
@@ -332,6 +341,7 @@ type ChainStep struct {
 	//	*ChainStep_Full
 	//	*ChainStep_Enter
 	//	*ChainStep_Compare
+	//	*ChainStep_Floor
 	Step          isChainStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -480,6 +490,15 @@ func (x *ChainStep) GetCompare() bool {
 	return false
 }
 
+func (x *ChainStep) GetFloor() string {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Floor); ok {
+			return x.Floor
+		}
+	}
+	return ""
+}
+
 type isChainStep_Step interface {
 	isChainStep_Step()
 }
@@ -532,6 +551,11 @@ type ChainStep_Compare struct {
 	Compare bool `protobuf:"varint,12,opt,name=compare,proto3,oneof"`
 }
 
+type ChainStep_Floor struct {
+	// Raises the floor.
+	Floor string `protobuf:"bytes,50,opt,name=floor,proto3,oneof"`
+}
+
 func (*ChainStep_Ask) isChainStep_Step() {}
 
 func (*ChainStep_Want) isChainStep_Step() {}
@@ -553,6 +577,8 @@ func (*ChainStep_Full) isChainStep_Step() {}
 func (*ChainStep_Enter) isChainStep_Step() {}
 
 func (*ChainStep_Compare) isChainStep_Step() {}
+
+func (*ChainStep_Floor) isChainStep_Step() {}
 
 // Names a link, which ends with this entry.
 type Cut struct {
@@ -868,7 +894,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xea\x03\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x80\x04\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -886,7 +912,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05rival\x18\r \x01(\v2\x0e.tamp.v1.RivalR\x05rival\x12\x1f\n" +
 	"\vlost_shards\x18\x0e \x03(\rR\n" +
 	"lostShards\x12\x12\n" +
-	"\x04full\x18\x0f \x01(\bR\x04full\x12\x17\n" +
+	"\x04full\x18\x0f \x01(\bR\x04full\x12\x14\n" +
+	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"X\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
@@ -895,7 +922,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa7\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xbf\x03\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -909,7 +936,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x04full\x18\n" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
-	"\acompare\x18\f \x01(\bH\x00R\acompareB\x06\n" +
+	"\acompare\x18\f \x01(\bH\x00R\acompare\x12\x16\n" +
+	"\x05floor\x182 \x01(\tH\x00R\x05floorB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -997,6 +1025,7 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Full)(nil),
 		(*ChainStep_Enter)(nil),
 		(*ChainStep_Compare)(nil),
+		(*ChainStep_Floor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

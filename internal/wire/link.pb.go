@@ -169,8 +169,10 @@ type Manifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Link     string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
 	LinkHash []byte                 `protobuf:"bytes,2,opt,name=link_hash,json=linkHash,proto3" json:"link_hash,omitempty"`
-	// Together, in order, they are the catalog's snapshot.
-	Pieces        []*Piece `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Together, in order, they are what a replica's snapshot file holds.
+	Pieces []*Piece `protobuf:"bytes,3,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The segments that it names. Earlier checkpoints may have the same objects.
+	Segments      []*Piece `protobuf:"bytes,20,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,13 +228,23 @@ func (x *Manifest) GetPieces() []*Piece {
 	return nil
 }
 
+func (x *Manifest) GetSegments() []*Piece {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its object, in the shard's folder.
 	Object string `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	// Of the object, which is compressed.
-	Bytes         int64  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes int64  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Hash  []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// If it is a segment: the ID and the sum.
+	Segment       uint64 `protobuf:"fixed64,4,opt,name=segment,proto3" json:"segment,omitempty"`
+	Sum           uint64 `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +300,20 @@ func (x *Piece) GetHash() []byte {
 	return nil
 }
 
+func (x *Piece) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *Piece) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
@@ -309,15 +335,18 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\x06age_ms\x18\n" +
 	" \x01(\x03R\x05ageMs\x12\x18\n" +
 	"\abeat_ms\x18\xf0\x01 \x01(\x04R\x06beatMs\x12\x1a\n" +
-	"\bprevious\x18\v \x01(\tR\bprevious\"e\n" +
+	"\bprevious\x18\v \x01(\tR\bprevious\"\x93\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +
 	"\tlink_hash\x18\x02 \x01(\fR\blinkHash\x12(\n" +
-	"\x06pieces\x18\x03 \x03(\v2\x10.tamp.wire.PieceR\x06pieces\"I\n" +
+	"\x06pieces\x18\x03 \x03(\v2\x10.tamp.wire.PieceR\x06pieces\x12,\n" +
+	"\bsegments\x18\x14 \x03(\v2\x10.tamp.wire.PieceR\bsegments\"u\n" +
 	"\x05Piece\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hashB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
+	"\asegment\x18\x04 \x01(\x06R\asegment\x12\x10\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sumB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_link_proto_rawDescOnce sync.Once
@@ -341,11 +370,12 @@ var file_internal_wire_link_proto_goTypes = []any{
 var file_internal_wire_link_proto_depIdxs = []int32{
 	3, // 0: tamp.wire.LinkHeader.sealed_for:type_name -> tamp.v1.Store
 	2, // 1: tamp.wire.Manifest.pieces:type_name -> tamp.wire.Piece
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: tamp.wire.Manifest.segments:type_name -> tamp.wire.Piece
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_link_proto_init() }

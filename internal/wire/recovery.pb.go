@@ -80,11 +80,12 @@ type Recovery struct {
 	MissingAllowed bool `protobuf:"varint,2,opt,name=missing_allowed,json=missingAllowed,proto3" json:"missing_allowed,omitempty"`
 	// A store that was left without a seal, and has no note of that yet.
 	Left *LeftStore `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`
-	// The takeover whose pieces are arriving, how many have, and a sum of them. Together they are the snapshot of the
-	// state that it adopts. In a snapshot, they follow the parts.
-	Takeover  uint64 `protobuf:"fixed64,4,opt,name=takeover,proto3" json:"takeover,omitempty"`
-	Pieces    uint32 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
-	PiecesSum uint64 `protobuf:"fixed64,7,opt,name=pieces_sum,json=piecesSum,proto3" json:"pieces_sum,omitempty"`
+	// The takeover whose pieces are arriving, how many have made whole segments, how many have come since, and a sum
+	// of the latter. In a snapshot, those follow the parts.
+	Takeover         uint64 `protobuf:"fixed64,4,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	PiecesOfSegments uint32 `protobuf:"varint,20,opt,name=pieces_of_segments,json=piecesOfSegments,proto3" json:"pieces_of_segments,omitempty"`
+	Pieces           uint32 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	PiecesSum        uint64 `protobuf:"fixed64,7,opt,name=pieces_sum,json=piecesSum,proto3" json:"pieces_sum,omitempty"`
 	// The number of the epoch that the last takeover began.
 	TakenEpoch uint64 `protobuf:"varint,6,opt,name=taken_epoch,json=takenEpoch,proto3" json:"taken_epoch,omitempty"`
 	// The last link that was named before a takeover went on in another store, as in a copy of the bucket.
@@ -147,6 +148,13 @@ func (x *Recovery) GetLeft() *LeftStore {
 func (x *Recovery) GetTakeover() uint64 {
 	if x != nil {
 		return x.Takeover
+	}
+	return 0
+}
+
+func (x *Recovery) GetPiecesOfSegments() uint32 {
+	if x != nil {
+		return x.PiecesOfSegments
 	}
 	return 0
 }
@@ -368,9 +376,12 @@ func (*RecoveryStep_Take) isRecoveryStep_Step() {}
 func (*RecoveryStep_Noted) isRecoveryStep_Step() {}
 
 type AdoptedPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// If it ends a segment: the ID and the sum.
+	Segment       uint64 `protobuf:"fixed64,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +428,20 @@ func (x *AdoptedPiece) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *AdoptedPiece) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *AdoptedPiece) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
 }
 
 // Ends every lease, and begins an incarnation and an epoch.
@@ -529,12 +554,13 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x8c\x02\n" +
+	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xba\x02\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\trestoring\x18\x01 \x01(\bR\trestoring\x12'\n" +
 	"\x0fmissing_allowed\x18\x02 \x01(\bR\x0emissingAllowed\x12(\n" +
 	"\x04left\x18\x03 \x01(\v2\x14.tamp.wire.LeftStoreR\x04left\x12\x1a\n" +
-	"\btakeover\x18\x04 \x01(\x06R\btakeover\x12\x16\n" +
+	"\btakeover\x18\x04 \x01(\x06R\btakeover\x12,\n" +
+	"\x12pieces_of_segments\x18\x14 \x01(\rR\x10piecesOfSegments\x12\x16\n" +
 	"\x06pieces\x18\x05 \x01(\rR\x06pieces\x12\x1d\n" +
 	"\n" +
 	"pieces_sum\x18\a \x01(\x06R\tpiecesSum\x12\x1f\n" +
@@ -551,10 +577,12 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x05piece\x18\x04 \x01(\v2\x17.tamp.wire.AdoptedPieceH\x00R\x05piece\x12)\n" +
 	"\x04take\x18\x05 \x01(\v2\x13.tamp.wire.TakeoverH\x00R\x04take\x12\x16\n" +
 	"\x05noted\x18\x06 \x01(\tH\x00R\x05notedB\x06\n" +
-	"\x04step\"8\n" +
+	"\x04step\"d\n" +
 	"\fAdoptedPiece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa2\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\x06R\asegment\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa2\x03\n" +
 	"\bTakeover\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x120\n" +

@@ -29,7 +29,7 @@ func (v *Vault) FindKeptFor(ctx context.Context, id ID, clone uint64) (Info, err
 		return in, err
 	}
 	for range headTries {
-		c, head, err := v.folder(in.Chain, catalog.BackupShard).LoadHead(ctx, catalog.Load)
+		c, head, err := v.folder(in.Chain, catalog.BackupShard).LoadHead(ctx)
 		switch {
 		case err != nil:
 			return in, err

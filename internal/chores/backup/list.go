@@ -119,7 +119,7 @@ func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err erro
 		return nil, 0, err
 	}
 	for _, id := range chains {
-		c, _, err := v.folder(id, catalog.BackupShard).LoadHead(ctx, catalog.Load)
+		c, _, err := v.folder(id, catalog.BackupShard).LoadHead(ctx)
 		if err != nil {
 			return nil, 0, err
 		}

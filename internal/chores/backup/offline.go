@@ -68,7 +68,7 @@ func (v *Vault) DeleteAlone(ctx context.Context, in Info, req *tampv1.DeleteBack
 // amend returns once a step is in a settled link of a chain's first shard.
 func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) error {
 	f := v.folder(id, catalog.BackupShard)
-	c, head, err := f.LoadHead(ctx, catalog.Load)
+	c, head, err := f.LoadHead(ctx)
 	if err == nil {
 		err = checkHead(ctx, f, head)
 	}

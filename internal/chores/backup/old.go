@@ -173,7 +173,7 @@ func (v *Vault) removeOld(ctx context.Context, id ID, guard func() error) error 
 	return nil
 }
 
-func decodePart(from io.Reader, want *wire.BackupHeader, load chain.Loader) (c *catalog.Catalog, err error) {
+func decodePart(from io.Reader, want *wire.BackupHeader, load func(io.Reader) (*catalog.Catalog, error)) (c *catalog.Catalog, err error) {
 	err = logstore.ReadFramed(from, partMagic, func(content io.Reader) error {
 		r, header := bufio.NewReader(content), &wire.BackupHeader{}
 		if err := protodelim.UnmarshalFrom(r, header); err != nil || !proto.Equal(header, want) {

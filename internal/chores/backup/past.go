@@ -32,7 +32,7 @@ func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (Past, erro
 
 // LoadTableAt is LoadTable for any time that a chain still has. Nothing holds its files: see Reprieve.
 func (v *Vault) LoadTableAt(ctx context.Context, chain uint64, shards uint32, name string, at time.Time) (Past, error) {
-	c, err := v.folder(chain, rules.ShardOf(name, shards)).LoadAt(ctx, at.UnixMilli(), catalog.Load)
+	c, err := v.folder(chain, rules.ShardOf(name, shards)).LoadAt(ctx, at.UnixMilli())
 	if err != nil {
 		return Past{}, err
 	}

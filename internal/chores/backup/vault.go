@@ -91,7 +91,7 @@ func (v *Vault) load(ctx context.Context, in Info, shard uint32, past bool) (*ca
 	if in.OldLayout {
 		return v.loadOld(ctx, in, shard, past)
 	}
-	return v.folder(in.Chain, shard).LoadTag(ctx, in.parts[shard], catalog.Load)
+	return v.folder(in.Chain, shard).LoadTag(ctx, in.parts[shard])
 }
 
 // eachShard calls do for every shard, even if it fails for some, and returns the lowest one's error.

@@ -83,7 +83,7 @@ func (w *writer) jump(entries int) Name {
 }
 
 func (w *writer) checkpoint() {
-	w.path = w.path.From(must(w.PutCheckpoint(w.Context(), w.last, w.state.Freeze())))
+	w.path = w.path.From(must(w.PutCheckpoint(w.Context(), w.last, w.state.Freeze(), &Upload{})))
 }
 
 func (w *writer) get(object string) []byte       { return w.objects.Object(w.Prefix() + object) }
@@ -111,7 +111,7 @@ func tablesIn(c *catalog.Catalog) (n int) {
 
 func (w *writer) wantHead(name Name, tables, faults int) {
 	w.Helper()
-	c, head, err := w.LoadHead(w.Context(), catalog.Load)
+	c, head, err := w.LoadHead(w.Context())
 	if err != nil || head.Link.Name != name || len(head.Faults) != faults || (c == nil) != (name == "") {
 		w.Fatalf("the head is %+v, %v; want %s with %d faults", head, err, name, faults)
 	}
@@ -123,7 +123,8 @@ func (w *writer) wantHead(name Name, tables, faults int) {
 func (w *writer) trim(keep Keep) {
 	w.Helper()
 	keep.Settled = w.last.Name
-	paths, _, err := w.Trimmable(w.Context(), keep)
+	trim, err := w.Trimmable(w.Context(), keep)
+	paths := trim.Paths
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -141,7 +142,7 @@ func TestTheHeadIsTheStateOfTheHighestWholeLink(t *testing.T) {
 	must(w.PutLink(t.Context(), second.Next(), from, &wire.LinkHeader{}, nil))
 	w.wantHead(top, 6, 0)
 	var want, got bytes.Buffer
-	c, _, err := w.Load(t.Context(), top, catalog.Load)
+	c, _, err := w.Load(t.Context(), top)
 	must(w.state.Freeze().WriteTo(&want))
 	if must(must(c, err).Freeze().WriteTo(&got)); !bytes.Equal(got.Bytes(), want.Bytes()) {
 		t.Error("the replayed state is not the writer's")
@@ -167,7 +168,7 @@ func TestALinkWithAMissingAncestorIsNotTheHead(t *testing.T) {
 	if gap := must(w.Head(t.Context())).Gap; gap != second {
 		t.Errorf("the gap is at %q", gap)
 	}
-	if _, _, err := w.Load(t.Context(), third, catalog.Load); !errors.Is(err, ErrBroken) {
+	if _, _, err := w.Load(t.Context(), third); !errors.Is(err, ErrBroken) {
 		t.Error(err)
 	}
 	w.set(first.piece(0), nil)
@@ -312,7 +313,7 @@ func TestAChainThatRisesToALaterLevelIsRefused(t *testing.T) {
 	} {
 		w.claim()
 		w.put(parent, &wire.LinkHeader{}, [][]byte{wire.EncodeEntry(&wire.Entry{Commands: []*wire.Command{rise}})})
-		if _, _, err := w.LoadHead(t.Context(), catalog.Load); !errors.Is(err, catalog.ErrNewerFormat) {
+		if _, _, err := w.LoadHead(t.Context()); !errors.Is(err, catalog.ErrNewerFormat) {
 			t.Errorf("%v: %v", rise, err)
 		}
 	}
@@ -359,7 +360,7 @@ func TestATrimAtAnyPointOfASearchHidesNoSettledLink(t *testing.T) {
 				w.checkpoint()
 				w.trim(Keep{SinceMs: w.timeMs, Tags: []*wire.TagLink{{Link: string(tag)}}})
 			}}
-			if c, head, err := reader.LoadHead(t.Context(), catalog.Load); err != nil || head.Link.Name < settled || tablesIn(c) < 4 {
+			if c, head, err := reader.LoadHead(t.Context()); err != nil || head.Link.Name < settled || tablesIn(c) < 4 {
 				t.Errorf("the head is %+v, %v", head, err)
 			}
 		})
@@ -393,15 +394,15 @@ func TestTrimmingLeavesTagsAndTheWindowAndNothingElse(t *testing.T) {
 				w.trim(keep)
 			}
 			for i, tag := range keep.Tags {
-				if got := tablesIn(must(w.LoadTag(t.Context(), tag, catalog.Load))); got != tablesOfTags[i] {
+				if got := tablesIn(must(w.LoadTag(t.Context(), tag))); got != tablesOfTags[i] {
 					t.Errorf("tag %d has %d tables, not %d", i, got, tablesOfTags[i])
 				}
 			}
 			for _, at := range times {
-				if c, err := w.LoadAt(t.Context(), at+500, catalog.Load); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err)) != int(at/1000) {
+				if c, err := w.LoadAt(t.Context(), at+500); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err)) != int(at/1000) {
 					t.Errorf("at %d there were %d tables", at, tablesIn(c))
 				}
-				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at, catalog.Load))) != int(at/1000) {
+				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at))) != int(at/1000) {
 					t.Errorf("the state at %d is wrong", at)
 				}
 			}
@@ -437,7 +438,7 @@ func TestWhatIsLeftOfAMissingTagIsNotTrimmed(t *testing.T) {
 	}
 	w.trim(Keep{SinceMs: w.timeMs, Tags: tags})
 	w.set(string(lost), data)
-	if c := must(w.LoadTag(t.Context(), tags[0], catalog.Load)); tablesIn(c) != 3 || must(w.TagSizes(t.Context(), tags))[0] == 0 {
+	if c := must(w.LoadTag(t.Context(), tags[0])); tablesIn(c) != 3 || must(w.TagSizes(t.Context(), tags))[0] == 0 {
 		t.Errorf("the tag has %d tables", tablesIn(c))
 	}
 }
@@ -448,12 +449,12 @@ func TestATimeThatTheChainCannotGiveIsRefused(t *testing.T) {
 	w.jump(2)
 	w.checkpoint()
 	for at, want := range map[int64]string{999: "the earliest is of 1970-01-01T00:00:01Z", 4000: "none between 1970-01-01T00:00:03Z and 1970-01-01T00:00:05Z"} {
-		if _, err := w.LoadAt(t.Context(), at, catalog.Load); !errors.Is(err, ErrOutOfReach) || !strings.Contains(err.Error(), want) {
+		if _, err := w.LoadAt(t.Context(), at); !errors.Is(err, ErrOutOfReach) || !strings.Contains(err.Error(), want) {
 			t.Errorf("at %d: %v", at, err)
 		}
 	}
 	for at, want := range map[int64]int{1000: 1, 2999: 2, 3000: 3, 5000: 5, 9000: 5} {
-		if got := tablesIn(must(w.LoadAt(t.Context(), at, catalog.Load))); got != want {
+		if got := tablesIn(must(w.LoadAt(t.Context(), at))); got != want {
 			t.Errorf("at %d there were %d tables, not %d", at, got, want)
 		}
 	}
@@ -462,7 +463,7 @@ func TestATimeThatTheChainCannotGiveIsRefused(t *testing.T) {
 func TestALargeStateIsCutIntoPieces(t *testing.T) {
 	w := newWriter(t)
 	state := bytes.Repeat([]byte("0123456"), pieceBytes/3)
-	c := must(w.PutCheckpoint(t.Context(), w.last, bytes.NewReader(state)))
+	c := must(w.PutCheckpoint(t.Context(), w.last, bytes.NewReader(state), &Upload{}))
 	if got := must(io.ReadAll(w.snapshot(t.Context(), c))); len(c.Pieces) != 3 || !bytes.Equal(got, state) {
 		t.Errorf("%d pieces gave %d bytes", len(c.Pieces), len(got))
 	}

@@ -8,12 +8,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// pieceBytes of a snapshot make a piece, which so takes one request to write.
-const pieceBytes = 8 << 20
+const (
+	// Each segment is a piece, and so is each pieceBytes of the rest. A piece takes one request to write.
+	pieceBytes = 8 << 20
+	// So many are written, or read, at once. A leader writes beside its other work.
+	parallelPuts, parallelGets = 2, 16
+)
 
 // A Checkpoint is what is known of one whose manifest has been written or read.
 type Checkpoint struct {
@@ -24,25 +32,28 @@ type Checkpoint struct {
 // Name returns the link whose state it has, or "" for the zero Checkpoint.
 func (c Checkpoint) Name() Name { return Name(c.GetLink()) }
 
+func (c Checkpoint) allPieces() []*wire.Piece { return slices.Concat(c.GetSegments(), c.GetPieces()) }
+
 // Bytes returns what it takes in the store.
 func (c Checkpoint) Bytes() int64 {
 	sum := c.bytes
-	for _, p := range c.GetPieces() {
+	for _, p := range c.allPieces() {
 		sum += p.Bytes
 	}
 	return sum
 }
 
-// PutCheckpoint writes the state after a link's last entry, or if its header says so, before its first. It holds one piece in memory at a time.
-// The manifest comes last, so a failure leaves only pieces, which trimming removes.
-func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo) (Checkpoint, error) {
-	m := &wire.Manifest{Link: string(link.Name), LinkHash: link.Hash}
+// PutCheckpoint writes the state after a link's last entry, apart from the segments that the store has. Each try
+// must be given the same Upload. The manifest comes last, so a failure leaves only pieces, which trimming removes.
+func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo, upload *Upload) (Checkpoint, error) {
+	if err := f.putSegments(ctx, link.Name, segment.SetOf(state), upload); err != nil {
+		return Checkpoint{}, err
+	}
+	m := &wire.Manifest{Link: string(link.Name), LinkHash: link.Hash, Segments: upload.done}
 	w := &pieceWriter{put: func(plain []byte) error {
-		data := encoder().EncodeAll(plain, nil)
-		sum := sha256.Sum256(data)
-		piece := &wire.Piece{Object: link.Name.piece(len(m.Pieces)), Bytes: int64(len(data)), Hash: sum[:]}
+		piece, err := f.putPiece(ctx, link.Name.piece(len(m.Segments)+len(m.Pieces)), plain)
 		m.Pieces = append(m.Pieces, piece)
-		return f.put(ctx, piece.Object, data)
+		return err
 	}}
 	if _, err := state.WriteTo(w); err != nil {
 		return Checkpoint{}, err
@@ -56,6 +67,47 @@ func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo)
 	}
 	object, _ := frame(manifestMagic, header, nil)
 	return Checkpoint{m, int64(len(object))}, f.put(ctx, link.Name.checkpoint(), object)
+}
+
+// An Upload is what the tries at one checkpoint share, so that each goes on where the last failed.
+type Upload struct {
+	// Reusable is from Folder.Reusable.
+	Reusable []*wire.Piece
+	// The pieces of the segments, in order. Those that the store may lack are nil.
+	done []*wire.Piece
+}
+
+func (f Folder) putSegments(ctx context.Context, link Name, set *segment.Set, u *Upload) error {
+	infos := set.Segments()
+	if u.done == nil {
+		stored := map[[2]uint64]*wire.Piece{}
+		for _, p := range u.Reusable {
+			stored[[2]uint64{p.Segment, p.Sum}] = p
+		}
+		for _, info := range infos {
+			u.done = append(u.done, stored[[2]uint64{uint64(info.ID), info.Sum}])
+		}
+	}
+	return chores.Each(f.Env, len(infos), parallelPuts, func(i int) error {
+		if u.done[i] != nil {
+			return nil
+		}
+		plain, err := set.ReadSegment(infos[i].ID, nil)
+		if err != nil {
+			return err
+		}
+		piece, err := f.putPiece(ctx, link.piece(i), plain)
+		if err == nil {
+			piece.Segment, piece.Sum, u.done[i] = uint64(infos[i].ID), infos[i].Sum, piece
+		}
+		return err
+	})
+}
+
+func (f Folder) putPiece(ctx context.Context, object string, plain []byte) (*wire.Piece, error) {
+	data := encoder().EncodeAll(plain, nil)
+	sum := sha256.Sum256(data)
+	return &wire.Piece{Object: object, Bytes: int64(len(data)), Hash: sum[:]}, f.put(ctx, object, data)
 }
 
 // A pieceWriter keeps its first error.
@@ -83,7 +135,8 @@ func (w *pieceWriter) flush() error {
 	return w.err
 }
 
-func (f Folder) readManifest(ctx context.Context, name Name) (Checkpoint, error) {
+// Manifest reads that of a link's checkpoint.
+func (f Folder) Manifest(ctx context.Context, name Name) (Checkpoint, error) {
 	object, err := f.get(ctx, name.checkpoint(), math.MaxInt64)
 	if err != nil {
 		return Checkpoint{}, err
@@ -104,7 +157,7 @@ func decodeManifest(object []byte, name Name) (*wire.Manifest, error) {
 	if Name(m.Link) != name {
 		return nil, errors.New("it belongs in another place")
 	}
-	for _, p := range m.Pieces {
+	for _, p := range slices.Concat(m.Segments, m.Pieces) {
 		if _, ours := ownerOf(p.GetObject()); !ours {
 			return nil, fmt.Errorf("%q is not the name of a piece", p.GetObject())
 		}
@@ -121,14 +174,29 @@ type pieceReader struct {
 }
 
 func (f Folder) snapshot(ctx context.Context, c Checkpoint) *pieceReader {
-	return &pieceReader{pieces: c.GetPieces(), get: func(p *wire.Piece) ([]byte, error) {
-		data, err := f.readPiece(ctx, p)
+	return &pieceReader{pieces: c.GetPieces(), get: func(p *wire.Piece) ([]byte, error) { return f.plainPiece(ctx, p) }}
+}
+
+// fetchSegments reads all of a checkpoint's, so that no later use of its state depends on the store.
+func (f Folder) fetchSegments(ctx context.Context, c Checkpoint, into *segstore.Scratch) error {
+	return chores.Each(f.Env, len(c.Segments), parallelGets, func(i int) error {
+		p := c.Segments[i]
+		plain, err := f.plainPiece(ctx, p)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		plain, err := decoder().DecodeAll(data, nil)
-		return plain, f.damaged(p.Object, err)
-	}}
+		into.Create(segment.Info{ID: segment.ID(p.Segment), Bytes: uint32(len(plain)), Sum: p.Sum}, plain)
+		return into.Err()
+	})
+}
+
+func (f Folder) plainPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
+	data, err := f.readPiece(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := decoder().DecodeAll(data, nil)
+	return plain, f.damaged(p.Object, err)
 }
 
 // readPiece leaves the piece compressed.

@@ -114,7 +114,7 @@ func (s *search) checkpointOf(ctx context.Context, name Name) (Checkpoint, error
 	var err error
 	c, known := s.manifests[name]
 	if !known {
-		c, err = s.readManifest(ctx, name)
+		c, err = s.Manifest(ctx, name)
 	}
 	if err == nil {
 		s.manifests[name] = c

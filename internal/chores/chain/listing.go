@@ -17,6 +17,8 @@ type Listing struct {
 	// Faults are the strays, and the damaged objects that were come upon.
 	Faults []*Fault
 
+	// from is where the listing starts.
+	from Name
 	// All but the strays, and the links among them. Both rise.
 	objects []string
 	links   []Name
@@ -44,7 +46,7 @@ func (l *Listing) has(object string) bool {
 
 // list leaves out what lies below from.
 func (f Folder) list(ctx context.Context, from Name) (*Listing, error) {
-	l, prefix, after := &Listing{sizes: map[string]int64{}}, f.Prefix(), ""
+	l, prefix, after := &Listing{from: from, sizes: map[string]int64{}}, f.Prefix(), ""
 	if from != "" {
 		// Every name has the same length, so this comes after all that belongs to the name before.
 		after = prefix + string(from.previous()) + "~"
@@ -131,10 +133,27 @@ var (
 	ErrBroken    = errors.New("the store lacks part of the chain")
 )
 
-// Look lists the folder once, from a path's checkpoint on. It fails unless the store has the whole path and mine, which
+// Look lists the folder once, from a path's oldest piece on. It fails unless the store has the whole path and mine, which
 // is the last claim or link that the caller wrote, and has nothing after that. The listing is valid with either reason.
 func (f Folder) Look(ctx context.Context, p Path, mine Name) (*Listing, error) {
-	l, err := f.list(ctx, p.Checkpoint.Name())
+	oldest := string(p.Checkpoint.Name())
+	for _, piece := range p.Checkpoint.GetSegments() {
+		oldest = min(oldest, piece.Object)
+	}
+	from, _ := ownerOf(oldest)
+	return f.lookFrom(ctx, from, p, mine)
+}
+
+// Glance is Look, but passes over the pieces that the checkpoint shares with earlier ones, which may fill many pages.
+func (f Folder) Glance(ctx context.Context, p Path, mine Name) (*Listing, error) {
+	return f.lookFrom(ctx, p.Checkpoint.Name(), p, mine)
+}
+
+// Long reports whether the listing took more than one page.
+func (l *Listing) Long() bool { return len(l.objects) > s3store.PageSize }
+
+func (f Folder) lookFrom(ctx context.Context, from Name, p Path, mine Name) (*Listing, error) {
+	l, err := f.list(ctx, from)
 	switch {
 	case err != nil:
 		return nil, err
@@ -157,8 +176,8 @@ func (l *Listing) lacks(p Path) string {
 	if manifest := p.links[0].name.checkpoint(); p.Checkpoint.Manifest == nil || l.sizes[manifest] != p.Checkpoint.bytes {
 		return manifest
 	}
-	for _, piece := range p.Checkpoint.Pieces {
-		if l.sizes[piece.Object] != piece.Bytes {
+	for _, piece := range p.Checkpoint.allPieces() {
+		if piece.Object >= string(l.from) && l.sizes[piece.Object] != piece.Bytes {
 			return piece.Object
 		}
 	}

@@ -12,10 +12,10 @@ import (
 )
 
 // LoadHead replays the highest link that is whole and has no damage on its way. The catalog is nil if there is none.
-func (f Folder) LoadHead(ctx context.Context, load Loader) (c *catalog.Catalog, head *Head, err error) {
+func (f Folder) LoadHead(ctx context.Context) (c *catalog.Catalog, head *Head, err error) {
 	err = f.search(ctx, func(s *search) (err error) {
 		head, err = s.head(ctx, func(p Path) (end Link, err error) {
-			c, end, err = f.replay(ctx, p, load, nil)
+			c, end, err = f.replay(ctx, p, nil)
 			return end, err
 		})
 		return err
@@ -28,17 +28,17 @@ func (f Folder) LoadHead(ctx context.Context, load Loader) (c *catalog.Catalog, 
 
 // Load returns the state after a link's last entry. It goes back to an earlier checkpoint if one is damaged.
 // The error matches ErrBroken if the link is not whole.
-func (f Folder) Load(ctx context.Context, name Name, load Loader) (c *catalog.Catalog, end Link, err error) {
+func (f Folder) Load(ctx context.Context, name Name) (c *catalog.Catalog, end Link, err error) {
 	err = f.search(ctx, func(s *search) (err error) {
-		c, end, err = s.load(ctx, goal{end: name}, load, nil)
+		c, end, err = s.load(ctx, goal{end: name}, nil)
 		return err
 	})
 	return c, end, err
 }
 
-func (s *search) load(ctx context.Context, g goal, load Loader, stop stopper) (c *catalog.Catalog, last Link, err error) {
+func (s *search) load(ctx context.Context, g goal, stop stopper) (c *catalog.Catalog, last Link, err error) {
 	p, err := s.readPath(ctx, g, func(p Path) (err error) {
-		c, last, err = s.replay(ctx, p, load, stop)
+		c, last, err = s.replay(ctx, p, stop)
 		return err
 	})
 	if err == nil && p.End() == "" {
@@ -71,8 +71,8 @@ func TagsOf(c *catalog.Catalog) (tags []*wire.TagLink) {
 }
 
 // LoadTag is Load for the state of a tag. An epoch's is good only for what catalog.BackToEpoch says.
-func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink, load Loader) (*catalog.Catalog, error) {
-	c, _, err := f.Load(ctx, Name(tag.GetLink()), load)
+func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink) (*catalog.Catalog, error) {
+	c, _, err := f.Load(ctx, Name(tag.GetLink()))
 	if err == nil && tag.GetNumber() != 0 {
 		err = c.BackToEpoch(tag.GetNumber())
 	}
@@ -103,7 +103,7 @@ func (f Folder) TagSizes(ctx context.Context, tags []*wire.TagLink) (sizes []int
 var ErrOutOfReach = errors.New("the store does not have the state of that time")
 
 // LoadAt returns the state of the head's past at a time, in Unix ms by the store's clock. After the head, that is the head's.
-func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catalog.Catalog, err error) {
+func (f Folder) LoadAt(ctx context.Context, timeMs int64) (c *catalog.Catalog, err error) {
 	err = f.search(ctx, func(s *search) error {
 		head, err := s.listedHead(ctx)
 		if err != nil {
@@ -114,7 +114,7 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64, load Loader) (c *catal
 		}
 		g, err := s.goalAt(ctx, head.Link.Name, timeMs)
 		if err == nil {
-			c, _, err = s.load(ctx, g, load, func(link readLink) int { return link.entriesUntil(timeMs) })
+			c, _, err = s.load(ctx, g, func(link readLink) int { return link.entriesUntil(timeMs) })
 		}
 		return err
 	})

@@ -6,10 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -19,8 +20,8 @@ const (
 	readAheadBytes = 64 << 20
 )
 
-// A Loader makes a catalog of a snapshot, as catalog.Load does.
-type Loader func(io.Reader) (*catalog.Catalog, error)
+// A catalog that is being replayed keeps about this much in memory.
+const replayBudget = 64 << 20
 
 type readLink struct {
 	Link
@@ -31,18 +32,19 @@ type readLink struct {
 type stopper func(readLink) int
 
 // replay verifies every object of a path that it comes to, and returns the last link that it read. stop may be nil.
-func (f Folder) replay(ctx context.Context, p Path, load Loader, stop stopper) (*catalog.Catalog, Link, error) {
+func (f Folder) replay(ctx context.Context, p Path, stop stopper) (*catalog.Catalog, Link, error) {
 	last, err := f.Link(ctx, p.Checkpoint.Name())
 	if err != nil {
 		return nil, Link{}, err
 	}
-	c, err := f.loadCheckpoint(ctx, p.Checkpoint, last, load)
+	scratch := segstore.NewScratch(f.Env.ScratchDir(), f.Env)
+	c, err := f.loadCheckpoint(ctx, p.Checkpoint, last, scratch)
 	if err != nil {
 		return nil, Link{}, err
 	}
 	for rest := p.links[1:]; len(rest) > 0; {
 		links, err := f.readAhead(ctx, rest)
-		if err != nil {
+		if err := cmp.Or(err, scratch.Err()); err != nil {
 			return nil, Link{}, err
 		}
 		rest = rest[len(links):]
@@ -59,12 +61,15 @@ func (f Folder) replay(ctx context.Context, p Path, load Loader, stop stopper) (
 	return c, last, nil
 }
 
-func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, load Loader) (*catalog.Catalog, error) {
+func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, scratch *segstore.Scratch) (*catalog.Catalog, error) {
 	if !bytes.Equal(from.LinkHash, link.Hash) {
 		return nil, f.damaged(link.Name.checkpoint(), errors.New("it is of another link with that name"))
 	}
+	if err := f.fetchSegments(ctx, from, scratch); err != nil {
+		return nil, err
+	}
 	r := f.snapshot(ctx, from)
-	c, err := load(r)
+	c, err := catalog.Read(r, scratch)
 	if err != nil && r.err == nil {
 		// Its pieces are as they were written, so an earlier state would hide a bug or a newer format.
 		err = fmt.Errorf("%s%s: %w", f.Prefix(), link.Name.checkpoint(), err)
@@ -73,6 +78,7 @@ func (f Folder) loadCheckpoint(ctx context.Context, from Checkpoint, link Link, 
 }
 
 func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped bool, err error) {
+	defer pager.Catch(&err)
 	entries := link.entries
 	if stop != nil {
 		entries = entries[:stop(link)]
@@ -85,6 +91,7 @@ func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped 
 		if err != nil {
 			return false, fmt.Errorf("an entry of %s%s: %w", f.Prefix(), link.Name, err)
 		}
+		c.ShedAtOnce(replayBudget)
 	}
 	return len(entries) < len(link.entries), nil
 }

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"context"
-	"io"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -12,58 +11,91 @@ import (
 type Keep struct {
 	// Settled is a link that a look has settled. All from its checkpoint on stays.
 	Settled Name
+	// Latest is the checkpoint whose pieces the next may share, and Floor is the log's.
+	Latest Checkpoint
+	Floor  Name
 	// Every state of its past from this time on, in Unix ms by the store's clock, stays within reach.
 	SinceMs int64
 	// Tags are those of the settled state and of any later one. See TagsOf.
 	Tags []*wire.TagLink
 }
 
-// Trimmable returns the paths of the objects that nothing needs, newest first, so that whatever a failure leaves of
-// them is still whole. Strays are never among them. It reads back the checkpoint that makes them needless, and returns
-// the faults that it came upon. The caller looks before each request that deletes them.
-func (f Folder) Trimmable(ctx context.Context, keep Keep) (paths []string, faults []*Fault, err error) {
+// A Trim is what may be deleted, once a settled link has its floor. The caller looks before each request.
+type Trim struct {
+	Floor Name
+	// Paths has the newest first, so that whatever a failure leaves of them is still whole. Strays are never among them.
+	Paths []string
+	// Faults are those that the search came upon.
+	Faults []*Fault
+}
+
+// Trimmable finds the objects that nothing needs. It reads back the new pieces of the checkpoint that makes them needless.
+func (f Folder) Trimmable(ctx context.Context, keep Keep) (trim Trim, err error) {
+	logged, err := f.readFloor(ctx, keep.Floor)
+	if err != nil {
+		return Trim{}, err
+	}
 	err = f.search(ctx, func(s *search) error {
 		for {
-			floor, err := s.floor(ctx, keep)
+			next, err := s.nextFloor(ctx, keep, logged)
 			if err != nil {
 				return err
 			}
-			if paths, err = s.below(ctx, floor.Name(), keep.Tags); err == nil && len(paths) > 0 {
-				_, err = io.Copy(io.Discard, f.snapshot(ctx, floor))
+			if trim.Paths, err = s.below(ctx, next, keep.Tags); err == nil && len(trim.Paths) > 0 {
+				err = f.readBack(ctx, next, logged)
 			}
-			if faults = s.Faults; !s.setAside(err) {
+			if trim.Floor, trim.Faults = next.Name(), s.Faults; !s.setAside(err) {
 				return err
 			}
 		}
 	})
 	if err != nil {
-		return nil, nil, err
+		return Trim{}, err
 	}
-	return paths, faults, nil
+	return trim, nil
 }
 
-// floor returns the newest checkpoint of the settled link's past that is old enough, or else the oldest. It is zero if there is none.
-func (s *search) floor(ctx context.Context, keep Keep) (floor Checkpoint, err error) {
+// readBack leaves out the pieces that the last floor has too, since that is no better without them.
+func (f Folder) readBack(ctx context.Context, c Checkpoint, last floor) error {
+	for _, p := range c.allPieces() {
+		if last.has[p.Object] {
+			continue
+		}
+		if _, err := f.plainPiece(ctx, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextFloor returns the newest checkpoint of the settled link's past that is old enough, or else the oldest. It is zero if there is none.
+// It passes over any that has a condemned piece, or would condemn one of a later checkpoint: a manifest may land after its turn.
+func (s *search) nextFloor(ctx context.Context, keep Keep, logged floor) (next Checkpoint, err error) {
+	later := []Checkpoint{keep.Latest}
 	for name := keep.Settled; name != ""; {
 		p, err := s.pathTo(ctx, goal{end: name})
-		if err != nil || p.End() == "" {
-			return floor, err
+		c := p.Checkpoint
+		if err != nil || p.End() == "" || c.Name() < logged.name {
+			return next, err
 		}
-		h, err := s.Header(ctx, p.Checkpoint.Name())
+		h, err := s.Header(ctx, c.Name())
 		if s.setAside(err) {
 			continue
 		} else if err != nil {
-			return floor, err
+			return next, err
 		}
-		if floor, name = p.Checkpoint, before(h); h.GetTimeMs() <= keep.SinceMs {
-			break
+		if !logged.breaks(c) && !slices.ContainsFunc(later, floorAt(c.Name(), c).breaks) {
+			if next = c; h.GetTimeMs() <= keep.SinceMs {
+				break
+			}
 		}
+		later, name = append(later, c), before(h)
 	}
-	return floor, nil
+	return next, nil
 }
 
-func (s *search) below(ctx context.Context, floor Name, tags []*wire.TagLink) (paths []string, err error) {
-	needed := map[string]bool{}
+func (s *search) below(ctx context.Context, kept Checkpoint, tags []*wire.TagLink) (paths []string, err error) {
+	floor, needed := kept.Name(), floorAt(kept.Name(), kept).has
 	// Of a tag that is not whole, someone may put back what is missing. So all that could be its past stays.
 	var brokenTag Name
 	for _, tag := range tags {
@@ -80,7 +112,7 @@ func (s *search) below(ctx context.Context, floor Name, tags []*wire.TagLink) (p
 			continue
 		}
 		needed[p.Checkpoint.Name().checkpoint()] = true
-		for _, piece := range p.Checkpoint.Pieces {
+		for _, piece := range p.Checkpoint.allPieces() {
 			needed[piece.Object] = true
 		}
 		for _, link := range p.links {

@@ -20,7 +20,7 @@ type Object struct {
 func (p Path) Objects() []Object {
 	var objects []Object
 	if c := p.Checkpoint; c.Manifest != nil {
-		for _, piece := range c.Pieces {
+		for _, piece := range c.allPieces() {
 			objects = append(objects, Object{Name: piece.Object, Bytes: piece.Bytes, piece: piece})
 		}
 		objects = append(objects, Object{Name: c.Name().checkpoint(), Bytes: c.bytes, owner: c.Name()})
@@ -37,7 +37,7 @@ func (f Folder) Verify(ctx context.Context, o Object) (err error) {
 	case o.piece != nil:
 		_, err = f.readPiece(ctx, o.piece)
 	case o.Name == o.owner.checkpoint():
-		_, err = f.readManifest(ctx, o.owner)
+		_, err = f.Manifest(ctx, o.owner)
 	default:
 		_, err = f.Link(ctx, o.owner)
 	}

@@ -12,6 +12,8 @@ const (
 	checkpointRest = 500 * time.Millisecond
 	// However small the state, this much log may follow its checkpoint.
 	leastLogBytes = 16 << 20
+	// However large, no more than this, since a checkpoint costs only what has changed.
+	mostLogBytes = 256 << 20
 	// Each turn leaves a claim, which a look must list too.
 	checkpointTurns = 100
 )
@@ -21,6 +23,7 @@ type frozenLink struct {
 	tenure, count uint64
 	link          chain.Link
 	state         io.WriterTo
+	upload        *chain.Upload
 }
 
 // checkpointIsDue bounds what a restore must replay, and what a look must list.
@@ -31,7 +34,24 @@ func (s *Shipper) checkpointIsDue(t *turn) bool {
 	from := t.path.Checkpoint
 	age := time.Duration(s.nowMs()-t.checkpointMs) * time.Millisecond
 	return s.rotten.Load() || age.Abs() >= s.cfg.CheckpointEvery || len(t.path.Links()) >= s.cfg.CheckpointLinks ||
-		t.path.LogBytes() >= max(2*from.Bytes(), leastLogBytes) || t.mine.Turn() >= from.Name().Turn()+checkpointTurns
+		t.path.LogBytes() >= min(max(2*from.Bytes(), leastLogBytes), mostLogBytes) || t.mine.Turn() >= from.Name().Turn()+checkpointTurns
+}
+
+// planUpload decides, once, which pieces a draft's checkpoint shares. After damage in the store it shares none.
+func (s *Shipper) planUpload(ctx context.Context, at site, d *draft) error {
+	if d.state == nil || d.upload != nil {
+		return nil
+	}
+	t := s.turn.Load()
+	latest := t.path.Checkpoint
+	if t.sawDamage || s.rotten.Load() {
+		latest = chain.Checkpoint{}
+	}
+	pieces, err := at.Reusable(ctx, latest, d.floor)
+	if err == nil {
+		d.upload = &chain.Upload{Reusable: pieces}
+	}
+	return err
 }
 
 // saveCheckpoint is a chore of its own, so that links go on while a large state is written.
@@ -56,7 +76,7 @@ func (s *Shipper) saveCheckpoint(ctx context.Context) (time.Duration, error) {
 	if err != nil || v.GetTenure() != f.tenure {
 		return checkpointRest, err
 	}
-	checkpoint, err := at.PutCheckpoint(ctx, f.link, f.state)
+	checkpoint, err := at.PutCheckpoint(ctx, f.link, f.state, f.upload)
 	if err != nil {
 		return 0, err
 	}
@@ -65,9 +85,9 @@ func (s *Shipper) saveCheckpoint(ctx context.Context) (time.Duration, error) {
 	return checkpointRest, nil
 }
 
-// takeCheckpoint starts the turn's path at a checkpoint that has been saved.
+// takeCheckpoint starts the turn's path at a checkpoint that it has saved. One of an earlier turn may have pieces that this one is condemning.
 func (s *Shipper) takeCheckpoint() {
-	if checkpoint := s.saved.Swap(nil); checkpoint != nil {
+	if checkpoint := s.saved.Swap(nil); checkpoint != nil && checkpoint.Name().Claim() == s.turn.Load().mine.Claim() {
 		s.update(func(t *turn) { t.path = t.path.From(*checkpoint) })
 	}
 }

@@ -22,7 +22,10 @@ type draft struct {
 	header  *wire.LinkHeader
 	entries [][]byte
 	// The state at its end, if it is to have a checkpoint.
-	state io.WriterTo
+	state  io.WriterTo
+	upload *chain.Upload
+	// The log's floor when it was named.
+	floor chain.Name
 	// Set once the store has it.
 	link chain.Link
 }
@@ -43,7 +46,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 			if !o.HasLogAfter(string(d.parent.Name)) {
 				d.parent, checkpoint = chain.Link{}, true
 			}
-			prepared = !checkpoint || c.Prepare()
+			prepared = !checkpoint || c.PrepareRoot()
 		})
 		if err != nil {
 			return err
@@ -59,7 +62,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
 		err = errTurnOver
 	}
-	if d.count = after.GetNamed(); err == nil {
+	if d.count, d.floor = after.GetNamed(), chain.Name(after.GetFloor()); err == nil {
 		err = s.fill(ctx, d, t)
 	}
 	if err != nil {
@@ -114,6 +117,9 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 		}
 		d.link, d.entries = link, nil
 	}
+	if err := s.planUpload(ctx, at, d); err != nil {
+		return s.lookAfter(ctx, at, err)
+	}
 	var first chain.Checkpoint
 	if s.turn.Load().needsCheckpoint {
 		if !isAgreed(v, d.count) {
@@ -121,11 +127,11 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 			return cmp.Or[error](s.tell(ctx, v.GetTenure(), outbox.Referee{Link: d.count}), waiting{"a checkpoint waits for most replicas to have the same state", poll})
 		}
 		var err error
-		if first, err = at.PutCheckpoint(ctx, d.link, d.state); err != nil {
+		if first, err = at.PutCheckpoint(ctx, d.link, d.state, d.upload); err != nil {
 			return s.lookAfter(ctx, at, err)
 		}
 	} else if d.state != nil {
-		s.unsaved.Store(&frozenLink{v.GetTenure(), d.count, d.link, d.state})
+		s.unsaved.Store(&frozenLink{v.GetTenure(), d.count, d.link, d.state, d.upload})
 	}
 	s.update(func(t *turn) {
 		t.mine, t.count, t.head, t.path = d.name, d.count, d.link, t.path.Then(d.link)
@@ -134,7 +140,7 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 			t.checkpointMs = d.header.GetTimeMs()
 		}
 		if t.needsCheckpoint {
-			t.path, t.needsCheckpoint = t.path.From(first), false
+			t.path, t.needsCheckpoint, t.sawDamage = t.path.From(first), false, false
 		}
 	})
 	if s.draft = nil; d.state != nil {

@@ -16,6 +16,8 @@ import (
 const (
 	// Status names this many stray or damaged objects.
 	shownFaults = 3
+	// If a listing of the whole path takes several pages, it is made only this often.
+	longLookEvery = time.Minute
 	// Confirm waits this long for the replicas' digests.
 	agreementPatience = 5 * time.Second
 )
@@ -23,7 +25,7 @@ const (
 // look is rule 2: a listing must show the turn's chain whole, with nothing after it.
 func (s *Shipper) look(ctx context.Context, at site, t *turn) (*chain.Listing, error) {
 	for mine := t.mine; ; {
-		listing, err := at.Look(ctx, t.path, mine)
+		listing, err := s.list(ctx, at, t.path, mine)
 		if found := s.found.Load(); err == nil && !t.needsCheckpoint && found.isOn(t.path) {
 			return listing, fmt.Errorf("%w: %w", chain.ErrBroken, found.fault)
 		}
@@ -34,6 +36,17 @@ func (s *Shipper) look(ctx context.Context, at site, t *turn) (*chain.Listing, e
 		}
 		mine = listing.Last
 	}
+}
+
+func (s *Shipper) list(ctx context.Context, at site, p chain.Path, mine chain.Name) (*chain.Listing, error) {
+	if last := s.longLookAt.Load(); last != nil && s.since(*last) < longLookEvery {
+		return at.Glance(ctx, p, mine)
+	}
+	listing, err := at.Look(ctx, p, mine)
+	if err == nil && listing.Long() {
+		s.longLookAt.Store(new(s.env.Now()))
+	}
+	return listing, err
 }
 
 func endsTurn(err error) bool {

@@ -95,6 +95,8 @@ type Shipper struct {
 	clock   atomic.Pointer[storeClock]
 	// The chain has been seen to be incomplete or damaged, so the next link has a checkpoint.
 	rotten atomic.Bool
+	// When a look last took several pages.
+	longLookAt atomic.Pointer[time.Time]
 	// The last damage that reading back has found.
 	found atomic.Pointer[finding]
 	// That chore hands a state to the one that saves checkpoints, and gets the checkpoint back.

@@ -12,7 +12,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -47,7 +46,7 @@ func folderOf(c onebox.Table) chain.Folder {
 // restorable returns the table's files at the head of its chain.
 func restorable(c onebox.Table) (paths []string) {
 	c.T.Helper()
-	state, _, err := folderOf(c).LoadHead(c.T.Context(), catalog.Load)
+	state, _, err := folderOf(c).LoadHead(c.T.Context())
 	if err != nil || state == nil {
 		c.T.Fatalf("the chain has no head: %v", err)
 	}
@@ -186,7 +185,7 @@ func TestTheChainStaysShortAndTheDelayStaysRestorable(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			links = append(links, chain.Name(chainOf(c).SettledLink))
 			oldest := links[max(0, len(links)-11)]
-			if _, _, err := folderOf(c).Load(c.T.Context(), oldest, catalog.Load); err != nil {
+			if _, _, err := folderOf(c).Load(c.T.Context(), oldest); err != nil {
 				t.Fatalf("a link of the last minute does not load: %v", err)
 			}
 		}

@@ -34,7 +34,7 @@ func (r *trimmer) step(ctx context.Context) (time.Duration, error) {
 	if t == nil || t.settled != t.count || !r.InTurn() {
 		return trimRest, nil
 	}
-	keep := chain.Keep{Settled: t.mine}
+	keep := chain.Keep{Settled: t.mine, Latest: t.path.Checkpoint}
 	var delay time.Duration
 	take := func(c *catalog.Catalog) { keep.Tags, delay = chain.TagsOf(c), c.DeleteDelay() }
 	if err := r.shard.Inspect(ctx, take); err != nil {
@@ -66,19 +66,25 @@ func (r *trimmer) trim(ctx context.Context, t *turn, keep chain.Keep) error {
 	if err != nil {
 		return err
 	}
-	paths, faults, err := at.Trimmable(ctx, keep)
-	for _, fault := range faults[:min(len(faults), shownFaults)] {
+	keep.Floor = chain.Name(v.GetFloor())
+	trim, err := at.Trimmable(ctx, keep)
+	for _, fault := range trim.Faults[:min(len(trim.Faults), shownFaults)] {
 		r.log.Warn("an object in the chain's folder is passed over", "object", fault.Path, "cause", fault.Cause)
 	}
-	if err != nil || len(paths) == 0 {
+	if err != nil || len(trim.Paths) == 0 {
 		return err
+	}
+	if trim.Floor != keep.Floor {
+		if _, err := r.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Floor{Floor: string(trim.Floor)}}); err != nil {
+			return err
+		}
 	}
 	// A tag that has ended is still a tag to any history that lacks the entry.
 	decided, err := r.Confirm(ctx)
-	if err != nil || decided.GetTenure() != t.tenure {
+	if err != nil || decided.GetTenure() != t.tenure || decided.GetFloor() != string(trim.Floor) {
 		return err
 	}
-	return cmp.Or(r.delete(ctx, at, decided, paths), r.abortUploads(ctx, at, t.mine))
+	return cmp.Or(r.delete(ctx, at, decided, trim.Paths), r.abortUploads(ctx, at, t.mine))
 }
 
 func (r *trimmer) delete(ctx context.Context, at site, decided chainstate.State, paths []string) error {

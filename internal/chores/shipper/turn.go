@@ -39,6 +39,8 @@ type turn struct {
 	checkpointMs int64
 	// The first link must have a checkpoint before it counts.
 	needsCheckpoint bool
+	// The listing that began it showed damage, and no checkpoint has followed.
+	sawDamage bool
 }
 
 // update is for the chore that ships.
@@ -101,7 +103,8 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	case s.mayLackFiles(v, head) && !checked:
 		return chain.ErrBroken
 	}
-	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, needsCheckpoint: checked || s.rotten.Load() || damaged(head.Listing)}
+	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, sawDamage: damaged(head.Listing)}
+	t.needsCheckpoint = checked || s.rotten.Load() || t.sawDamage
 	if from := head.Path.Checkpoint.Name(); from != "" {
 		h, err := at.Header(ctx, from)
 		if _, isDamage := errors.AsType[*chain.Fault](err); err != nil && !isDamage {

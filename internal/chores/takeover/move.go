@@ -101,7 +101,7 @@ func (o Operator) configure(ctx context.Context, change *tampv1.Settings) (*wire
 		return nil, err
 	}
 	shards := int(o.Genesis.GetShards())
-	return decided.GetCluster(), o.each(shards, shards, func(i int) error {
+	return decided.GetCluster(), chores.Each(o.Env, shards, shards, func(i int) error {
 		_, err := o.Cluster.Log(ctx, uint32(i), &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: decided.GetCluster()}})
 		return err
 	})
@@ -123,7 +123,7 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 		return 0, err
 	}
 	for _, check := range []func(context.Context, *view) error{m.vetPhase, m.vetLeaving, m.vetArriving} {
-		if err := m.each(len(views), len(views), func(i int) error { return check(ctx, views[i]) }); err != nil {
+		if err := chores.Each(m.Env, len(views), len(views), func(i int) error { return check(ctx, views[i]) }); err != nil {
 			return 0, err
 		}
 	}
@@ -259,5 +259,5 @@ func (m *move) vetFiles(ctx context.Context) error {
 	if err := look(catalog.BackupShard); err != nil {
 		return err
 	}
-	return m.each(len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
+	return chores.Each(m.Env, len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
 }

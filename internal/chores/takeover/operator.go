@@ -13,14 +13,11 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
-	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -84,32 +81,10 @@ func (o Operator) ask(ctx context.Context, shard uint32) (*view, error) {
 // askAll returns the views by shard. One without a leader has none.
 func (o Operator) askAll(ctx context.Context) ([]*view, error) {
 	views := make([]*view, o.Genesis.GetShards())
-	return views, o.each(len(views), len(views), func(i int) error {
+	return views, chores.Each(o.Env, len(views), len(views), func(i int) error {
 		views[i], _ = o.ask(ctx, uint32(i))
 		return ctx.Err()
 	})
-}
-
-// each calls do with 0 to n-1, and returns the error of the lowest. It starts no call after a failure.
-func (o Operator) each(n, parallel int, do func(int) error) error {
-	errs := make([]error, n)
-	calls, failed := errgroup.WithContext(context.Background())
-	calls.SetLimit(o.Env.Parallel(max(1, parallel)))
-	for i := range n {
-		calls.Go(func() error {
-			if failed.Err() == nil {
-				errs[i] = pager.Guard(func() error { return do(i) })
-			}
-			return errs[i]
-		})
-	}
-	_ = calls.Wait() // It is one of errs.
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // newestRecord returns nil if there is no view. Between two of one version, shard 0 is the judge.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -69,7 +70,7 @@ func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views [
 		return nil, err
 	}
 	found := make([]*shardPlan, len(views))
-	err = o.each(len(views), len(views), func(i int) (err error) {
+	err = chores.Each(o.Env, len(views), len(views), func(i int) (err error) {
 		if views[i] != nil {
 			found[i], err = p.planShard(ctx, views[i])
 		}
@@ -195,7 +196,7 @@ func (p *plan) refuseRival(ctx context.Context) error {
 	if len(watched) == 0 || p.Unwatched {
 		return nil
 	}
-	return p.each(len(watched), len(watched), func(i int) error { return p.watch(ctx, watched[i]) })
+	return chores.Each(p.Env, len(watched), len(watched), func(i int) error { return p.watch(ctx, watched[i]) })
 }
 
 func (p *plan) watch(ctx context.Context, shard uint32) error {
@@ -233,7 +234,7 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 	from, state, head := p.target, (*catalog.Catalog)(nil), s.head
 	var err error
 	if !s.owns(head) {
-		if state, head, err = from.OfShard(s.shard).LoadHead(ctx, catalog.Load); err != nil {
+		if state, head, err = from.OfShard(s.shard).LoadHead(ctx); err != nil {
 			return nil, from.cannotRead(err)
 		}
 		// The other cluster may have moved since the plan was made.
@@ -280,7 +281,7 @@ func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (*catalog.Catalog, *c
 	if head, err := old.OfShard(s.shard).Head(brief); err != nil || !head.Link.Seal() || s.owns(head) {
 		return nil, nil
 	}
-	state, head, _ := old.OfShard(s.shard).LoadHead(ctx, catalog.Load) // The state is nil after an error.
+	state, head, _ := old.OfShard(s.shard).LoadHead(ctx) // The state is nil after an error.
 	return state, head
 }
 

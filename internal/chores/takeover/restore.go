@@ -218,7 +218,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 	case p.point.backup != nil:
 		past, err = p.vault().Load(ctx, p.backup, s.shard)
 	case p.point.atMs != 0:
-		past, err = p.target.OfShard(s.shard).LoadAt(ctx, p.point.atMs, catalog.Load)
+		past, err = p.target.OfShard(s.shard).LoadAt(ctx, p.point.atMs)
 	default:
 		return head, nil
 	}

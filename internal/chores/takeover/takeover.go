@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// An adopted state is logged in pieces of this size.
-	pieceBytes = 512 << 10
 	// A link that was on its way when the head was read beats a takeover, which then starts again.
 	tries = 3
 	// A step is sent this often to a shard that has no leader.
@@ -94,9 +92,9 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 	}
 	if p.req.GetAcceptDataLoss() {
 		// All stop first, so that no two of a cluster's shards serve from different sides of one takeover.
-		err := p.each(len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
+		err := chores.Each(p.Env, len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
 		if err == nil {
-			err = p.each(len(p.shards), parallelLoads, func(i int) error { return p.take(ctx, p.shards[i]) })
+			err = chores.Each(p.Env, len(p.shards), parallelLoads, func(i int) error { return p.take(ctx, p.shards[i]) })
 		}
 		if err != nil {
 			return err
@@ -111,7 +109,7 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 
 // check refuses a store that lacks files of the states from which the shards would go on. It shows visit those that it loads.
 func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
-	return p.each(len(p.shards), parallelLoads, func(i int) error {
+	return chores.Each(p.Env, len(p.shards), parallelLoads, func(i int) error {
 		s := p.shards[i]
 		state, err := p.load(ctx, s)
 		switch {
@@ -156,13 +154,10 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 	if err != nil {
 		return err
 	}
-	pieces := &pieceWriter{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
+	pieces := &pieceLogger{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
 	take := &wire.Takeover{Chain: p.target.ID, Record: p.record, AllowMissing: p.req.GetAllowMissing(), PassedOver: s.passedOver}
 	if state != nil {
-		if _, err := state.Freeze().WriteTo(pieces); err != nil {
-			return err
-		}
-		if err := pieces.flush(); err != nil {
+		if err := pieces.logState(state.Checkpoint()); err != nil {
 			return err
 		}
 		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
@@ -180,44 +175,6 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 	return pieces.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Take{Take: take}})
 }
 
-// A pieceWriter logs what is written to it.
-type pieceWriter struct {
-	ctx      context.Context //nolint:containedctx // It lasts for one call.
-	plan     *plan
-	shard    *shardPlan
-	takeover uint64
-	logged   uint32
-	rest     []byte
-}
-
-func (w *pieceWriter) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, pieceBytes) {
-		if w.rest = append(w.rest, part...); len(w.rest) >= pieceBytes {
-			if err := w.flush(); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return len(data), nil
-}
-
-func (w *pieceWriter) flush() error {
-	piece := &wire.AdoptedPiece{Index: w.logged, Data: w.rest}
-	w.logged, w.rest = w.logged+1, nil
-	return w.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Piece{Piece: piece}})
-}
-
-// log outlasts an election, since all the pieces would otherwise have to be logged again.
-func (w *pieceWriter) log(step *wire.RecoveryStep) error {
-	step.Tenure, step.Takeover = w.shard.chain.GetTenure(), w.takeover
-	for try := 1; ; try++ {
-		outcome, err := w.plan.Cluster.Log(w.ctx, w.shard.shard, &wire.Command{Op: &wire.Command_Recovery{Recovery: step}})
-		if err == nil || outcome.GetRefusal() != nil || try == stepTries || !w.plan.Env.Sleep(w.ctx, pollEvery) {
-			return err
-		}
-	}
-}
-
 // await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.
 func (o Operator) await(ctx context.Context) (waiting string, lost bool, err error) {
 	views, err := o.askAll(ctx)
@@ -225,7 +182,7 @@ func (o Operator) await(ctx context.Context) (waiting string, lost bool, err err
 		return "", false, err
 	}
 	reasons := make([]string, len(views))
-	err = o.each(len(views), len(views), func(i int) (err error) {
+	err = chores.Each(o.Env, len(views), len(views), func(i int) (err error) {
 		if views[i] != nil {
 			reasons[i], err = o.awaitShard(ctx, views[i])
 		}

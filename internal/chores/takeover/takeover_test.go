@@ -225,7 +225,7 @@ func TestAColdStartJustAfterATakeoverBeginsAnEpoch(t *testing.T) {
 func headOf(c onebox.Table) *catalog.Catalog {
 	must(c.T, chores.Settle(c.T.Context(), c.Cluster, c.Shard))
 	folder := chain.Folder{Env: chores.Machine{}, Store: c.Store, Root: "tamp", ID: c.Genesis.ClusterId, Shard: c.Shard}
-	state, _, err := folder.LoadHead(c.T.Context(), catalog.Load)
+	state, _, err := folder.LoadHead(c.T.Context())
 	must(c.T, err)
 	return state
 }

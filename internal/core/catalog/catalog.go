@@ -113,8 +113,9 @@ type Catalog struct {
 	unsaved   []*Table // They may have changed since the last checkpoint.
 	rootSteps int      // Since then.
 
-	adoptions  uint64 // See Adoptions.
-	entries    uint64 // Applied by this process.
+	adopting   *Catalog // The state of those pieces, once it has been opened.
+	adoptions  uint64   // See Adoptions.
+	entries    uint64   // Applied by this process.
 	followed   followed
 	observer   Observer
 	hiddenWork int  // See HiddenWork.

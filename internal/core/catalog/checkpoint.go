@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -60,6 +61,27 @@ func (c *Catalog) RootNow() io.WriterTo {
 			return root
 		}
 	}
+}
+
+// Checkpoint returns the present state, in one step. Without a disk, that is a whole snapshot.
+func (c *Catalog) Checkpoint() io.WriterTo {
+	if !c.pager.HasDisk() {
+		return c.Freeze()
+	}
+	return c.pager.Writer().Checkpoint(c.RootNow())
+}
+
+// Read takes a checkpoint whose segments are in the store, or a whole snapshot, which it puts there.
+func Read(from io.Reader, store segment.Store) (*Catalog, error) {
+	r := bufio.NewReader(from)
+	disk, err := segment.Open(r, store)
+	switch {
+	case err != nil:
+		return nil, err
+	case disk == nil:
+		return LoadOnto(r, segment.NewWriter(store))
+	}
+	return Open(r, disk)
 }
 
 // Open reads a checkpoint's root, and the items that it takes to index every table and to hold every job's runs.

@@ -2,15 +2,9 @@ package catalog
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"slices"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
-	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,7 +17,7 @@ var recovery = registerRecord[wire.Recovery]("recovery", nil)
 
 func init() {
 	register[*wire.Command_Recovery]((*wire.Command).GetRecovery, command[*wire.RecoveryStep]{
-		check: unchecked[*wire.RecoveryStep], apply: (*Catalog).recoveryStep,
+		check: unchecked[*wire.RecoveryStep], apply: (*Catalog).recoveryStep, needs: (*Catalog).needsOfRecovery,
 	})
 }
 
@@ -67,50 +61,6 @@ func (c *Catalog) disturbed() *wire.Outcome {
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restart or another takeover has interrupted that of shard %d: repeat it", c.shard)
 }
 
-func (c *Catalog) piecesOf(takeover uint64) []string {
-	if c.Recovery().GetTakeover() != takeover {
-		return nil
-	}
-	return c.pieces
-}
-
-func addToSum(sum uint64, piece string) uint64 { return mix(sum, xxhash.Sum64String(piece)) }
-
-func (c *Catalog) sumOfPieces() (sum uint64) {
-	for _, piece := range c.pieces {
-		sum = addToSum(sum, piece)
-	}
-	return sum
-}
-
-func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outcome {
-	switch had := c.piecesOf(takeover); {
-	case int(piece.GetIndex()) > len(had):
-		return c.disturbed()
-	case int(piece.GetIndex()) == len(had):
-		had = append(had, string(piece.GetData())) // A snapshot shares only those before it.
-		c.pieces = had
-		c.changeRecovery(func(r *wire.Recovery) {
-			if len(had) == 1 {
-				r.PiecesSum = 0
-			}
-			r.Takeover, r.Pieces, r.PiecesSum = takeover, uint32(len(had)), addToSum(r.PiecesSum, had[len(had)-1])
-		})
-	}
-	return nil
-}
-
-func (c *Catalog) loadPieces(r *snapshotReader) error {
-	r.repeat(uint64(c.Recovery().GetPieces()), func(r *snapshotReader) error {
-		c.pieces = append(c.pieces, string(r.item()))
-		return nil
-	})
-	if c.sumOfPieces() != c.Recovery().GetPiecesSum() {
-		return errors.New("the pieces of a takeover do not match their sum")
-	}
-	return nil
-}
-
 func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	restoring := c.Recovery().GetRestoring()
 	if req.GetPieces() > 0 {
@@ -138,7 +88,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
 	c.beginEpoch(id)
-	c.pieces = nil
+	c.dropPieces()
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{
 		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
@@ -149,32 +99,6 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	} else {
 		c.enterPhase(chainstate.Arriving)
 	}
-	return nil
-}
-
-// adopt replaces the whole state with that of a takeover's pieces.
-func (c *Catalog) adopt(id uint64, count uint32) *wire.Outcome {
-	var pieces []io.Reader
-	for _, piece := range c.piecesOf(id) {
-		pieces = append(pieces, strings.NewReader(piece))
-	}
-	if len(pieces) != int(count) {
-		return c.disturbed()
-	}
-	intact.Check("the pieces of a takeover", c.sumOfPieces(), c.Recovery().GetPiecesSum())
-	next, err := Load(io.MultiReader(pieces...))
-	switch {
-	case err != nil:
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "shard %d cannot adopt the store's state: %v", c.shard, err)
-	case next.shard != c.shard || next.Settings().GetRoot() != c.Settings().GetRoot():
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the store's state is that of shard %d under the root %q, not of shard %d under %q",
-			next.shard, next.Settings().GetRoot(), c.shard, c.Settings().GetRoot())
-	}
-	next.inherit(c)
-	for _, t := range c.followed.tables {
-		t.history.wake()
-	}
-	*c = *next
 	return nil
 }
 
@@ -199,7 +123,7 @@ func (c *Catalog) inherit(local *Catalog) {
 // recovered follows each link that is settled.
 func (c *Catalog) recovered() {
 	if c.Recovery().GetRestoring() || c.Recovery().GetMissingAllowed() || c.Recovery().GetTakeover() != 0 {
-		c.pieces = nil
+		c.dropPieces()
 		recovery.set(c, &wire.Recovery{Left: c.Recovery().GetLeft(), TakenEpoch: c.Recovery().GetTakenEpoch(), ForkedAt: c.Recovery().GetForkedAt()})
 	}
 	if c.chain.GetStage() == chainstate.Sealed {

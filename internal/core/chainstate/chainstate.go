@@ -181,6 +181,8 @@ func (s State) Step(step *wire.ChainStep) State {
 		if s.GetRival() != nil && s.GetRival().GetLink() == op.Found {
 			return s.with(func(c *wire.Chain) { c.Rival, c.Tenure = nil, c.Tenure+1 })
 		}
+	case *wire.ChainStep_Floor:
+		return s.with(func(c *wire.Chain) { c.Floor = max(c.Floor, op.Floor) })
 	case *wire.ChainStep_Full:
 		return s.with(func(c *wire.Chain) { c.Full = op.Full })
 	case *wire.ChainStep_Enter:

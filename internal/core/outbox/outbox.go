@@ -101,7 +101,7 @@ func (o *Outbox) Applied(now time.Duration, data []byte, c *catalog.Catalog, lea
 		o.named, o.open.name, o.open.count, o.open.ageMs = chain.GetNamed(), chain.LastNamed(), chain.GetNamed(), c.AgeMs()
 		o.cut, o.open, o.frozen = append(o.cut, o.open), stretch{whole: true}, nil
 		if leads && c.CutWantsCheckpoint() {
-			o.frozen = c.Freeze()
+			o.frozen = c.Checkpoint()
 		}
 	}
 	for len(o.cut) > 1 && chain.IsSettled(o.cut[1].count) {

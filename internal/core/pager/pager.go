@@ -36,8 +36,8 @@ type Pager struct {
 // Use gives a Pager its disk.
 func (p *Pager) Use(w *segment.Writer) {
 	p.writer, p.held, p.asked = w, map[segment.Ref]string{}, map[segment.Ref]bool{}
-	_, live := w.Bytes()
-	p.hasItems = live > 0
+	stored, _ := w.Bytes()
+	p.hasItems = stored > 0
 }
 
 // Writer returns the disk, or nil.
@@ -53,6 +53,12 @@ func (p *Pager) HasItems() bool { return p.hasItems }
 func (p *Pager) Put(lane segment.Lane, owner uint64, item string) segment.Ref {
 	p.hasItems = true
 	return p.writer.Put(lane, owner, item)
+}
+
+// Pin is that of segment.Writer.
+func (p *Pager) Pin(info segment.Info, data []byte) {
+	p.hasItems = true
+	p.writer.Pin(info, data)
 }
 
 // Free says, once, that the state no longer reaches an item. Earlier Views still do. The zero Ref is ignored.
@@ -144,6 +150,9 @@ func (p *Pager) Try(read func()) (warm bool) {
 	read()
 	return p.misses == before
 }
+
+// Postpone makes a Try report false, for a need that is no single item.
+func (p *Pager) Postpone() { p.misses++ }
 
 // Insist runs a function that must not be abandoned, even within Try.
 func (p *Pager) Insist(change func()) {

@@ -31,6 +31,8 @@ type snapshots struct {
 	extraBytes uint64
 	// requested says that the driver wants one, however little the log has grown.
 	requested bool
+	// logBudget is from SetLogBudget.
+	logBudget uint64
 	fetch     *fetch
 	// recipients wait for the state to be frozen.
 	recipients []recipient
@@ -110,28 +112,36 @@ func (r *Replica) restartMachine(s *wire.Snapshot, state any) {
 	a.copied, a.expected = s.GetCopied(), 0
 }
 
-// truncate frees the entries that the snapshot covers and no live member needs. A few more stay,
+// SetLogBudget says how much log the replica may keep for members that are away or copying, if its state is large.
+func (r *Replica) SetLogBudget(bytes uint64) { r.snapshots.logBudget = bytes }
+
+// truncate frees the entries that the snapshot covers and no member needs. A few more stay,
 // for a member that is just behind when this one starts to lead.
 func (r *Replica) truncate() {
 	l := &r.log
 	covered := l.snapshot.GetIndex()
-	lowest := l.indexBefore(covered, max(r.shareOfMemory(minHeldBytes), 4*l.snapshot.GetBytes()))
+	budget, stateBytes := r.snapshots.logBudget, l.snapshot.GetSegmentBytes()
+	forLive := l.indexBefore(covered, max(r.shareOfMemory(minHeldBytes), 4*l.snapshot.GetBytes(), min(budget, 4*stateBytes)))
+	// Replaying so much takes about as long as a copy.
+	forAway := l.indexBefore(covered, min(budget, stateBytes/4))
 	through := l.indexBefore(covered, r.share(r.cfg.SnapshotFloor/8))
-	keepAfter := func(index uint64) {
+	keepAfter := func(index, lowest uint64) {
 		if index >= lowest {
 			through = min(through, index)
 		}
 	}
 	for _, p := range slices.Concat(r.peers, r.handover.outsiders) {
 		if p.heldAt != 0 && r.ticks < p.heldAt+holdTicks {
-			keepAfter(p.held)
+			keepAfter(p.held, forLive)
 		}
 	}
 	r.eachFollower(func(p *peer, progress tracker.Progress) {
+		lowest := forAway
 		if r.ticks-p.heardAt < holdTicks {
-			keepAfter(progress.Match)
-			keepAfter(progress.Next - 1)
+			lowest = forLive
 		}
+		keepAfter(progress.Match, lowest)
+		keepAfter(progress.Next-1, lowest)
 	})
 	l.dropThrough(through)
 }

@@ -24,6 +24,9 @@ func (w *Writer) Victim() (ID, Lane) {
 	share := func(id ID) float64 { return live(id) / float64(w.now.sealed[id].Bytes) }
 	for id, s := range w.now.sealed {
 		c := w.counts[id]
+		if c.pinned {
+			continue
+		}
 		u := &uses[c.lane]
 		u.stored, u.live, u.emptiest = u.stored+uint64(s.Bytes), u.live+uint64(c.bytes), lower(u.emptiest, id, share)
 		if int(s.Bytes) < w.limits[c.lane]/smallPerSegment {

@@ -28,7 +28,8 @@ type Writer struct {
 
 // count is what is live in a segment.
 type count struct {
-	lane Lane
+	lane   Lane
+	pinned bool
 	usage
 }
 
@@ -50,6 +51,9 @@ func (u usage) minus(v usage) usage { return usage{u.bytes - v.bytes, u.hashes -
 func NewWriter(store Store) *Writer {
 	return &Writer{store: store, now: Set{cache: store, sealed: map[ID]sealed{}}, counts: map[ID]*count{}}
 }
+
+// Store returns where the segments are.
+func (w *Writer) Store() Store { return w.store }
 
 // Set returns the items as they are now.
 func (w *Writer) Set() *Set {

@@ -34,6 +34,9 @@ func (m machine) Ready(data []byte) bool {
 	if m.old != nil || !m.catalog.Pager().HasItems() {
 		return true
 	}
+	if m.store.Congested() {
+		return false
+	}
 	entry, err := wire.ReadEntry(data)
 	return err != nil || m.catalog.Ready(&entry)
 }
@@ -64,6 +67,7 @@ func (s *Shard) page() (more bool) {
 		p.sweptAt, more = s.now, true
 		s.leader.retryCold()
 	}
+	more = s.clean() || more
 	s.loadWanted()
 	return more
 }

@@ -141,6 +141,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.measureLag()
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
+		s.leader.watchLives()
 	}
 	s.tickPaging()
 	s.compare()
@@ -256,7 +257,7 @@ func (m machine) Freeze() io.WriterTo { return m.freeze() }
 
 func (m machine) Restore(decoded any) {
 	if decoded == nil {
-		decoded = NewState(m.cfg.Genesis, m.cfg.Shard)
+		decoded = NewState(m.cfg.Genesis, m.cfg.Shard, m.env.Segments())
 	}
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
@@ -21,6 +22,8 @@ import (
 type State struct {
 	catalog    *catalog.Catalog
 	dispatcher *dispatch.Dispatcher
+	store      segment.Store
+	cleaner    cleaner
 	// Nil once the level has risen. Until then this is the state, and catalog only a converted copy for status and reads.
 	old *legacy.State
 	// Whether the copy was ever made, and whether it is current.
@@ -28,20 +31,25 @@ type State struct {
 }
 
 // NewState returns the state before a shard's first entry.
-func NewState(genesis *tampv1.Genesis, shard uint32) *State {
-	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()))
+func NewState(genesis *tampv1.Genesis, shard uint32, store segment.Store) *State {
+	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()), store)
 	if genesis.GetLevel() < wire.BaseLevel {
 		s.old = legacy.New(genesis, shard)
-	} else if genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
+		return s
+	}
+	s.catalog.UseDisk(segment.NewWriter(store))
+	if genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
 		s.catalog.AwaitRestore()
 	}
 	return s
 }
 
-func stateOf(c *catalog.Catalog) *State { return &State{catalog: c, dispatcher: dispatch.New(c)} }
+func stateOf(c *catalog.Catalog, store segment.Store) *State {
+	return &State{catalog: c, dispatcher: dispatch.New(c), store: store}
+}
 
 // Decode reads a snapshot into a *State, which the replica restores. It is slow, so it runs off the loop.
-func Decode(from io.Reader, _ segment.Store) (any, error) {
+func Decode(from io.Reader, store segment.Store) (any, error) {
 	r := bufio.NewReader(from)
 	if legacy.IsSnapshot(r) {
 		old, err := legacy.Decode(r)
@@ -52,15 +60,15 @@ func Decode(from io.Reader, _ segment.Store) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := stateOf(c)
+		s := stateOf(c, store)
 		s.old, s.current = old, true
 		return s, nil
 	}
-	c, err := catalog.Load(r)
+	c, err := catalog.Read(r, store)
 	if err != nil {
 		return nil, err
 	}
-	return stateOf(c), nil
+	return stateOf(c, store), nil
 }
 
 // Replay applies a committed entry whose outcomes nobody hears, and returns how many commands it held, unless it is below level 3.
@@ -102,7 +110,9 @@ func (s *State) Current() *catalog.Catalog {
 // raiseLevel reports whether the state was below level 3.
 func (s *State) raiseLevel() (raised bool) {
 	s.Current()
-	raised, s.old = s.old != nil, nil
+	if raised, s.old = s.old != nil, nil; raised {
+		s.catalog.UseDisk(segment.NewWriter(s.store))
+	}
 	return raised
 }
 
@@ -111,17 +121,27 @@ func (s *State) freeze() io.WriterTo {
 	if s.old != nil {
 		return s.old.Freeze()
 	}
-	if !s.catalog.Prepare() {
+	if !s.catalog.PrepareRoot() {
 		return nil
 	}
-	return s.catalog.Freeze()
+	return s.catalog.Checkpoint()
 }
 
 // Segments returns those that the state has now.
-func (*State) Segments() *segment.Set { return nil }
+func (s *State) Segments() *segment.Set {
+	if s.old != nil {
+		return nil
+	}
+	return s.catalog.Pager().Writer().Set()
+}
 
-// SetDamaged says which of the store's segments cannot be read.
-func (*Shard) SetDamaged([]segment.ID) {}
+// SetDamaged says which of the store's segments cannot be read. The replica copies another's state if it needs any of them.
+func (s *Shard) SetDamaged(ids []segment.ID) {
+	needed := s.old == nil && slices.ContainsFunc(ids, s.catalog.Pager().Writer().Has)
+	if s.replica.SetDamaged(needed); len(ids) > 0 && !needed {
+		s.replica.SaveSnapshotSoon() // The last one may still need them.
+	}
+}
 
 // Whole returns the state as one stream, which is the same on every replica. It is for comparing them.
 func (s *State) Whole() io.WriterTo {

@@ -13,7 +13,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 	const want = wire.BaseLevel
 	for named := range uint32(want + 1) {
 		for entries := range 2 {
-			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0)
+			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0, segment.NewMemory())
 			for range entries {
 				if _, err := s.Replay(wire.EncodeEntry(&wire.Entry{TimeMs: 1})); err != nil {
 					t.Fatal(err)

@@ -47,6 +47,9 @@ func (a agent) Uint64() uint64 { return a.s.Uint64() }
 // Parallel implements chores.Env.
 func (agent) Parallel(int) int { return 1 }
 
+// ScratchDir implements chores.Env. No simulated catalog is large enough to need it.
+func (agent) ScratchDir() string { return "" }
+
 // perform logs a command on a shard, through this node's door.
 func (a agent) perform(shard uint32, cmd *wire.Command) (outcome *wire.Outcome, err error) {
 	err = a.s.block(func(done func()) {

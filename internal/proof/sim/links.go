@@ -111,9 +111,9 @@ func (w *world) noteChainObject(shard uint32, object string, data []byte) {
 	}
 	switch {
 	case strings.HasPrefix(suffix, "piece-"):
-		l.pieces = append(l.pieces, folder+object)
 	case suffix != "":
 		w.reach("checkpoint written")
+		w.notePieces(l)
 	case len(data) == 0:
 		w.reach("turn claimed")
 	default:
@@ -123,6 +123,18 @@ func (w *world) noteChainObject(shard uint32, object string, data []byte) {
 			w.fail("%v does not decode: %w", l, err)
 		}
 		l.parent, l.sealed = w.links[folder+header.GetParent()], header.GetSealedFor() != nil
+	}
+}
+
+func (w *world) notePieces(l *link) {
+	manifest, err := w.archived(l.shard).Manifest(context.Background(), chain.Name(l.name))
+	if err != nil {
+		w.fail("the checkpoint of %v does not decode: %w", l, err)
+	}
+	for _, piece := range slices.Concat(manifest.GetSegments(), manifest.GetPieces()) {
+		if l.pieces = append(l.pieces, l.folder+piece.GetObject()); !strings.HasPrefix(piece.GetObject(), l.name) {
+			w.reach("a checkpoint shares a piece")
+		}
 	}
 }
 
@@ -155,7 +167,7 @@ func (u *universe) stateAt(l *link) *linkState {
 	var c *catalog.Catalog
 	u.atOnce(func() {
 		var err error
-		if c, _, err = u.archived(l.shard).Load(context.Background(), chain.Name(l.name), catalog.Load); err != nil {
+		if c, _, err = u.archived(l.shard).Load(context.Background(), chain.Name(l.name)); err != nil {
 			panic(fmt.Sprintf("%v is whole, and does not load: %v", l, err))
 		}
 	})

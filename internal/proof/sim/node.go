@@ -165,6 +165,8 @@ func (s *server) startHost(g *group, d *disk) *host {
 		ID: s.node.id, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
 	}}
 	h.shard = shard.New(s.clock(), config, h.load(), h)
+	h.shard.SetBudget(h.segments.budget)
+	h.shard.Replica().SetLogBudget(h.segments.budget)
 	h.loop.advance = func() {
 		h.loop.due = false
 		if h.dropped {

@@ -29,7 +29,7 @@ func (u *universe) stateOfTag(shard uint32, at *wire.TagLink) *catalog.Catalog {
 	if u.tagStates[key] == nil {
 		u.atOnce(func() {
 			var err error
-			if u.tagStates[key], err = u.archived(shard).LoadTag(context.Background(), at, catalog.Load); err != nil {
+			if u.tagStates[key], err = u.archived(shard).LoadTag(context.Background(), at); err != nil {
 				panic(fmt.Sprintf("a backup is complete, and its part %v of shard %d does not load: %v", at, shard, err))
 			}
 		})

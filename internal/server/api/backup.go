@@ -29,7 +29,7 @@ func (s *Service) vault(ctx context.Context) (*backup.Vault, uint64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	vault := backup.NewVault(chores.Machine{}, store, settings)
+	vault := backup.NewVault(s.machine(), store, settings)
 	vault.Register = func(context.Context) (*tampv1.HeldBackups, error) { return held, nil }
 	return vault, held.GetChain(), nil
 }

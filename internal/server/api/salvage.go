@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/salvage"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,7 +14,7 @@ func (s *Service) salvager() (salvage.Salvager, error) {
 		err = conflict("the cluster has no store, and so no uploads")
 	}
 	open := func(config *tampv1.Store) (salvage.Store, error) { return s.OpenStore(config) }
-	return salvage.Salvager{Env: chores.Machine{}, Shards: genesis.GetShards(), Cluster: s, Open: open}, err
+	return salvage.Salvager{Env: s.machine(), Shards: genesis.GetShards(), Cluster: s, Open: open}, err
 }
 
 // Salvage implements tampv1.TampServer.

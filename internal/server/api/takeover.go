@@ -25,7 +25,7 @@ const (
 // Operator returns the procedures of recovery, as this node runs them.
 func (s *Service) Operator() takeover.Operator {
 	open := func(config *tampv1.Store) (takeover.Store, error) { return s.OpenStore(config) }
-	return takeover.Operator{Env: chores.Machine{}, Genesis: s.node.Genesis(), Cluster: s, CheckStore: s.CheckStore, Open: open}
+	return takeover.Operator{Env: s.machine(), Genesis: s.node.Genesis(), Cluster: s, CheckStore: s.CheckStore, Open: open}
 }
 
 // statusOfProcedure turns the error of such a procedure into a status.
@@ -160,3 +160,5 @@ func (s *Service) takeOverAfterOverride(ctx context.Context, req *tampv1.Takeove
 	}
 	return err
 }
+
+func (s *Service) machine() chores.Machine { return chores.Machine{Scratch: s.node.DataDir()} }
