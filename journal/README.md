@@ -61,6 +61,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [One cluster record](one-cluster-record.md) | How do all shards get the same settings? |
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Did that log survive a cut at any sync? |
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
+| [Vouchers](vouchers.md) | How does a recreated pod rejoin while another member is dead? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
 | [Moving seats](moving-seats.md) | How does a replica move to another machine with no change of Raft's group? |

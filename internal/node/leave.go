@@ -12,7 +12,9 @@ import (
 const (
 	// Close waits this long for another member to take over a shard.
 	handOverPatience = time.Second
-	leavePoll        = 2 * time.Millisecond
+	// A voucher takes two round trips and two syncs.
+	voucherPatience = 4 * time.Second
+	leavePoll       = 2 * time.Millisecond
 )
 
 // leave makes the node dispensable while it still serves, so that nobody has to find out that it has gone.
@@ -20,28 +22,46 @@ func (m *member) leave(ctx context.Context) {
 	if len(m.placement().Current()) == 1 {
 		return
 	}
-	m.handOver()
+	m.onEveryReplica((*shardHost).handOver)
 	m.door.mailbox.post(func(time.Duration) { m.door.door.Leave() })
 	for deadline := time.Now().Add(timing.Drain); m.door.sessions.Load() > 0 && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(leavePoll)
 	}
 	// Meanwhile a shard may have come back to this member, by an election or a move that was already decided.
-	m.handOver()
+	m.onEveryReplica((*shardHost).handOver)
+	if len(m.transport.Unconnected()) < len(m.placement().Current())-1 {
+		m.onEveryReplica((*shardHost).stopCleanly)
+	}
 }
 
-func (m *member) handOver() {
+// onEveryReplica is for those that have loaded, and have peers.
+func (m *member) onEveryReplica(do func(*shardHost)) {
 	var shards sync.WaitGroup
 	for _, h := range m.hosted() {
-		shards.Go(h.handOver)
+		if m.genesis.Replicas > 1 && h.isLoaded() {
+			shards.Go(func() { do(h) })
+		}
 	}
 	shards.Wait()
 }
 
+// stopCleanly returns once the replica has left any voucher that its next boot may need, or cannot in time.
+func (h *shardHost) stopCleanly() {
+	ctx, cancel := context.WithTimeout(h.ctx, voucherPatience)
+	defer cancel()
+	for stopped := false; ; time.Sleep(leavePoll) {
+		err := h.call(ctx, func(time.Duration) {
+			h.shard.Replica().Stop()
+			stopped = h.shard.Replica().Stopped()
+		})
+		if err != nil || stopped {
+			return
+		}
+	}
+}
+
 // handOver returns once another member leads the shard, or none can in time.
 func (h *shardHost) handOver() {
-	if h.member.genesis.Replicas == 1 || !h.isLoaded() {
-		return
-	}
 	ctx, cancel := context.WithTimeout(h.node.ctx, handOverPatience)
 	defer cancel()
 	for led := false; ; led = true {

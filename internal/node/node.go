@@ -166,7 +166,7 @@ func Open(cfg Config) (*Node, error) {
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if n.markers, err = logstore.FindMarkers(cmp.Or(cfg.MarkerDir, defaultMarkerDir)); err != nil {
-		cfg.Logger.Warn("no sync marker: after every restart this node will wait to hear from its peers; point --marker-dir at a tmpfs to avoid that",
+		cfg.Logger.Warn("no sync marker: after a crash this node will wait to hear from all its peers; point --marker-dir at a tmpfs to avoid that",
 			"cause", err)
 	}
 	if err := n.resume(); err != nil {

@@ -431,7 +431,11 @@ type DiskState struct {
 	Seat   uint64 `protobuf:"varint,9,opt,name=seat,proto3" json:"seat,omitempty"`
 	Tenure Tenure `protobuf:"varint,10,opt,name=tenure,proto3,enum=tamp.wire.Tenure" json:"tenure,omitempty"`
 	// While arriving: the random name of this replica's request for the seat. Once departed: the request that was granted, or 0.
-	Handover      uint64 `protobuf:"fixed64,11,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover uint64 `protobuf:"fixed64,11,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The last that this replica left. It names no keeper once it is spent or given up.
+	Voucher *Voucher `protobuf:"bytes,210,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// The latest that each other seat has left with this one.
+	KeptVouchers  []*Voucher `protobuf:"bytes,211,rep,name=kept_vouchers,json=keptVouchers,proto3" json:"kept_vouchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +547,217 @@ func (x *DiskState) GetHandover() uint64 {
 	return 0
 }
 
+func (x *DiskState) GetVoucher() *Voucher {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
+}
+
+func (x *DiskState) GetKeptVouchers() []*Voucher {
+	if x != nil {
+		return x.KeptVouchers
+	}
+	return nil
+}
+
+// Names a clean stop, and the one peer that can say whether any boot has run since.
+type Voucher struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Of     *Generation            `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
+	Keeper *Generation            `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// Rises with each that the generation leaves.
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// The boot that has spent it, or asks to. 0 is none.
+	Claim uint64 `protobuf:"fixed64,4,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Random, since a write that a crash has undone leaves its number free.
+	Name          uint64 `protobuf:"fixed64,5,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voucher) Reset() {
+	*x = Voucher{}
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voucher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voucher) ProtoMessage() {}
+
+func (x *Voucher) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
+func (*Voucher) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Voucher) GetOf() *Generation {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *Voucher) GetKeeper() *Generation {
+	if x != nil {
+		return x.Keeper
+	}
+	return nil
+}
+
+func (x *Voucher) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Voucher) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
+func (x *Voucher) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+// Asks the voucher's keeper to hold it. Every other receiver only says how it is.
+type Vouch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset in a roll call.
+	Voucher       *Voucher `protobuf:"bytes,1,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vouch) GetVoucher() *Voucher {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
+}
+
+// The reply to a Vouch. A grant is on the sender's disk.
+type Vouched struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Asked   *Voucher               `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	Granted bool                   `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"`
+	// The sender runs Raft. Otherwise it can neither grant nor refuse.
+	Running bool `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
+	// It is not about to stop.
+	Staying       bool `protobuf:"varint,4,opt,name=staying,proto3" json:"staying,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouched) Reset() {
+	*x = Vouched{}
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouched) ProtoMessage() {}
+
+func (x *Vouched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouched.ProtoReflect.Descriptor instead.
+func (*Vouched) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Vouched) GetAsked() *Voucher {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Vouched) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *Vouched) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *Vouched) GetStaying() bool {
+	if x != nil {
+		return x.Staying
+	}
+	return false
+}
+
 // Names one synced write.
 type SyncMarker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +770,7 @@ type SyncMarker struct {
 
 func (x *SyncMarker) Reset() {
 	*x = SyncMarker{}
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +782,7 @@ func (x *SyncMarker) String() string {
 func (*SyncMarker) ProtoMessage() {}
 
 func (x *SyncMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +795,7 @@ func (x *SyncMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncMarker.ProtoReflect.Descriptor instead.
 func (*SyncMarker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncMarker) GetBoot() uint64 {
@@ -616,6 +831,8 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_SeatRequest
 	//	*ReplicaMessage_SeatReply
 	//	*ReplicaMessage_Ballot
+	//	*ReplicaMessage_Vouch
+	//	*ReplicaMessage_Vouched
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
@@ -631,7 +848,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +860,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +873,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaMessage) GetFrom() *Generation {
@@ -770,6 +987,24 @@ func (x *ReplicaMessage) GetBallot() *Ballot {
 	return nil
 }
 
+func (x *ReplicaMessage) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetVouched() *Vouched {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Vouched); ok {
+			return x.Vouched
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaMessage) GetReplaying() bool {
 	if x != nil {
 		return x.Replaying
@@ -842,6 +1077,14 @@ type ReplicaMessage_Ballot struct {
 	Ballot *Ballot `protobuf:"bytes,200,opt,name=ballot,proto3,oneof"`
 }
 
+type ReplicaMessage_Vouch struct {
+	Vouch *Vouch `protobuf:"bytes,210,opt,name=vouch,proto3,oneof"`
+}
+
+type ReplicaMessage_Vouched struct {
+	Vouched *Vouched `protobuf:"bytes,211,opt,name=vouched,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hello) isReplicaMessage_Body() {}
@@ -862,6 +1105,10 @@ func (*ReplicaMessage_SeatReply) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Ballot) isReplicaMessage_Body() {}
 
+func (*ReplicaMessage_Vouch) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Vouched) isReplicaMessage_Body() {}
+
 // The digest of a replica's state after one entry. Package shard compares them.
 type Ballot struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -879,7 +1126,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1138,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1151,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ballot) GetIndex() uint64 {
@@ -963,7 +1210,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1222,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1235,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1081,7 +1328,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1340,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1353,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotOffer) GetTicket() uint64 {
@@ -1134,7 +1381,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1393,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1406,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hello) GetRound() uint64 {
@@ -1192,7 +1439,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1451,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1464,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -1295,7 +1542,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1554,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1567,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -1352,7 +1599,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1611,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1624,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetched) GetId() uint64 {
@@ -1425,7 +1672,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1684,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1697,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetIndex() uint64 {
@@ -1470,7 +1717,7 @@ type Resign struct {
 
 func (x *Resign) Reset() {
 	*x = Resign{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1729,7 @@ func (x *Resign) String() string {
 func (*Resign) ProtoMessage() {}
 
 func (x *Resign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1742,7 @@ func (x *Resign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resign.ProtoReflect.Descriptor instead.
 func (*Resign) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resign) GetTerm() uint64 {
@@ -1525,7 +1772,7 @@ type SeatRequest struct {
 
 func (x *SeatRequest) Reset() {
 	*x = SeatRequest{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1784,7 @@ func (x *SeatRequest) String() string {
 func (*SeatRequest) ProtoMessage() {}
 
 func (x *SeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1797,7 @@ func (x *SeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
 func (*SeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SeatRequest) GetEpoch() uint64 {
@@ -1614,7 +1861,7 @@ type SeatReply struct {
 
 func (x *SeatReply) Reset() {
 	*x = SeatReply{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1873,7 @@ func (x *SeatReply) String() string {
 func (*SeatReply) ProtoMessage() {}
 
 func (x *SeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1886,7 @@ func (x *SeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatReply.ProtoReflect.Descriptor instead.
 func (*SeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SeatReply) GetTenure() Tenure {
@@ -1718,7 +1965,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x9e\x03\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x87\x04\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1731,11 +1978,26 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04seat\x18\t \x01(\x04R\x04seat\x12)\n" +
 	"\x06tenure\x18\n" +
 	" \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x1a\n" +
-	"\bhandover\x18\v \x01(\x06R\bhandover\"6\n" +
+	"\bhandover\x18\v \x01(\x06R\bhandover\x12-\n" +
+	"\avoucher\x18\xd2\x01 \x01(\v2\x12.tamp.wire.VoucherR\avoucher\x128\n" +
+	"\rkept_vouchers\x18\xd3\x01 \x03(\v2\x12.tamp.wire.VoucherR\fkeptVouchers\"\xa1\x01\n" +
+	"\aVoucher\x12%\n" +
+	"\x02of\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x02of\x12-\n" +
+	"\x06keeper\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x06keeper\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\x06R\x05claim\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\x06R\x04name\"5\n" +
+	"\x05Vouch\x12,\n" +
+	"\avoucher\x18\x01 \x01(\v2\x12.tamp.wire.VoucherR\avoucher\"\x81\x01\n" +
+	"\aVouched\x12(\n" +
+	"\x05asked\x18\x01 \x01(\v2\x12.tamp.wire.VoucherR\x05asked\x12\x18\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\x12\x18\n" +
+	"\arunning\x18\x03 \x01(\bR\arunning\x12\x18\n" +
+	"\astaying\x18\x04 \x01(\bR\astaying\"6\n" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xdc\x05\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb8\x06\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -1749,7 +2011,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\fseat_request\x18\x8c\x01 \x01(\v2\x16.tamp.wire.SeatRequestH\x00R\vseatRequest\x126\n" +
 	"\n" +
 	"seat_reply\x18\x8d\x01 \x01(\v2\x14.tamp.wire.SeatReplyH\x00R\tseatReply\x12,\n" +
-	"\x06ballot\x18\xc8\x01 \x01(\v2\x11.tamp.wire.BallotH\x00R\x06ballot\x12\x1c\n" +
+	"\x06ballot\x18\xc8\x01 \x01(\v2\x11.tamp.wire.BallotH\x00R\x06ballot\x12)\n" +
+	"\x05vouch\x18\xd2\x01 \x01(\v2\x10.tamp.wire.VouchH\x00R\x05vouch\x12/\n" +
+	"\avouched\x18\xd3\x01 \x01(\v2\x12.tamp.wire.VouchedH\x00R\avouched\x12\x1c\n" +
 	"\treplaying\x18\n" +
 	" \x01(\bR\treplaying\x12\x1a\n" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
@@ -1846,7 +2110,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(Tenure)(0),            // 0: tamp.wire.Tenure
 	(Origin)(0),            // 1: tamp.wire.Origin
@@ -1855,62 +2119,73 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 4: tamp.wire.Snapshot
 	(*Generation)(nil),     // 5: tamp.wire.Generation
 	(*DiskState)(nil),      // 6: tamp.wire.DiskState
-	(*SyncMarker)(nil),     // 7: tamp.wire.SyncMarker
-	(*ReplicaMessage)(nil), // 8: tamp.wire.ReplicaMessage
-	(*Ballot)(nil),         // 9: tamp.wire.Ballot
-	(*RaftMessage)(nil),    // 10: tamp.wire.RaftMessage
-	(*SnapshotOffer)(nil),  // 11: tamp.wire.SnapshotOffer
-	(*Hello)(nil),          // 12: tamp.wire.Hello
-	(*Standing)(nil),       // 13: tamp.wire.Standing
-	(*Fetch)(nil),          // 14: tamp.wire.Fetch
-	(*Fetched)(nil),        // 15: tamp.wire.Fetched
-	(*Hold)(nil),           // 16: tamp.wire.Hold
-	(*Resign)(nil),         // 17: tamp.wire.Resign
-	(*SeatRequest)(nil),    // 18: tamp.wire.SeatRequest
-	(*SeatReply)(nil),      // 19: tamp.wire.SeatReply
+	(*Voucher)(nil),        // 7: tamp.wire.Voucher
+	(*Vouch)(nil),          // 8: tamp.wire.Vouch
+	(*Vouched)(nil),        // 9: tamp.wire.Vouched
+	(*SyncMarker)(nil),     // 10: tamp.wire.SyncMarker
+	(*ReplicaMessage)(nil), // 11: tamp.wire.ReplicaMessage
+	(*Ballot)(nil),         // 12: tamp.wire.Ballot
+	(*RaftMessage)(nil),    // 13: tamp.wire.RaftMessage
+	(*SnapshotOffer)(nil),  // 14: tamp.wire.SnapshotOffer
+	(*Hello)(nil),          // 15: tamp.wire.Hello
+	(*Standing)(nil),       // 16: tamp.wire.Standing
+	(*Fetch)(nil),          // 17: tamp.wire.Fetch
+	(*Fetched)(nil),        // 18: tamp.wire.Fetched
+	(*Hold)(nil),           // 19: tamp.wire.Hold
+	(*Resign)(nil),         // 20: tamp.wire.Resign
+	(*SeatRequest)(nil),    // 21: tamp.wire.SeatRequest
+	(*SeatReply)(nil),      // 22: tamp.wire.SeatReply
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
 	1,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
 	5,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Generation
-	7,  // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
-	7,  // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
+	10, // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
+	10, // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
 	0,  // 5: tamp.wire.DiskState.tenure:type_name -> tamp.wire.Tenure
-	5,  // 6: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
-	5,  // 7: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
-	10, // 8: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	12, // 9: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	13, // 10: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	14, // 11: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	15, // 12: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	16, // 13: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	17, // 14: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
-	18, // 15: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
-	19, // 16: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	9,  // 17: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
-	5,  // 18: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
-	2,  // 19: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 20: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	11, // 21: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	3,  // 22: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	1,  // 23: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	5,  // 24: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	3,  // 25: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	5,  // 26: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
-	3,  // 27: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 28: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	11, // 29: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 30: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
-	5,  // 31: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
-	0,  // 32: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	13, // 33: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 34: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	18, // 35: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 6: tamp.wire.DiskState.voucher:type_name -> tamp.wire.Voucher
+	7,  // 7: tamp.wire.DiskState.kept_vouchers:type_name -> tamp.wire.Voucher
+	5,  // 8: tamp.wire.Voucher.of:type_name -> tamp.wire.Generation
+	5,  // 9: tamp.wire.Voucher.keeper:type_name -> tamp.wire.Generation
+	7,  // 10: tamp.wire.Vouch.voucher:type_name -> tamp.wire.Voucher
+	7,  // 11: tamp.wire.Vouched.asked:type_name -> tamp.wire.Voucher
+	5,  // 12: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
+	5,  // 13: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
+	13, // 14: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
+	15, // 15: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	16, // 16: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	17, // 17: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	18, // 18: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	19, // 19: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	20, // 20: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	21, // 21: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
+	22, // 22: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
+	12, // 23: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
+	8,  // 24: tamp.wire.ReplicaMessage.vouch:type_name -> tamp.wire.Vouch
+	9,  // 25: tamp.wire.ReplicaMessage.vouched:type_name -> tamp.wire.Vouched
+	5,  // 26: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
+	2,  // 27: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 28: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	14, // 29: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	3,  // 30: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 31: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 32: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 33: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	5,  // 34: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 35: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 36: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	14, // 37: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 38: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 39: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 40: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	16, // 41: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 42: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	21, // 43: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -1918,7 +2193,7 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
-	file_internal_wire_replica_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_wire_replica_proto_msgTypes[9].OneofWrappers = []any{
 		(*ReplicaMessage_Raft)(nil),
 		(*ReplicaMessage_Hello)(nil),
 		(*ReplicaMessage_Standing)(nil),
@@ -1929,6 +2204,8 @@ func file_internal_wire_replica_proto_init() {
 		(*ReplicaMessage_SeatRequest)(nil),
 		(*ReplicaMessage_SeatReply)(nil),
 		(*ReplicaMessage_Ballot)(nil),
+		(*ReplicaMessage_Vouch)(nil),
+		(*ReplicaMessage_Vouched)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1936,7 +2213,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,11 @@ func (c *Catalog) KnowsLives(lives []uint64) bool {
 	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
 }
 
+// KnowsOnlySomeLives reports whether some replicas have recovered since the last record, but not all.
+func (c *Catalog) KnowsOnlySomeLives(lives []uint64) bool {
+	return c.starts != nil && c.starts.GetIncarnation() == c.Incarnation() && !c.KnowsLives(lives) && !c.isColdStart(lives)
+}
+
 // LastCounter returns the counter of the last token that the shard has issued.
 func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
 

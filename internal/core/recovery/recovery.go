@@ -1,7 +1,7 @@
 // Package recovery is the boot protocol: what a member does before Raft starts, because its disk
 // may be old or empty and Raft would not notice.
 //
-// Unless its sync marker vouches for the disk (Intact), the member starts a new generation (Generations), asks
+// Unless its sync marker (Intact) or a peer (Keep) vouches for the disk, the member starts a new generation (Generations), asks
 // the others what they hold until it has a proof (Census), and copies a log that is good enough (Copy).
 // It then stores that log with the highest term that it saw, and with its vote for that term spent.
 //

@@ -12,7 +12,7 @@
 //     depends on is synced. Everything else, a leader's entries included, may leave at once. See disk.go.
 //   - Only committed entries are applied. They are durable on a majority, so this member's own disk may be behind.
 //   - A member takes part only if its disk holds all that it ever promised. A boot that cannot show this copies a log
-//     from the others first. See recover.go, and package recovery for the proof.
+//     from the others first. See recover.go and voucher.go, and package recovery for the proof.
 //   - A seat's state passes to another member at most once, and only from a disk that can be trusted. See handover.go.
 //   - A read is answered only from a state that includes a commit index which the leader confirmed after the read began.
 //

@@ -52,3 +52,19 @@ func (r *Replica) Request() uint64 {
 	}
 	return r.handover.request
 }
+
+// TrustMarkerOverVoucher weakens a boot that has a marker: it starts, and leaves its voucher unspent.
+func (r *Replica) TrustMarkerOverVoucher() {
+	if r.vouchers.stage == claiming && r.disk.marker != nil {
+		r.outbox = nil
+		r.dropVoucher()
+		r.startAfterWrite()
+	}
+}
+
+// ForgetClaims weakens a keeper: it grants a voucher again.
+func (r *Replica) ForgetClaims() {
+	for i, v := range r.vouchers.kept {
+		r.vouchers.kept[i] = &wire.Voucher{Of: v.GetOf(), Keeper: v.GetKeeper(), Number: v.GetNumber(), Name: v.GetName()}
+	}
+}

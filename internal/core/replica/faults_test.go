@@ -34,6 +34,8 @@ type storm struct {
 	moving bool
 	// unrecorded keeps the ends of moves from being recorded.
 	unrecorded bool
+	// stopping has members stop cleanly too.
+	stopping bool
 	// calm leaves out the faults that come at random times.
 	calm bool
 	// Each node's old copies of its disk, and the machine that it was last moved from.
@@ -125,6 +127,10 @@ func (s *storm) fault() {
 		n = leader
 	}
 	restart := func(n *node) { s.after(s.about(pick(s.world, 10*ms, 100*ms, time.Second)), n.start) }
+	if s.stopping && s.chance(0.3) {
+		s.stopAndReturn(n, restart)
+		return
+	}
 	switch s.random.IntN(20) {
 	case 0, 1:
 		n.crash()

@@ -88,6 +88,7 @@ func (r *Replica) beginArrival() {
 func (r *Replica) depart(successor *wire.Generation, granted uint64) {
 	r.stopRaft()
 	r.dropFetch()
+	r.dropVoucher()
 	r.census, r.copying = nil, nil
 	r.generations[r.self] = successor
 	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_DEPARTED, granted

@@ -19,7 +19,7 @@ import (
 
 // departUnasked leaves the group on a peer's word that another member has the seat.
 func (r *Replica) departUnasked(successor *wire.Generation) {
-	if r.census == nil && r.HoldsSeat() {
+	if r.census == nil && r.HoldsSeat() && !r.vouchers.owesClaim() {
 		r.handover.unclaimed = r.generations[r.self]
 	}
 	r.depart(successor, 0)

@@ -44,6 +44,9 @@ func (r *Replica) Override(_ time.Duration, heard uint64) error {
 // OverrideDonor returns the member whose log an override would take now, or 0 if this replica is not
 // waiting. It fails if the disks that have replied are too few.
 func (r *Replica) OverrideDonor() (uint64, error) {
+	if r.vouchers.stage == claiming {
+		return 0, errors.New("cannot override: " + r.explainVoucher())
+	}
 	census := cmp.Or(r.census, r.stranded())
 	if census == nil || r.copying != nil {
 		return 0, nil

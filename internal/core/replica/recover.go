@@ -113,6 +113,7 @@ func (r *Replica) discount(p *peer) {
 func (r *Replica) beginRecovery() {
 	r.stopRaft()
 	r.dropFetch()
+	r.dropVoucher()
 	r.copying = nil
 	r.handover.lateRequest = 0
 	for _, p := range r.peers {
@@ -176,7 +177,7 @@ func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 // answerHellos runs between writes, so that a stalled disk gathers no replies.
 func (r *Replica) answerHellos() {
 	for _, p := range r.peers {
-		if p.owed == nil {
+		if p.owed == nil || r.vouchers.owesClaim() {
 			continue
 		}
 		s := r.standing()

@@ -41,6 +41,7 @@ type Replica struct {
 	copying *copying
 
 	handover  handover
+	vouchers  vouchers
 	election  election
 	lateness  timing.Lateness
 	alignment alignment
@@ -73,6 +74,9 @@ type peer struct {
 	predecessor *wire.Generation
 	// vouchesFor is what the peer's latest generation has called the predecessor of this replica's census.
 	vouchesFor *wire.Generation
+	// vouched is its latest reply to this replica's roll call or voucher, which came at tick vouchedAt.
+	vouched   *wire.Vouched
+	vouchedAt uint64
 	// barrier was proposed after a Hello from the peer's latest generation.
 	barrier position
 	// The peer asked at tick heldAt that the entries after held be kept.
@@ -142,12 +146,16 @@ func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
 	} else {
 		r.origin = recovery.Origin(state, marker)
 	}
+	lostMarker := marker == nil && r.origin == wire.Origin_ORIGIN_RECOVERED
+	r.vouchers = vouchers{own: state.GetVoucher(), kept: state.GetKeptVouchers(), lostMarker: lostMarker}
 	switch {
 	case state.GetTenure() != wire.Tenure_TENURE_HOLDING:
 		// A group of one has nobody to ask, so it believes its disk after a reboot, as its recovery does.
 		r.resumeHandover(state, intact || len(r.peers) == 0 && marker == nil)
 	case state == nil && r.claimedSeat(r.cfg.ID).IsMoving():
 		r.bootEmptyDuringMove()
+	case r.vouchers.owesClaim() && (intact || lostMarker):
+		r.claimVoucher(intact)
 	case intact:
 		r.startAfterWrite()
 	default:
@@ -161,6 +169,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.reads.now = now
 	r.lateness.Tick(now)
 	r.tickRecovery()
+	r.tickVouchers()
 	r.tickArrival()
 	r.tickLateHandover()
 	r.tickSeats()
@@ -203,6 +212,10 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 		r.receiveResign(p, body.Resign)
 	case *wire.ReplicaMessage_Ballot:
 		r.receiveBallot(p, m)
+	case *wire.ReplicaMessage_Vouch:
+		r.receiveVouch(p, body.Vouch)
+	case *wire.ReplicaMessage_Vouched:
+		r.receiveVouched(p, body.Vouched)
 	}
 }
 
@@ -249,6 +262,10 @@ func (r *Replica) Status() Status {
 		for _, seat := range r.census.Missing() {
 			s.WaitingFor = append(s.WaitingFor, r.memberIn(seat))
 		}
+	case r.vouchers.stage == claiming:
+		s.Recovery, s.WaitingFor = r.explainVoucher(), []uint64{r.keeper().member}
+	case r.vouchers.owesClaim():
+		s.Recovery = "stopping"
 	case r.raft == nil:
 		s.Recovery = "waiting for its own disk"
 	case r.leads():

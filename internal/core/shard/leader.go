@@ -262,6 +262,13 @@ func (l *leader) appendDecisions(requests []request) []request {
 	return requests
 }
 
+// watchLives has a recovery logged at once. Otherwise members that reboot in turn beside an idle log would add up to a cold start.
+func (l *leader) watchLives() {
+	if lives := l.replica.Generations(); len(l.proposed) == 0 && l.catalog.KnowsOnlySomeLives(lives) {
+		l.checkedLives, l.owesEntry = false, true
+	}
+}
+
 // appendLives starts the term's first entry, so that no token is issued before a cold start is noticed.
 func (l *leader) appendLives(requests []request) []request {
 	if l.checkedLives {

@@ -133,6 +133,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.measureLag()
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
+		s.leader.watchLives()
 	}
 	s.compare()
 	s.handOverIfOutvoted()

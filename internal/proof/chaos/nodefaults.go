@@ -22,6 +22,7 @@ var nodeFaults = []fault{
 	{kind: "pause", effect: failover, inject: victim.pause},
 	{kind: "freeze", effect: failover, inject: victim.freeze},
 	{kind: "reboot", effect: failover, inject: victim.reboot},
+	{kind: "recreate", effect: failover, inject: victim.recreate},
 	{kind: "isolate", effect: failover, inject: cutPeers(true, true)},
 	{kind: "cut-outgoing", effect: failover, inject: cutPeers(true, false)},
 	{kind: "cut-incoming", effect: failover, inject: cutPeers(false, true)},
@@ -43,6 +44,7 @@ var nodeFaults = []fault{
 	{kind: "slow-all-disks", effect: check.Effect_EFFECT_OVERLOAD, everyNode: true, inject: onEveryNode(victim.slowDisk)},
 	{kind: "kill-all", effect: outage, everyNode: true, inject: onEveryNode(victim.kill)},
 	{kind: "reboot-all", effect: outage, everyNode: true, inject: victim.rebootAll},
+	{kind: "recreate-beside-dead", effect: outage, everyNode: true, inject: victim.recreateBesideDead},
 	{kind: "override", effect: outage, everyNode: true, inject: victim.override},
 }
 

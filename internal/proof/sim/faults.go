@@ -45,6 +45,8 @@ func faultKinds() []faultKind {
 	return []faultKind{
 		{"process crash", failover, func(w *world, n *node) func() { return w.takeDown(n, false) }},
 		{"reboot", failover, func(w *world, n *node) func() { return w.takeDown(n, true) }},
+		{"recreated pod", failover, (*world).recreate},
+		{"recreated pod beside a dead member", outage, (*world).recreateBesideDead},
 		{"power cut of all", outage, func(w *world, _ *node) func() { return w.takeAllDown(true) }},
 		{"crash of all", outage, func(w *world, _ *node) func() { return w.takeAllDown(false) }},
 		{"power cut, a lost member and an override", outage, (*world).override},
@@ -434,7 +436,7 @@ func (w *world) endOverload(g *group) {
 
 func (w *world) hasMajority(g *group, without func(*host) bool) bool {
 	hosts := slices.DeleteFunc(w.hostsOf(g), func(h *host) bool {
-		return without(h) || !h.recovered || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat]
+		return without(h) || !h.recovered || h.status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat]
 	})
 	for set := range uint(1) << len(hosts) {
 		together := 2*bits.OnesCount(set) > len(g.members)

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// stopCleanly ends a node's process as SIGTERM does, or as the kill that follows if that takes too long. It then calls done.
+func (w *world) stopCleanly(n *node, done func()) {
+	s, giveUp := n.server, w.now+2*time.Second
+	var poll func()
+	poll = func() {
+		if s == nil || s.dead || w.now >= giveUp || !slices.ContainsFunc(s.hosts, func(h *host) bool { return h != nil && !h.shard.Replica().Stopped() }) {
+			w.crash(n, false)
+			done()
+			return
+		}
+		s.run(func() {
+			for _, h := range s.hosts {
+				if h != nil {
+					h.shard.Replica().Stop()
+					s.wake(&h.loop)
+				}
+			}
+		})
+		w.reviewOutage()
+		w.after(5*ms, poll)
+	}
+	poll()
+}
+
+// recreate stops a node cleanly. It mostly returns without its marker, and a later rollback may bring back the disk that it stopped with.
+func (w *world) recreate(n *node) func() {
+	down, due := false, false
+	w.stopCleanly(n, func() {
+		w.copyDisks(n)
+		w.crash(n, !w.oneIn(4))
+		if down = true; due {
+			w.boot(n)
+		}
+	})
+	return func() {
+		if due = true; down {
+			w.boot(n)
+		}
+	}
+}
+
+func (w *world) recreateBesideDead(n *node) func() {
+	revive, restart := w.takeDown(pick(w, w.nodes...), false), w.recreate(n)
+	restart()
+	return revive
+}
