@@ -10,9 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -29,7 +26,7 @@ const (
 
 var errSpreading = errors.New("the client moves to a new member")
 
-// An addressBook holds the nodes that a client uses. They are those that it was given until the cluster's members change.
+// An addressBook holds the nodes that a client uses. They are those that it was given until the cluster's members change or move.
 // From then on it adds each member that answers for the client's cluster at its address, and leaves out those that have left.
 // So a client that can reach the cluster only through a proxy goes on using only that.
 type addressBook struct {
@@ -103,31 +100,25 @@ func (c *Client) watchAddresses() {
 			cluster, list = id, nil // A restored cluster counts its versions anew.
 		}
 		latest, err := c.askAddresses(n, &tampv1.ListAddressesRequest{AfterVersion: list.GetVersion(), WaitMs: uint64(wait.Milliseconds())})
-		switch {
-		case status.Code(err) == codes.Unimplemented:
-			n = c.after(n)
-			sleep(c.ctx, addressWait)
-		case err != nil:
-			failures++
-			if failures >= len(c.nodes()) {
+		if err != nil {
+			if failures++; failures >= len(c.nodes()) {
 				c.use(c.nodes(), nil) // The cluster may have been restored at its first addresses.
 				sleep(c.ctx, time.Second)
 			}
 			n = c.after(n)
-		default:
-			failures = 0
-			if latest.Version > 0 && latest.Version >= list.GetVersion() {
-				if latest.Version > list.GetVersion() {
-					wait = firstProbeRetry / 2
-				}
-				list, wait = latest, min(2*wait, addressWait)
-				if c.learn(list) {
-					wait = addressWait
-				}
-			}
-			n = c.inUseOr(n)
-			sleep(c.ctx, addressRest)
+			continue
 		}
+		if latest.Version > 0 && latest.Version >= list.GetVersion() {
+			if latest.Version > list.GetVersion() {
+				wait = firstProbeRetry / 2
+			}
+			list, wait = latest, min(2*wait, addressWait)
+			if c.learn(list) {
+				wait = addressWait
+			}
+		}
+		n, failures = c.inUseOr(n), 0
+		sleep(c.ctx, addressRest)
 	}
 }
 
@@ -229,7 +220,7 @@ func (b *addressBook) stopWatching() {
 func (b *addressBook) close() {
 	for _, n := range slices.AppendSeq(slices.Clone(b.given), maps.Values(b.learnt)) {
 		if n != nil {
-			_ = n.conn.Close() // It fails only when closed twice.
+			n.close()
 		}
 	}
 }

@@ -203,7 +203,9 @@ func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeSt
 func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node
 	// A connection that is backing off repeats its last error, though the node may be back.
-	usable := func(n *node) bool { return n.address == address && n.conn.GetState() != connectivity.TransientFailure }
+	usable := func(n *node) bool {
+		return n.address == address && n.connection(ctx).GetState() != connectivity.TransientFailure
+	}
 	nodes := c.nodes()
 	if i := slices.IndexFunc(nodes, usable); i >= 0 {
 		n = nodes[i]
@@ -212,7 +214,7 @@ func direct[Request, Response any](ctx context.Context, c *Client, address strin
 		if n, err = c.config.dial(address); err != nil {
 			return nil, err
 		}
-		defer n.conn.Close()
+		defer n.close()
 	}
 	response, err := method(n, ctx, request)
 	if refusal := refusalOf(err); refusal != nil {

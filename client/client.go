@@ -19,10 +19,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strconv"
 	"sync"
@@ -30,21 +28,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
 
-	"github.com/quarrystone/tamp/internal/node/codec"
-	"github.com/quarrystone/tamp/internal/socket"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-)
-
-const (
-	// maxAnswerBytes bounds one message from a node. A listing's runs and a job's inputs come whole.
-	maxAnswerBytes = 128 << 20
-	// A fixed flow-control window spares the pings with which gRPC would size it, one for each round trip.
-	windowBytes = 4 << 20
 )
 
 // Config says how to reach a cluster. Only Addresses is required.
@@ -102,14 +87,6 @@ type Client struct {
 	ctx        context.Context // Ends at Close.
 	stop       context.CancelCauseFunc
 	background sync.WaitGroup
-}
-
-type node struct {
-	address string
-	conn    *grpc.ClientConn
-	// received counts the bytes that have come from the node.
-	received *atomic.Int64
-	tampv1.TampClient
 }
 
 // The clients of one process take the nodes in turn, from a random start.
@@ -209,59 +186,6 @@ func (config Config) order() []string {
 	rest := order[1:]
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	return order
-}
-
-func (config Config) dial(address string) (*node, error) {
-	if address == "" {
-		return nil, errors.New("a node's address is empty: give it as host:port")
-	}
-	received := new(atomic.Int64)
-	options := append([]grpc.DialOption{
-		grpc.WithTransportCredentials(directSockets{insecure.NewCredentials(), received}),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(maxAnswerBytes)),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(4 * windowBytes),
-		grpc.WithChainUnaryInterceptor(boundPlainCalls()),
-		// gRPC's own backoff grows to two minutes, which would hide a node that has come back.
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
-		}),
-		// So does TCP's, on a connection to a machine that vanished. gRPC makes Timeout the socket's limit on
-		// unacknowledged bytes. Its pings are not wanted, and a server refuses them more often than every 5 minutes.
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: time.Hour, Timeout: 10 * time.Second}),
-	}, slices.Concat(config.Credential.dialOptions(received), config.DialOptions)...)
-	conn, err := grpc.NewClient("passthrough:///"+address, options...)
-	if err != nil {
-		return nil, fmt.Errorf("address %q: %w", address, err)
-	}
-	return &node{address: address, conn: conn, received: received, TampClient: tampv1.NewTampClient(conn)}, nil
-}
-
-// directSockets makes connections [socket.Direct] at their handshake. With a dialer of ours, gRPC would obey no
-// proxy setting and could not set the socket's limit on unacknowledged bytes.
-type directSockets struct {
-	credentials.TransportCredentials
-	received *atomic.Int64
-}
-
-type countedConn struct {
-	net.Conn
-	received *atomic.Int64
-}
-
-func (c countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.received.Add(int64(n))
-	return n, err
-}
-
-func (d directSockets) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return d.TransportCredentials.ClientHandshake(ctx, authority, countedConn{socket.Direct(conn), d.received})
-}
-
-func (d directSockets) Clone() credentials.TransportCredentials {
-	return directSockets{d.TransportCredentials.Clone(), d.received}
 }
 
 // roundPause is how long to hold back after this many failures in a row. Every node gets one prompt try.

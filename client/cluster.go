@@ -163,7 +163,7 @@ func (c *Client) survey(ctx context.Context, current uint64, found clusters) (ui
 // half of them, or as many as it has members. That lets a list include machines that are gone, or are yet to come.
 func (found clusters) hasEnough(nodes []*node) bool {
 	for _, state := range found {
-		if n := found.count(state, nodes); n > 1 && (2*n >= len(nodes) || n >= len(addressesOf(state))) {
+		if n := found.count(state, nodes); n > 1 && (2*n >= len(nodes) || n >= len(state.GetAddresses())) {
 			return true
 		}
 	}
@@ -193,7 +193,7 @@ func (found clusters) settles(state *tampv1.NodeStatus, nodes []*node) bool {
 
 // count returns how many of the nodes are in a cluster, by their own word or else by its list of members.
 func (found clusters) count(state *tampv1.NodeStatus, nodes []*node) int {
-	count, listed := 0, addressesOf(state)
+	count, listed := 0, state.GetAddresses()
 	for _, n := range nodes {
 		own, answered := found[n.address]
 		if own.GetGenesis().GetClusterId() == state.GetGenesis().GetClusterId() || !answered && slices.Contains(listed, n.address) {
@@ -201,19 +201,6 @@ func (found clusters) count(state *tampv1.NodeStatus, nodes []*node) int {
 		}
 	}
 	return count
-}
-
-// addressesOf returns where a cluster's members are now. An address that one has left may be another cluster's.
-// A node of an earlier release gives only its placement, or its genesis.
-func addressesOf(state *tampv1.NodeStatus) []string {
-	if addresses := state.GetAddresses(); len(addresses) > 0 {
-		return addresses
-	}
-	var addresses []string
-	for _, m := range cmp.Or(state.GetPlacement(), &tampv1.Placement{Members: state.GetGenesis().GetMembers()}).Current() {
-		addresses = append(addresses, m.GetAddress())
-	}
-	return addresses
 }
 
 // choose decides once every node has answered or had its time, and none is in the current cluster.

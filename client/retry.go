@@ -92,7 +92,9 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 		if hasty && failures == 0 && len(c.nodes()) > 1 {
 			next = c.after(n)
 		}
-		alive, err := n.guard(named, call, patience, linger, next)
+		pinned, unpin := n.pin(named)
+		alive, err := n.guard(pinned, call, patience, linger, next)
+		unpin(ctx.Err() == nil && c.givesUpConnection(err, failures))
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
@@ -148,11 +150,12 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 			}
 		}()
 		var signs int64
-		before := n.received.Load()
+		received := &n.connection(ctx).received
+		before := received.Load()
 		nextAnswers := make(chan struct{}, 1)
 		for silent := pingInterval; sleep(ctx, tick); silent += tick {
 			yieldTick()
-			if now := responses.Load() + statuses.Load() + (n.received.Load()-before)/signBytes; now != signs {
+			if now := responses.Load() + statuses.Load() + (received.Load()-before)/signBytes; now != signs {
 				signs, silent = now, 0
 			} else if silent >= patience || signs == 0 && silent >= listingDoubtLimit && len(nextAnswers) > 0 {
 				end(errSilent)

@@ -107,7 +107,8 @@ func (s *session) visit(n, next *node, r *route) error {
 	if err != nil {
 		return err
 	}
-	ctx, end := context.WithCancelCause(named)
+	pinned, unpin := n.pin(named)
+	ctx, end := context.WithCancelCause(pinned)
 	st := &stream{session: s, node: n, nonce: randomID(), end: end, ping: make(chan struct{}, 1), doubt: make(chan struct{}, 1)}
 	linger := c.roundPause(r.failures, maxLinger)
 	st.lastResort = linger > 0 || len(c.nodes()) == 1
@@ -126,6 +127,7 @@ func (s *session) visit(n, next *node, r *route) error {
 	st.watch(ctx, r, next)
 	pumps.Wait()
 	err = context.Cause(ctx)
+	unpin(c.ctx.Err() == nil && c.givesUpConnection(err, r.failures))
 	r.choking.left(errors.Is(err, errElsewhere))
 	if s.shortcut == nil {
 		c.blocks.hear(nil)
@@ -211,6 +213,7 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
+	asking.Go(func() { st.scoutOwnAddress(ctx) })
 	for _, n := range st.session.client.nodes() {
 		if n == st.node {
 			continue
@@ -227,6 +230,31 @@ func (st *stream) scout(ctx context.Context, linger time.Duration) {
 				}
 			}
 		})
+	}
+}
+
+// scoutOwnAddress is for a client that has only one. It asks through new connections, and keeps the first that reaches a better node.
+func (st *stream) scoutOwnAddress(ctx context.Context) {
+	c := st.session.client
+	for pause := tick; ctx.Err() == nil && len(c.nodes()) == 1; sleep(ctx, pause) {
+		if !st.shouldMove() {
+			pause = tick
+			continue
+		}
+		other, err := c.config.dial(st.node.address)
+		if err != nil {
+			return
+		}
+		asking, cancel := context.WithTimeout(ctx, silenceLimit)
+		state, _ := other.Status(asking, &tampv1.StatusRequest{})
+		cancel()
+		if st.isBetter(ctx, state, pause > pingInterval) && st.shouldMove() {
+			st.node.adopt(other)
+			st.end(errElsewhere)
+			return
+		}
+		other.close()
+		pause = min(2*pause, maxLinger)
 	}
 }
 

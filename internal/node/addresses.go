@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -22,6 +23,11 @@ func (n *Node) AdvertisedAddress(member uint64) string {
 	return n.member.Load().addresses.Advertised(member)
 }
 
+// CheckCallee refuses a call that another member meant for a third.
+func (n *Node) CheckCallee(ctx context.Context) error {
+	return receiver{n}.Transport().CheckCallee(ctx)
+}
+
 // openAddressBook keeps what it learns in the member file, so that members find each other even after all have moved.
 func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 	save := func() {
@@ -31,6 +37,7 @@ func (n *Node) openAddressBook(m *member, identity *wire.Identity) {
 			n.cfg.Logger.Info("a member is at a new address", "member", m.name(move.Member), "address", move.Address)
 		}
 		_ = n.saveIdentity(m, m.placement()) // A failure stops the node.
+		m.announceChange()
 	}
 	m.addresses = transport.NewAddressBook(identity, n.cfg.PeerAddresses, save)
 	// A lone replica is never replaced. A later move of it took its disk along, so this one is a copy.
@@ -132,6 +139,16 @@ func (n *Node) Addresses() *tampv1.AddressList {
 		}
 	}
 	list.Version += uint64(len(list.FormerAddresses))
+	var moves uint64
+	for _, move := range m.addresses.Moves() {
+		if first := p.Member(move.Member).GetAddress(); first != "" && first != move.Address {
+			list.FormerAddresses = append(list.FormerAddresses, first)
+		}
+		moves += move.Number
+	}
+	if list.Version > 0 || len(list.FormerAddresses) > 0 {
+		list.Version += moves
+	}
 	list.FormerAddresses = slices.DeleteFunc(list.FormerAddresses, func(address string) bool { return slices.Contains(list.Addresses, address) })
 	return list
 }

@@ -180,6 +180,7 @@ func (n *Node) start(identity *wire.Identity) {
 	genesis := identity.Genesis
 	m := &member{genesis: genesis, id: identity.Id}
 	m.founding.Store(identity.Founding)
+	m.placementChanged.Store(new(make(chan struct{})))
 	n.openAddressBook(m, identity)
 	n.cfg.Logger.Info("starting as a member", "name", m.name(m.id), "cluster", fmt.Sprintf("%016x", genesis.ClusterId))
 	for name := range n.cfg.PeerAddresses {
@@ -190,7 +191,7 @@ func (n *Node) start(identity *wire.Identity) {
 	m.scheduler = &scheduler{clock: n.now}
 	m.transport = transport.New(transport.Config{
 		Genesis: genesis, ID: m.id, Addresses: m.addresses, DialOptions: n.cfg.DialOptions, Logger: n.cfg.Logger, Lost: n.peerLost,
-		StoredLevel: n.folder.Level, RaiseLevel: n.raiseFolder,
+		StoredLevel: n.folder.Level, RaiseLevel: n.raiseFolder, Hints: n.cfg.Join,
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1), forgets: make(chan uint32), forgotten: make(chan struct{}, 1)}
 	m.flusher, m.door = newFlusher(m), newDoorHost(m)
@@ -201,7 +202,6 @@ func (n *Node) start(identity *wire.Identity) {
 		hosts[id] = newShardHost(n, m, id, m.placement())
 	}
 	m.replicas.Store(newReplicaSet(hosts))
-	m.placementChanged.Store(new(make(chan struct{})))
 	n.member.Store(m)
 	n.wg.Go(func() { n.gossip(m) })
 	if n.cfg.Advertise != "" && genesis.Replicas > 1 {

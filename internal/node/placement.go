@@ -46,7 +46,7 @@ func (n *Node) Placement() *tampv1.Placement {
 	return nil
 }
 
-// PlacementChanged returns a channel that is closed at the next change. Take it before Placement. The node must have a genesis.
+// PlacementChanged returns a channel that is closed at the next change, or move of a member. Take it before Placement. The node must have a genesis.
 func (n *Node) PlacementChanged() <-chan struct{} { return *n.member.Load().placementChanged.Load() }
 
 // LearnPlacement stores a placement that shard 0 has decided, and acts on it, unless the node has a newer one.
@@ -76,9 +76,11 @@ func (n *Node) LearnPlacement(p *tampv1.Placement) error {
 		return nil
 	}
 	m.transport.SetPlacement(p)
-	close(*m.placementChanged.Swap(new(make(chan struct{}))))
+	m.announceChange()
 	return nil
 }
+
+func (m *member) announceChange() { close(*m.placementChanged.Swap(new(make(chan struct{})))) }
 
 // gossip exchanges placements with every other member, until the node stops.
 func (n *Node) gossip(m *member) {

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import socket
 import ssl
 import stat
 import threading
@@ -17,6 +18,7 @@ from urllib.parse import quote
 from ._arguments import name
 from ._errors import Error, NoVerdictError, RefusedError
 from ._forks import refuse_a_fork
+from ._hosts import Host
 
 Message = dict[str, Any]
 
@@ -77,6 +79,7 @@ class Nodes:
         # The ids, in hex, of the clusters that it has been in and of those that they were restored from.
         self._ancestors: set[str] = set()
         self._preferred = random.randrange(len(addresses))
+        self._hosts: dict[str, Host] = {}
         self._locks: dict[int, threading.Lock] = {}
         # By process too: one that shared a socket with its parent could read the parent's answer.
         self._idle: dict[tuple[int, str], list[http.client.HTTPConnection]] = {}
@@ -141,6 +144,7 @@ class Nodes:
                     self._survey(patience)
                 pause = trouble.throttled
                 if pause is None:
+                    self._hang_up(address)
                     failures += 1
                     at = self._preferred = (at + 1) % len(addresses)
                     pause = 0 if failures % len(addresses) else min(0.05 * 2**rounds, 0.5)
@@ -234,10 +238,9 @@ class Nodes:
     ) -> list[Message]:
         headers = self._headers if cluster is None else self._headers | {"Tamp-Cluster": f"{cluster:016x}"}
         connection = self._connection(address)
-        connection.timeout = patience
         try:
-            if connection.sock:
-                connection.sock.settimeout(patience)
+            connection.sock = connection.sock or self._connect(address, connection, patience)
+            connection.sock.settimeout(patience)
             connection.request(method, path, payload, headers)
             response = connection.getresponse()
             framed = response.chunked or response.length is not None
@@ -263,6 +266,18 @@ class Nodes:
                 "Have the proxy speak HTTP/1.1 on both sides"
             )
         return messages
+
+    def _hang_up(self, address: str) -> None:
+        """An address may be a load balancer's, or a name for several machines. New connections can reach another."""
+        with self._lock:
+            idle = self._idle.pop((os.getpid(), address), [])
+            self._hosts.setdefault(address, Host()).give_up()
+        for connection in idle:
+            connection.close()
+
+    def _connect(self, address: str, connection: http.client.HTTPConnection, patience: float) -> socket.socket:
+        sock = self._hosts.setdefault(address, Host()).connect(connection.host, connection.port, patience)
+        return self._tls.wrap_socket(sock, server_hostname=connection.host) if self._tls else sock
 
     def _connection(self, address: str) -> http.client.HTTPConnection:
         with self._lock:

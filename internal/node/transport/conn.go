@@ -2,11 +2,13 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -14,6 +16,8 @@ import (
 // notice by itself that a connection has gone silent.
 type sharedConn struct {
 	peer *peer
+	// callee goes with every call. See CheckCallee.
+	callee string
 
 	mu     sync.Mutex
 	conn   *grpc.ClientConn
@@ -26,7 +30,7 @@ func (s *sharedConn) Invoke(ctx context.Context, method string, request, reply a
 	if err != nil {
 		return err
 	}
-	return explainDrop(ctx, conn.Invoke(ctx, method, request, reply, options...))
+	return explain(ctx, conn, conn.Invoke(s.naming(ctx), method, request, reply, options...))
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -35,22 +39,30 @@ func (s *sharedConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, metho
 	if err != nil {
 		return nil, err
 	}
-	stream, err := conn.NewStream(ctx, desc, method, options...)
+	stream, err := conn.NewStream(s.naming(ctx), desc, method, options...)
 	if err != nil {
-		return nil, explainDrop(ctx, err)
+		return nil, explain(ctx, conn, err)
 	}
-	return sharedStream{stream, ctx}, nil
+	return sharedStream{stream, func(err error) error { return explain(ctx, conn, err) }}, nil
 }
 
 type sharedStream struct {
 	grpc.ClientStream
-	caller context.Context
+	explain func(error) error
 }
 
-func (s sharedStream) RecvMsg(m any) error { return explainDrop(s.caller, s.ClientStream.RecvMsg(m)) }
+func (s sharedStream) RecvMsg(m any) error { return s.explain(s.ClientStream.RecvMsg(m)) }
 
-// explainDrop makes a call that a drop cut off worth retrying. gRPC says that it was cancelled.
-func explainDrop(caller context.Context, err error) error {
+func (s *sharedConn) naming(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, calleeHeader, s.callee)
+}
+
+// explain makes a call that a drop cut off worth retrying. gRPC says that it was cancelled.
+// It also drops a connection to the wrong node, since the member's name may lead elsewhere by now.
+func explain(caller context.Context, conn *grpc.ClientConn, err error) error {
+	if errors.Is(err, errWrongCallee) {
+		_ = conn.Close() // It fails only if closed before.
+	}
 	if status.Code(err) == codes.Canceled && caller.Err() == nil {
 		return status.Error(codes.Unavailable, "the member that was asked is unreachable; try again")
 	}
@@ -64,7 +76,7 @@ func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {
 		return nil, status.Error(codes.Unavailable, "this node is shutting down, or the member that it asked has been removed; try another")
 	}
 	// A failed connection would wait out gRPC's backoff, and keep to its address after a move.
-	if s.conn != nil && (s.conn.GetState() == connectivity.TransientFailure || s.conn.Target() != target(s.peer.address())) {
+	if s.conn != nil && (s.conn.GetState() >= connectivity.TransientFailure || s.conn.Target() != target(s.peer.address())) {
 		_ = s.conn.Close() // It fails only if closed before.
 		s.conn = nil
 	}

@@ -68,6 +68,7 @@ func (s *Service) check(ctx context.Context, g *wire.Greeting) (*Transport, erro
 		return nil, status.Errorf(codes.PermissionDenied, "that node belongs to cluster %016x, not %016x; check its address and data folder",
 			genesis.ClusterId, g.GetClusterId())
 	case g.To != t.cfg.ID:
+		t.heedStray(ctx, from, g)
 		return nil, status.Errorf(codes.PermissionDenied, "that node is %s, not the member that was called; check its address and data folder",
 			t.name(t.cfg.ID))
 	case g.Level < max(wire.BaseLevel, t.storedLevel()):

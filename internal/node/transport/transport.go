@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/names"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/socket"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -34,6 +35,8 @@ type Config struct {
 	Genesis   *tampv1.Genesis
 	ID        uint64
 	Addresses *AddressBook
+	// Hints are other addresses at which members may be, such as a name for them all.
+	Hints []string
 	// DialOptions come last, so they can replace the default of no TLS.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
@@ -81,6 +84,9 @@ func New(cfg Config) *Transport {
 	if cfg.Genesis.Replicas > 1 {
 		t.wg.Go(t.askRefusers)
 	}
+	for _, address := range cfg.Hints {
+		t.wg.Go(func() { t.announceAt(address) })
+	}
 	return t
 }
 
@@ -106,19 +112,14 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	cfg := t.cfg
 	ctx, hangUp := context.WithCancel(t.ctx)
 	p := &peer{
-		id: m.Id,
-		greeting: func() *wire.Greeting {
-			return &wire.Greeting{
-				ClusterId: cfg.Genesis.ClusterId, From: cfg.ID, To: m.Id, Move: cfg.Addresses.move(cfg.ID), Process: t.process,
-				Level: wire.Level, StoredLevel: t.storedLevel(),
-			}
-		},
+		id:        m.Id,
+		greeting:  func() *wire.Greeting { return t.greeting(m.Id) },
 		addresses: cfg.Addresses,
 		dial:      func() (*grpc.ClientConn, error) { return Dial(cfg.Addresses.Address(m.Id), cfg.DialOptions) },
 		refusers:  t.refusers,
 		hangUp:    hangUp,
 	}
-	p.calls.peer = p
+	p.calls.peer, p.calls.callee = p, t.calleeName(m.Id)
 	p.replica = newLink(p, wire.Lane_LANE_REPLICA, cfg.Logger.With("peer", m.Name))
 	// The lanes fail together, and one report of it is enough.
 	p.door = newLink(p, wire.Lane_LANE_DOOR, slog.New(slog.DiscardHandler))
@@ -126,6 +127,13 @@ func (t *Transport) connect(m *tampv1.Member) *peer {
 	t.wg.Go(func() { p.replica.run(ctx, func(broken bool) { t.lost(m.Id, broken) }) })
 	t.wg.Go(func() { p.door.run(ctx, func(bool) { p.calls.drop() }) })
 	return p
+}
+
+func (t *Transport) greeting(to uint64) *wire.Greeting {
+	return &wire.Greeting{
+		ClusterId: t.cfg.Genesis.ClusterId, From: t.cfg.ID, To: to, Move: t.cfg.Addresses.Own(), Process: t.process,
+		Level: wire.Level, StoredLevel: t.storedLevel(),
+	}
 }
 
 func (t *Transport) storedLevel() uint32 {
@@ -184,7 +192,7 @@ func Dial(address string, extra []grpc.DialOption) (*grpc.ClientConn, error) {
 }
 
 func dialDirect(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := names.Dial(ctx, address)
 	return socket.Direct(conn), err
 }
 

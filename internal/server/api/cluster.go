@@ -11,7 +11,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// CheckCluster makes a server refuse the calls that name another cluster. It goes before the check of
+// CheckCluster makes a server refuse the calls that name another cluster or member. It goes before the check of
 // credentials, so that a client which reaches a stranger moves on instead of taking itself for revoked.
 func (s *Service) CheckCluster() []grpc.ServerOption {
 	return []grpc.ServerOption{
@@ -31,6 +31,9 @@ func (s *Service) CheckCluster() []grpc.ServerOption {
 }
 
 func (s *Service) checkCluster(ctx context.Context) error {
+	if err := s.node.CheckCallee(ctx); err != nil {
+		return err
+	}
 	for _, text := range metadata.ValueFromIncomingContext(ctx, tampv1.ClusterHeader) {
 		named, err := strconv.ParseUint(text, 16, 64)
 		if err != nil {

@@ -37,8 +37,8 @@ func StartNode(t testing.TB) *Node {
 	return n
 }
 
-// holdPort keeps a free port until the test ends, so that a node which was stopped can start on it again.
-func holdPort(t testing.TB) string {
+// HoldPort keeps a free port until the test ends, so that a node which was stopped can start on it again.
+func HoldPort(t testing.TB) string {
 	t.Helper()
 	address, held, err := port.Hold(0)
 	if err != nil {
@@ -56,7 +56,7 @@ func Run(t testing.TB, cfg server.Config) *Node {
 	cfg.Node.DataDir, cfg.Node.MarkerDir = cmp.Or(cfg.Node.DataDir, t.TempDir()), cmp.Or(cfg.Node.MarkerDir, t.TempDir())
 	cfg.Node.Logger = cmp.Or(cfg.Node.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Listen == "" {
-		cfg.Listen = holdPort(t)
+		cfg.Listen = HoldPort(t)
 	}
 	cfg.Listening = func(addr net.Addr) { listening <- addr }
 	go func() { ended <- server.Run(ctx, cfg) }()

@@ -506,10 +506,10 @@ func (x *ListAddressesRequest) GetWaitMs() uint64 {
 // Where clients can reach the cluster.
 type AddressList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many members have been added since init, and how many have left.
+	// 0 while the members are those of init, at the same addresses. It rises when one is added, leaves or moves.
 	Version   uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// Those of members that have left, where no other member is now.
+	// Those of members that have left, and the first of each that has moved, where no other member is now.
 	FormerAddresses []string `protobuf:"bytes,3,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	// For each address, the random name of the process that the node which answers knows as that member, or 0.
 	// A copy of a cluster lists its original's addresses, so use a new one only if it answers as that process.

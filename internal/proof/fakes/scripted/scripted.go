@@ -76,6 +76,9 @@ func New(t testing.TB, nodes int) *Cluster {
 		t.Cleanup(n.Kill)
 		c.Nodes = append(c.Nodes, n)
 	}
+	for _, n := range c.Nodes {
+		n.State.Load().Addresses = c.Config().Addresses
+	}
 	return c
 }
 
@@ -88,13 +91,18 @@ func (c *Cluster) Config() client.Config {
 		byAddress[n.Address] = n
 	}
 	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := byAddress[address].listener.dial(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return slowConn{conn, &c.BytesPerSecond}, nil
+		return byAddress[address].Dial(ctx)
 	})}
 	return config
+}
+
+// Dial opens a connection to the node.
+func (n *Node) Dial(ctx context.Context) (net.Conn, error) {
+	conn, err := n.listener.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return slowConn{conn, &n.cluster.BytesPerSecond}, nil
 }
 
 // Client returns a client, which is closed with the test.

@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// behindABalancer has a client with one address use the cluster, break its node, and use it again within 3 s.
+func behindABalancer(t *testing.T, use func(*testing.T, *scripted.Cluster, *client.Client) *scripted.Node) {
+	for name, fail := range map[string]func(*scripted.Node){
+		"frozen": func(n *scripted.Node) { n.Silent.Store(true) },
+		"cut off": func(n *scripted.Node) {
+			state := proto.CloneOf(n.State.Load())
+			state.Ready = false
+			n.State.Store(state)
+			n.Elsewhere.Store(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster := scripted.New(t, 2)
+				var backend atomic.Int32
+				c := cluster.Client(func(config *client.Config) {
+					config.Addresses = []string{"balancer"}
+					config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+						return cluster.Nodes[backend.Load()].Dial(ctx)
+					})}
+				})
+				use(t, cluster, c)
+				time.Sleep(5 * time.Second)
+				backend.Store(1)
+				fail(cluster.Nodes[0])
+				began := time.Now()
+				if n := use(t, cluster, c); n != cluster.Nodes[1] || time.Since(began) > 3*time.Second {
+					t.Errorf("%s answered after %v", n.Address, time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+func isWell(n *scripted.Node) bool { return !n.Silent.Load() && !n.Elsewhere.Load() }
+
+func TestASessionWithOneAddressLeavesANodeThatHasFailed(t *testing.T) {
+	behindABalancer(t, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) *scripted.Node {
+		commit := startCommit(timeout(t, 10*time.Second), c, bigRun(1))
+		frame := cluster.Expect("commit")
+		for !isWell(frame.Node) {
+			frame = cluster.Expect("commit")
+		}
+		frame.Answer(scripted.Verdict(committed))
+		must(t, commit)
+		return frame.Node
+	})
+}
+
+func TestAPlainCallWithOneAddressLeavesANodeThatHasFailed(t *testing.T) {
+	behindABalancer(t, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) *scripted.Node {
+		for i, n := range cluster.Nodes {
+			n.Table = func(ctx context.Context) (*tampv1.Table, error) {
+				if !isWell(n) {
+					<-ctx.Done()
+				}
+				return &tampv1.Table{Id: uint64(i)}, nil
+			}
+		}
+		return cluster.Nodes[must(t, func() (*tampv1.Table, error) { return c.GetTable(timeout(t, 10*time.Second), "t") }).GetId()]
+	})
+}
