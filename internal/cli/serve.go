@@ -31,7 +31,7 @@ type serverCmd struct {
 	Insecure    bool              `help:"Allow an address other than loopback without --secrets, where anyone who can connect is an admin."`
 	Name        string            `help:"This member's name, such as n2. Needed with --join. A node that is added takes it."`
 	Zone        string            `help:"The machines that may fail together with this one, such as a rack. A shard's replicas are kept in separate zones."`
-	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them."`
+	Join        []string          `placeholder:"ADDR" help:"Other members. If the data folder is empty, recover this member from them. If all have moved, meet them there."`
 	Advertise   string            `placeholder:"ADDR" help:"This member's new address, if it is no longer the one given at init. The others learn it at once."`
 	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
 	MarkerDir   string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/server/overview"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -118,12 +119,16 @@ func (c *statusCmd) print(w io.Writer, s *tampv1.ClusterStatus) error {
 }
 
 func printMembers(g *grid, s *tampv1.ClusterStatus) {
-	g.row("NODE", "ADDRESS", "STATE", "READY", "SESSIONS", "MEMORY", "BUILD")
+	zones := ""
+	if slices.ContainsFunc(s.Members, func(m *tampv1.MemberStatus) bool { return overview.Zone(s, m.Id) != "" }) {
+		zones = "ZONE"
+	}
+	g.row("NODE", "ADDRESS", "STATE", "READY", "SESSIONS", "MEMORY", "BUILD", zones)
 	for _, m := range s.Members {
-		if node := m.Status; node == nil {
-			g.row(m.Name, m.Address, "down", "no", "-", "-", "-")
+		if node, zone := m.Status, overview.Zone(s, m.Id); node == nil {
+			g.row(m.Name, m.Address, "down", "no", "-", "-", "-", zone)
 		} else {
-			g.row(m.Name, m.Address, describeReplicas(node), yesNo(node.Unfit == ""), node.Sessions, byteSize(node.LiveHeapBytes), node.Build)
+			g.row(m.Name, m.Address, describeReplicas(node), yesNo(node.Unfit == ""), node.Sessions, byteSize(node.LiveHeapBytes), node.Build, zone)
 		}
 	}
 }

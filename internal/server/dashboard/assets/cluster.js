@@ -50,12 +50,14 @@ function replicas({ status, error }, shards) {
   }), status.unfit !== "" && h("p", { class: "dim" }, status.unfit));
 }
 
-export function members({ members, shards, upgrade }) {
+export function members({ members, shards, upgrade, placement }) {
+  const zone = (m) => (m.status ?? placement?.members.find(({ id }) => id === m.id))?.zone;
   const state = ({ status }) => (!status ? badge("bad", "down") : status.unfit ? badge("warn", "unfit") : badge("good", "up", status.build));
   return [heading("Members", upgrade !== "" && ["Upgrade: ", upgrade]), grid(members, [
     ["Name", (m) => name(m.name)],
     ["", state],
     ["Address", (m) => dim(name(m.address))],
+    ...(members.some(zone) ? [["Zone", (m) => name(zone(m) ?? "")]] : []),
     ["Shards", (m) => replicas(m, shards), "wide"],
     ["Heap", (m) => m.status && bytes(m.status.live_heap_bytes), "number"],
     ["May stop", (m) => m.status && (m.stop_risk ? badge("warn", "no", m.stop_risk) : "yes")],
