@@ -37,6 +37,9 @@ The fence stays for the last look, and it keeps backups from beginning too. The 
 A store that was down at the move was to get its seal later. A late link needs a turn, and that turn can outrank the new store's if the buckets are replicated, or are one under two addresses.
 It gets a note instead, which names the last link, and says nothing once the chain has gone past that.
 
+A takeover between a move's decision and its seal went on in the new store, and left the old one unmarked. The simulator found two ways in which both stores were then in use.
+If another copy had won the old store meanwhile, the takeover is now refused. Otherwise it leaves the same note there, so that older disks cannot go on in it.
+
 ## What went wrong
 
 - An emptied store took a shard's checkpoint if that shard had no files, so a revocation could be acknowledged on a disk that was only not mounted. A shard that has a backup now waits for an operator if the store has none of its chain.
