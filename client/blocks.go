@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -212,7 +212,7 @@ func (b *blocks) beginWith(ctx context.Context, t *knownTable, counter uint64, n
 	m.token.TableId, m.token.Revision = t.id, t.revision
 	m.granted.Token, m.granted.DurationMs, m.granted.Store, m.granted.StoreMoved = &m.token, t.durationMs, t.store, t.storeMoved
 	m.granted.Table, m.granted.TableId, m.granted.Revision = t.spec, t.id, t.revision
-	m.granted.Prefix = t.folder + string(strconv.AppendUint(make([]byte, 0, 20), counter, 10)) + "-"
+	m.granted.Prefix = rules.PrefixIn(t.folder, counter)
 	m.held.Lease, m.held.parent, m.held.outlives = &m.granted, ctx, true
 	m.ingest.Lease, m.ingest.table = &m.held, t
 	b.client.hold(&m.held, now)

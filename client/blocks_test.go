@@ -45,7 +45,7 @@ func withBlock(t *testing.T, test func(*testing.T, *scripted.Cluster, *client.Cl
 func TestAnIngestIntoAKnownTableIsOneCall(t *testing.T) {
 	withBlock(t, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		ingest := must(t, startBegin(t.Context(), c))
-		if token := ingest.GetToken(); token.GetCounter() != 102 || token.GetTableId() != 1 || ingest.Path("f") != "t/102-f" {
+		if token := ingest.GetToken(); token.GetCounter() != 102 || token.GetTableId() != 1 || ingest.Path("f") != "t/y102-f" {
 			t.Fatalf("the lease is %v", ingest.Lease.Lease)
 		}
 		cluster.Quiet(2900 * time.Millisecond)

@@ -84,7 +84,7 @@ func (s *Seen) list(ctx context.Context, store Store, shard uint32, prefix, afte
 				s.add(after, name)
 				s.sizes[after] = object.Bytes
 			} else if ok {
-				after = path.Dir(after) + "/:" // Names start with a digit, and ':' follows '9'.
+				after = path.Dir(after) + "/" + rules.AfterEveryName
 			}
 		}
 		if len(page) < s3store.PageSize {

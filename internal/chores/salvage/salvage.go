@@ -16,7 +16,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -199,7 +198,7 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 	sizes, ids := map[string]uint64{}, map[string]uint64{}
 	for _, in := range page.GetIngests() {
 		for name, bytes := range catalog.EachUpload(in) {
-			path := catalog.PrefixOf(settings.GetRoot(), in) + name
+			path := catalog.PathOf(settings.GetRoot(), in, name)
 			sizes[path], ids[path] = bytes, in.GetId()
 		}
 	}
@@ -243,11 +242,11 @@ func (l *list) copyUploads(ctx context.Context, in *wire.Ingest, begun *wire.Out
 	if l.Env.Parallel(2) > 1 {
 		defer l.keepRenewing(ctx, lease)()
 	}
-	from, to := catalog.PrefixOf(begun.GetRoot(), in), rules.Prefix(begun.GetRoot(), catalog.TableID(begun.GetTableId()), lease.GetToken())
+	to := &wire.Ingest{Table: begun.GetTableId(), Incarnation: lease.GetToken().GetIncarnation(), Counter: lease.GetToken().GetCounter()}
 	sizes := maps.Collect(catalog.EachUpload(in))
 	names := slices.Sorted(maps.Keys(sizes))
 	return l.each(ctx, len(names), parallelCopies, func(ctx context.Context, i int) error {
-		return store.Copy(ctx, from+names[i], to+names[i], int64(sizes[names[i]]))
+		return store.Copy(ctx, catalog.PathOf(begun.GetRoot(), in, names[i]), catalog.PathOf(begun.GetRoot(), to, names[i]), int64(sizes[names[i]]))
 	})
 }
 

@@ -90,7 +90,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 func (c *Catalog) hashInputs(j *Job) (sum uint64) {
 	for run := range runstore.Each(j.inputs) {
 		for f := range run.EachFile() {
-			c.buf = append(j.Table.names().AppendPrefix(c.buf[:0], f.Origin), f.Name...)
+			c.buf = j.Table.names().AppendPath(c.buf[:0], f.Origin, f.Name)
 			sum += tampv1.HashPath(c.buf)
 		}
 	}

@@ -27,7 +27,7 @@ type InputEncoder struct {
 // Encode returns packed runs as a marshalled tampv1.Job that has only inputs. The bytes are reused.
 func (e *InputEncoder) Encode(packed, root string, table TableID) []byte {
 	r := &e.runs
-	r.folder, r.from, r.prefix = folder{root, table}, imported, r.prefix[:0]
+	r.folder = folder{root, table}
 	e.job = r.appendRuns(e.job[:0], 3, packed)
 	return e.job
 }
@@ -40,9 +40,7 @@ type runEncoder struct {
 	listing bool                             // A job's inputs have no "written".
 	keep    func(minKey, maxKey string) bool // Nil keeps all.
 
-	from      Origin
-	prefix    []byte // Of from's paths. An imported file has none.
-	run, file []byte
+	run, file, path []byte
 }
 
 // appendRuns appends, as a repeated field, the packed runs that have any file.
@@ -77,11 +75,8 @@ func (e *runEncoder) encode(run *Run) bool {
 }
 
 func (e *runEncoder) appendFile(b []byte, f *File) []byte {
-	if f.Origin != e.from {
-		e.from, e.prefix = f.Origin, e.names().AppendPrefix(e.prefix[:0], f.Origin)
-	}
-	b = binary.AppendUvarint(append(b, tag(1, protowire.BytesType)), uint64(len(e.prefix)+len(f.Name)))
-	b = append(append(b, e.prefix...), f.Name...)
+	e.path = e.names().AppendPath(e.path[:0], f.Origin, f.Name)
+	b = runstore.AppendString(append(b, tag(1, protowire.BytesType)), e.path)
 	b = appendNumberField(appendNumberField(b, 2, f.Bytes), 3, f.Rows)
 	b = appendTextField(appendTextField(b, 4, f.MinKey), 5, f.MaxKey)
 	if f.Has(runstore.HasDigest) {

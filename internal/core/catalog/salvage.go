@@ -38,9 +38,17 @@ func EachUpload(in *wire.Ingest) func(yield func(name string, bytes uint64) bool
 	}
 }
 
-// PrefixOf returns the start of an ingest's paths.
-func PrefixOf(root string, in *wire.Ingest) string {
-	return rules.Prefix(root, TableID(in.GetTable()), &tampv1.Token{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()})
+// PathOf returns the path of one of an ingest's files.
+func PathOf(root string, in *wire.Ingest, name string) string {
+	return folder{root, TableID(in.GetTable())}.path(Origin{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()}, name)
+}
+
+// prefixOf returns the start of an ingest's paths.
+func prefixOf(root string, in *wire.Ingest) string {
+	for name := range EachUpload(in) {
+		return PathOf(root, in, rules.MarkOf(name))
+	}
+	return PathOf(root, in, "")
 }
 
 func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.Outcome {
@@ -178,7 +186,7 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 // tally adds an ingest's fate to a report, and reports whether it leaves its list.
 func (c *Catalog) tally(did *tampv1.TableSalvage, step *wire.SalvageStep, in *wire.Ingest, replayed bool, obstacle string) bool {
 	if obstacle != "" {
-		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", PrefixOf(c.Settings().GetRoot(), in), obstacle)
+		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", prefixOf(c.Settings().GetRoot(), in), obstacle)
 	}
 	switch {
 	case replayed:

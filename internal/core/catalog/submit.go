@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -110,7 +109,7 @@ func (t *Table) mayReorder(cell Cell, positions []Position) bool {
 // holds reports whether one of a run's files has a path.
 func (f folder) holds(run *Run, path string) bool {
 	for file := range run.EachFile() {
-		if strings.HasSuffix(path, file.Name) && f.path(file.Origin, file.Name) == path {
+		if string(f.names().AppendPath(make([]byte, 0, 128), file.Origin, file.Name)) == path {
 			return true
 		}
 	}

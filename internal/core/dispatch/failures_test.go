@@ -210,7 +210,7 @@ func TestBadRunsAreSetApartThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
 func TestABadRunIsQuarantinedOnASoundWorkersWordBesideBrokenOnes(t *testing.T) {
 	r := newRig(t, nil, "t")
 	r.ingest("t", 0, ones(500)...)
-	bad := map[string]bool{"tamp/00000001/64/1-7": true}
+	bad := map[string]bool{"tamp/00000001/64/b1-7": true}
 	for ; r.now < 5*time.Minute; r.pass(time.Second) {
 		for worker := range 5 {
 			if job := r.grant(r.plan(fmt.Sprint("broken", worker))); job != nil {

@@ -41,7 +41,7 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 	for removed := range 4 {
 		r := newRig(t, &tampv1.Policy{FanIn: 3}, "t")
 		r.ingest("t", 0, 1, 1, 1, 1)
-		path := fmt.Sprint("tamp/00000001/64/1-", removed)
+		path := fmt.Sprint("tamp/00000001/64/b1-", removed)
 		r.alterNow(&tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: path, Force: true}})
 		r.drain()
 		r.SetTime(10 * time.Minute)

@@ -111,4 +111,4 @@ func CheckSequence(s *tampv1.Sequence) error {
 }
 
 // PackImported packs runs whose files' names are their whole paths.
-func PackImported(runs ...*tampv1.Run) string { return string(appendRuns(nil, runs, 0)) }
+func PackImported(runs ...*tampv1.Run) string { return string(appendRuns(nil, runs, "")) }

@@ -11,8 +11,20 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Objects are named ROOT/INCARNATION/TABLE/COUNTER-NAME. Each lease has its own prefix, up to the
+// Objects are named ROOT/INCARNATION/TABLE/[LANE]COUNTER-NAME. Each lease has its own prefix, up to the
 // dash, so no attempt can overwrite another's file and every object leads back to its token.
+//
+// The lane is a letter that follows from the counter. A store limits requests by ranges of keys, and cannot divide
+// the load of keys that only rise, so lanes make a table's keys rise in many places. Clients that make their own
+// prefixes may leave the lane out. Paths are rebuilt from their counters, so none of this may change.
+const (
+	lanes = "abcdefghijklmnopqrstuvwxyz"
+	// The catalog keeps only a file's name, which starts with this if its path has a lane.
+	laneMark = "/"
+)
+
+// AfterEveryName sorts after the last part of every path that Tamp issues.
+const AfterEveryName = "{"
 
 // A Folder is what a table's paths are made from.
 type Folder struct {
@@ -34,17 +46,28 @@ func (f Folder) AppendFolder(b []byte, incarnation uint32) []byte {
 	return append(strconv.AppendUint(AppendIncarnationFolder(b, f.Root, incarnation), uint64(f.Table), 10), '/')
 }
 
-// Path returns the path of a file that was written under a token.
+// Path returns the path of a file that was written under a token. The name is as the catalog keeps it.
 func (f Folder) Path(o runstore.Origin, name string) string {
-	return string(append(f.AppendPrefix(make([]byte, 0, 128), o), name...))
+	return string(f.AppendPath(make([]byte, 0, 128), o, name))
 }
 
-// AppendPrefix appends the start of a token's paths.
-func (f Folder) AppendPrefix(b []byte, o runstore.Origin) []byte {
+// AppendPath appends what Path returns.
+func (f Folder) AppendPath(b []byte, o runstore.Origin, name string) []byte {
 	if o.Counter == 0 {
-		return b // Tamp did not name it.
+		return append(b, name...) // Tamp did not name it.
 	}
-	return append(strconv.AppendUint(f.AppendFolder(b, o.Incarnation), o.Counter, 10), '-')
+	name, inLane := strings.CutPrefix(name, laneMark)
+	return append(appendCounter(f.AppendFolder(b, o.Incarnation), o.Counter, inLane), name...)
+}
+
+// MarkOf returns what the catalog's name for a file starts with, and so do all that were committed with it.
+func MarkOf(name string) string { return name[:len(name)-len(strings.TrimPrefix(name, laneMark))] }
+
+func appendCounter(b []byte, counter uint64, inLane bool) []byte {
+	if inLane {
+		b = append(b, lanes[counter%uint64(len(lanes))])
+	}
+	return append(strconv.AppendUint(b, counter, 10), '-')
 }
 
 // FirstIncarnation returns the incarnation with which a shard starts in a cluster.
@@ -57,7 +80,12 @@ func FirstIncarnation(genesis *tampv1.Genesis, shard uint32) uint32 {
 
 // Prefix returns the start of every path that a lease may write.
 func Prefix(root string, table wire.TableID, token *tampv1.Token) string {
-	return Folder{root, table}.Path(runstore.Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()}, "")
+	return Folder{root, table}.Path(runstore.Origin{Incarnation: token.GetIncarnation(), Counter: token.GetCounter()}, laneMark)
+}
+
+// PrefixIn is Prefix for one who has the table's folder, up to its last slash.
+func PrefixIn(folder string, counter uint64) string {
+	return folder + string(appendCounter(make([]byte, 0, 24), counter, true))
 }
 
 // An ObjectName is the parts of a path that Tamp issued.
@@ -65,7 +93,7 @@ type ObjectName struct {
 	Incarnation uint32
 	Table       wire.TableID
 	Counter     uint64
-	Name        string
+	Name        string // As the catalog keeps it.
 }
 
 // ParsePath splits a path. It reports false unless Tamp could have issued exactly this path.
@@ -76,10 +104,13 @@ func ParsePath(root, path string) (ObjectName, bool) {
 	// A part that does not parse does not format back to the same path.
 	inc, _ := strconv.ParseUint(incarnation, 16, 32)
 	n := ObjectName{Incarnation: uint32(inc), Name: name}
+	if digits := strings.TrimLeft(counter, lanes); digits != counter {
+		counter, n.Name = digits, laneMark+name
+	}
 	id, _ := strconv.ParseUint(table, 10, 64)
 	n.Table = wire.TableID(id)
 	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
-	return n, n.Counter != 0 && validName(name) && Folder{root, n.Table}.Path(runstore.Origin{Incarnation: n.Incarnation, Counter: n.Counter}, name) == path
+	return n, n.Counter != 0 && validName(name) && Folder{root, n.Table}.Path(runstore.Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name) == path
 }
 
 // ShardOfTableID returns the shard that issued a table id.

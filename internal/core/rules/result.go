@@ -99,16 +99,20 @@ func ResultOf(req *tampv1.CommitRequest) string {
 	}
 	// These hold a result of one file, so only the string that is returned is allocated.
 	var runsSpace, packedSpace [512]byte
-	runs := appendRuns(runsSpace[:0], req.GetRuns(), len(prefix))
+	runs := appendRuns(runsSpace[:0], req.GetRuns(), prefix)
 	// The fingerprint is stored, so how it is made must never change.
 	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64(runs)
 	return string(append(wire.AppendResult(packedSpace[:0], &r), runs...))
 }
 
-// appendRuns packs runs whose paths all start with prefixLen bytes of prefix. They have no position or origin yet.
-func appendRuns(b []byte, runs []*tampv1.Run, prefixLen int) []byte {
+// appendRuns packs runs whose paths all start with a token's prefix, or with none. They have no position or origin yet.
+func appendRuns(b []byte, runs []*tampv1.Run, prefix string) []byte {
+	var mark []byte
+	if prefix != "" && prefix[strings.LastIndexByte(prefix, '/')+1] >= lanes[0] {
+		mark = []byte(laneMark)
+	}
 	for _, run := range runs {
-		b = runstore.AppendRun(b, runstore.Place{Cell: CellOf(run)}, runstore.Origin{}, run.GetFiles(), prefixLen)
+		b = runstore.AppendRun(b, runstore.Place{Cell: CellOf(run)}, runstore.Origin{}, run.GetFiles(), len(prefix), mark...)
 	}
 	return b
 }
@@ -156,20 +160,21 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 // prefixOf returns as much of a path as could be a token's prefix, or "", and the folder that it would be in.
 func prefixOf(path string, token wire.Token) (Folder, string) {
 	const incarnationBytes = len("/01234567")
-	end := append(strconv.AppendUint(append(make([]byte, 0, 24), '/'), token.Counter, 10), '-')
-	tableEnd := max(strings.LastIndex(path, string(end)), 0)
-	rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
-	if rootEnd < 0 || token.Counter == 0 {
-		return Folder{}, ""
+	for _, inLane := range [...]bool{true, false} {
+		end := appendCounter(append(make([]byte, 0, 24), '/'), token.Counter, inLane)
+		tableEnd := max(strings.LastIndex(path, string(end)), 0)
+		rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
+		if rootEnd < 0 || token.Counter == 0 {
+			continue
+		}
+		// A number that does not parse does not format back to the same path.
+		table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
+		in := Folder{path[:rootEnd], wire.TableID(table)}
+		if table != 0 && path[:tableEnd+1] == string(in.AppendFolder(make([]byte, 0, 128), token.Incarnation)) {
+			return in, path[:tableEnd+len(end)]
+		}
 	}
-	// A number that does not parse does not format back to the same path.
-	table, _ := strconv.ParseUint(path[rootEnd+incarnationBytes+1:tableEnd], 10, 64)
-	in := Folder{path[:rootEnd], wire.TableID(table)}
-	prefix := in.AppendPrefix(make([]byte, 0, 128), runstore.Origin{Incarnation: token.Incarnation, Counter: token.Counter})
-	if table == 0 || len(path) < len(prefix) || path[:len(prefix)] != string(prefix) {
-		return Folder{}, ""
-	}
-	return in, path[:len(prefix)]
+	return Folder{}, ""
 }
 
 // checkInRun checks that a file has rows, and follows the one before it.

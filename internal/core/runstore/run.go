@@ -30,9 +30,9 @@ type Run struct {
 // PackedBytes returns the size of the run's metadata.
 func (run *Run) PackedBytes() int { return len(run.Record) }
 
-// AppendRun packs a result's run, whose paths all start with prefixLen bytes of prefix. Fingerprints of these
-// bytes are stored, so a file that has none of the newer fields must always pack the same.
-func AppendRun(b []byte, at Place, from Origin, files []*tampv1.File, prefixLen int) []byte {
+// AppendRun packs a result's run, whose paths all start with prefixLen bytes of prefix, and puts the mark in its
+// place. Fingerprints of these bytes are stored, so a file that has none of the newer fields must always pack the same.
+func AppendRun(b []byte, at Place, from Origin, files []*tampv1.File, prefixLen int, mark ...byte) []byte {
 	var bytes uint64
 	for _, f := range files {
 		bytes += f.GetBytes()
@@ -42,7 +42,8 @@ func AppendRun(b []byte, at Place, from Origin, files []*tampv1.File, prefixLen 
 	b = binary.AppendUvarint(b, bytes)
 	b = append(AppendOrigin(b, from), 0) // No build.
 	for _, f := range files {
-		b = AppendString(b, f.GetPath()[prefixLen:])
+		name := f.GetPath()[prefixLen:]
+		b = append(append(binary.AppendUvarint(b, uint64(len(mark)+len(name))), mark...), name...)
 		b = binary.AppendUvarint(b, f.GetBytes())
 		b = binary.AppendUvarint(b, f.GetRows())
 		b = AppendString(b, f.GetMinKey())

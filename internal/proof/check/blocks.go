@@ -8,6 +8,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"unicode"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -55,9 +56,14 @@ func (c *Checker) resolveBlocks() {
 
 func (c *Checker) grantFrom(b, l *lease, t *table) {
 	l.kind, l.block, l.granted, l.duration, l.table, l.name = ingest, b, b.granted, b.duration, t, t.name
-	l.prefix = fmt.Sprintf("%s/%08x/%d/%d-", c.settings.GetRoot(), l.token.incarnation, t.id, l.token.counter)
-	c.byPrefix[l.prefix] = l
+	l.prefix = fmt.Sprintf("%s/%08x/%d/%c%d-", c.settings.GetRoot(), l.token.incarnation, t.id, 'a'+l.token.counter%26, l.token.counter)
+	c.byPrefix[l.prefix], c.byPrefix[l.plainPrefix()] = l, l
 	t.leases = append(t.leases, l)
+}
+
+// plainPrefix is the lease's prefix without its lane, which a client may use instead.
+func (l *lease) plainPrefix() string {
+	return fmt.Sprintf("%s/%d-", path.Dir(l.prefix), l.token.counter)
 }
 
 // unheardIssuer returns the token of a block under which an object was put, although no call ever named it, or nil.
@@ -65,7 +71,7 @@ func (c *Checker) unheardIssuer(prefix string) *lease {
 	folder := path.Dir(prefix)
 	incarnation, _ := strconv.ParseUint(path.Base(path.Dir(folder)), 16, 32)
 	id, _ := strconv.ParseUint(path.Base(folder), 10, 64)
-	counter, _ := strconv.ParseUint(strings.TrimSuffix(path.Base(prefix), "-"), 10, 64)
+	counter, _ := strconv.ParseUint(strings.TrimLeftFunc(strings.TrimSuffix(path.Base(prefix), "-"), unicode.IsLower), 10, 64)
 	t := c.tables[id]
 	if t == nil || t.name == nil {
 		return nil

@@ -59,14 +59,17 @@ func (l *lease) flawOf(r *result) string {
 	if l.kind == pin {
 		return "a pin commits nothing"
 	}
-	named := map[*object]bool{}
+	named, prefix := map[*object]bool{}, l.prefix
 	for _, out := range r.runs {
 		if len(out.files) == 0 && l.kind == ingest {
 			return "a run is empty"
 		}
 		for i, f := range out.files {
+			if len(named) == 0 && !strings.HasPrefix(f.object.path, prefix) {
+				prefix = l.plainPrefix()
+			}
 			switch {
-			case !strings.HasPrefix(f.object.path, l.prefix) || !validName(f.object.path[len(l.prefix):]):
+			case !strings.HasPrefix(f.object.path, prefix) || !validName(f.object.path[len(prefix):]):
 				return "a path is not the lease's prefix and a plain name"
 			case f.rows == 0 || f.bytes == 0:
 				return "a file is empty"

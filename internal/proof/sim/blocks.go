@@ -52,6 +52,9 @@ func (w *writer) begin(table string, done func(*tampv1.Lease)) {
 		TableId: known.GetTableId(), Revision: known.GetRevision(),
 	}
 	prefix := fmt.Sprintf("%s/%d-", path.Dir(known.GetPrefix()), token.GetCounter())
+	if token.GetCounter()%3 != 0 { // A client may leave the lane out.
+		prefix = rules.PrefixIn(path.Dir(known.GetPrefix())+"/", token.GetCounter())
+	}
 	done(&tampv1.Lease{Token: token, DurationMs: b.lease.GetDurationMs(), Prefix: prefix, Table: known.GetTable(), Store: b.lease.GetStore()})
 	// This may close the token that was just taken, with its result on the way.
 	if w.misbehaves() && w.oneIn(3) {
