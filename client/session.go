@@ -325,12 +325,9 @@ func (s *session) close() {
 // answerAll ends every call that is waiting.
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
-	all := slices.Concat(s.renewals, s.ahead, s.queue)
+	all := slices.Concat(s.renewals, s.ahead, s.queue, s.resting.takeAll())
 	for _, sent := range s.sent {
 		all = append(all, sent.call)
-	}
-	for _, r := range s.resting.calls {
-		all = append(all, r.call)
 	}
 	var open []*call
 	for _, c := range all {
@@ -342,7 +339,6 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 	s.queue, s.ahead, s.renewals = nil, nil, nil
 	clear(s.sent)
 	s.owed, s.renewing = owing{}, 0
-	s.resting = restingCalls{}
 	s.mu.Unlock()
 	finish(open, answer)
 }

@@ -24,5 +24,6 @@ func (r *retrySchedule) spread(refusal *tampv1.Refusal) {
 	now := time.Now()
 	queued := min(max(r.last.Sub(now), 0)+retrySpacing, maxRetryWait)
 	r.last = now.Add(queued)
-	refusal.RetryAfterMs = max(refusal.RetryAfterMs, uint64(queued.Milliseconds()))
+	refusal.QueuedMs = max(refusal.RetryAfterMs, uint64(queued.Milliseconds())) - refusal.RetryAfterMs
+	refusal.RetryAfterMs += refusal.QueuedMs
 }

@@ -15,7 +15,9 @@ func TestACrowdsRetriesAreSpreadOutAndAFewAreNot(t *testing.T) {
 			for range refusals {
 				refusal := &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, RetryAfterMs: 200}
 				schedule.spread(refusal)
-				ms = refusal.RetryAfterMs
+				if ms = refusal.RetryAfterMs; ms-refusal.QueuedMs != 200 {
+					t.Fatalf("%v hides the wait that its cause asks for", refusal)
+				}
 			}
 			return ms
 		}

@@ -1458,6 +1458,8 @@ type Refusal struct {
 	Code         RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=tamp.v1.RefusalCode" json:"code,omitempty"`
 	Reason       string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	RetryAfterMs uint64                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The part of retry_after_ms that only keeps a session's retries apart. A client that paces its own may leave it out.
+	QueuedMs uint64 `protobuf:"varint,5,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	// For CreateTableRequest.dropped_id.
 	DroppedId uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
 	// With OTHER_CLUSTER: this node's cluster was restored from the one that the call names.
@@ -1513,6 +1515,13 @@ func (x *Refusal) GetReason() string {
 func (x *Refusal) GetRetryAfterMs() uint64 {
 	if x != nil {
 		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Refusal) GetQueuedMs() uint64 {
+	if x != nil {
+		return x.QueuedMs
 	}
 	return 0
 }
@@ -1632,11 +1641,12 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
 	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x1b\n" +
-	"\thand_back\x18\x05 \x01(\bR\bhandBack\"\xae\x01\n" +
+	"\thand_back\x18\x05 \x01(\bR\bhandBack\"\xcb\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1d\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\x04R\fretryAfterMs\x12\x1b\n" +
+	"\tqueued_ms\x18\x05 \x01(\x04R\bqueuedMs\x12\x1d\n" +
 	"\n" +
 	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\x12\x1c\n" +
 	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\x81\x02\n" +

@@ -1111,6 +1111,11 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DroppedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedId))
 		i--
@@ -1576,6 +1581,9 @@ func (m *Refusal) SizeVT() (n int) {
 	}
 	if m.DroppedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedId))
+	}
+	if m.QueuedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
 	}
 	if m.Successor {
 		n += 3
@@ -4316,6 +4324,25 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DroppedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
