@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -144,19 +145,35 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 // BenchmarkReplay times a follower's work for one job and the ten ingests that feed it. Run it with -benchtime 200000x.
 // As on a busy node, many shards take turns with small entries, so each finds little in the processor's caches.
 func BenchmarkReplay(b *testing.B) {
+	b.Run("in memory", func(b *testing.B) {
+		timeReplay(b, func(c *Catalog) func([]byte) { return func(entry []byte) { replay(b, c, [][]byte{entry}) } })
+	})
+	b.Run("on disk", func(b *testing.B) {
+		timeReplay(b, func(c *Catalog) func([]byte) {
+			r := onDisk(b, c)
+			r.store.SegmentBytes = segment.DefaultBytes
+			return func(entry []byte) {
+				r.replay(entry)
+				r.ShedAtOnce(1 << 20)
+			}
+		})
+	})
+}
+
+func timeReplay(b *testing.B, follow func(*Catalog) (apply func([]byte))) {
 	const shards = 24
 	var logs [shards][][]byte
-	var catalogs [shards]*Catalog
+	var followers [shards]func([]byte)
 	bytes := 0
 	for i := range logs {
-		logs[i], catalogs[i] = runCycle(b.N/shards+1, shards, uint64(i)).log, New(0, 1, cycleSettings)
+		logs[i], followers[i] = runCycle(b.N/shards+1, shards, uint64(i)).log, follow(New(0, 1, cycleSettings))
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
 	for turn := range len(logs[0]) {
 		for i, log := range logs {
 			if turn < len(log) {
-				replay(b, catalogs[i], log[turn:turn+1])
+				followers[i](log[turn])
 				bytes += len(log[turn])
 			}
 		}
