@@ -18,36 +18,44 @@ func (c *Catalog) Ready(e *wire.EntryReader) bool {
 	if !c.pager.HasItems() {
 		return true
 	}
-	var spare wire.Grant
+	var b batch
 	ready := true
 	for e.More() {
-		step, err := e.Next(&spare)
-		if err != nil {
+		if c.readBatch(e, &b) != nil {
 			return true // The apply says what is wrong.
 		}
-		ready = c.ReadyFor(step) && ready
+		steps := c.prefetch(&b)
+		for i := range steps {
+			ready = c.pager.Try(func() { c.needs(&steps[i]) }) && ready
+		}
 	}
 	return ready
 }
 
 // ReadyFor is Ready for one command.
-func (c *Catalog) ReadyFor(s wire.Step) bool {
-	return !c.pager.HasItems() || c.pager.Try(func() {
-		if g := s.Grant; g != nil {
-			c.needsOfRuns(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
-			return
-		}
-		if s.Result != "" {
-			c.needsOfResult(s.Result)
-			return
-		}
-		if token, ok := s.Other.Token(); ok {
-			c.needsOfToken(token)
-		}
-		if k := kindOf(s.Other); k.needs != nil {
-			k.needs(c, s.Other)
-		}
-	})
+func (c *Catalog) ReadyFor(command wire.Step) bool {
+	s := step{Step: command}
+	if s.Result != "" {
+		s.result.Unpack(s.Result)
+	}
+	return c.pager.Try(func() { c.needs(&s) })
+}
+
+func (c *Catalog) needs(s *step) {
+	if g := s.Grant; g != nil {
+		c.needsOfRuns(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
+		return
+	}
+	if s.Result != "" {
+		c.needsOfResult(&s.result)
+		return
+	}
+	if token, ok := s.Other.Token(); ok {
+		c.needsOfToken(token)
+	}
+	if k := kindOf(s.Other); k.needs != nil {
+		k.needs(c, s.Other)
+	}
 }
 
 func (c *Catalog) needsOfRuns(table uint64, cell Cell, positions []uint64) {
@@ -66,12 +74,8 @@ func (c *Catalog) needsOfSubmission(req *tampv1.SubmitJobRequest) {
 	}
 }
 
-func (c *Catalog) needsOfResult(packed string) {
-	var (
-		result wire.Result
-		t      *Table
-	)
-	result.Unpack(packed)
+func (c *Catalog) needsOfResult(result *wire.Result) {
+	var t *Table
 	c.needsOfToken(result.Token)
 	switch open := c.leases.byCounter.Get(result.Token.Counter); {
 	case open.job != nil:
