@@ -134,6 +134,7 @@ func TestOtherTablesHaveTurnsAmongThePartsOfALargeMerge(t *testing.T) {
 func TestThePartsOfAPurgeWithLongKeysCopyLittleAndGoOneAtATime(t *testing.T) {
 	const runs, files, keyBytes, parts = 12, 900, 1000, 4
 	l, _ := newLone(t, 0)
+	l.SetBudget(1 << 30) // Saving the cell would copy it too.
 	results := l.startPurge(t, runs, files, keyBytes, 2*parts)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
