@@ -175,6 +175,10 @@ type Backups struct {
 	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// If not 0, a hold has ended, and tables from this id on may still keep files for it.
 	ReleaseFrom uint64 `protobuf:"varint,3,opt,name=release_from,json=releaseFrom,proto3" json:"release_from,omitempty"`
+	// If not 0, one more than the number of that table's lingering records which have yet to be looked at.
+	ReleaseLeft uint64 `protobuf:"varint,20,opt,name=release_left,json=releaseLeft,proto3" json:"release_left,omitempty"`
+	// The highest number among the holds that have ended.
+	HighestEnded uint64 `protobuf:"varint,21,opt,name=highest_ended,json=highestEnded,proto3" json:"highest_ended,omitempty"`
 	// Only in shard 0, and by the store's clock, in Unix ms: when the latest complete backup began, or else
 	// when the schedule did; and when the latest began, complete or not. Those of epochs do not count.
 	ScheduleMs int64 `protobuf:"varint,4,opt,name=schedule_ms,json=scheduleMs,proto3" json:"schedule_ms,omitempty"`
@@ -239,6 +243,20 @@ func (x *Backups) GetLast() uint64 {
 func (x *Backups) GetReleaseFrom() uint64 {
 	if x != nil {
 		return x.ReleaseFrom
+	}
+	return 0
+}
+
+func (x *Backups) GetReleaseLeft() uint64 {
+	if x != nil {
+		return x.ReleaseLeft
+	}
+	return 0
+}
+
+func (x *Backups) GetHighestEnded() uint64 {
+	if x != nil {
+		return x.HighestEnded
 	}
 	return 0
 }
@@ -782,11 +800,13 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xcb\x02\n" +
+	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\x93\x03\n" +
 	"\aBackups\x12+\n" +
 	"\x05holds\x18\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12!\n" +
-	"\frelease_from\x18\x03 \x01(\x04R\vreleaseFrom\x12\x1f\n" +
+	"\frelease_from\x18\x03 \x01(\x04R\vreleaseFrom\x12!\n" +
+	"\frelease_left\x18\x14 \x01(\x04R\vreleaseLeft\x12#\n" +
+	"\rhighest_ended\x18\x15 \x01(\x04R\fhighestEnded\x12\x1f\n" +
 	"\vschedule_ms\x18\x04 \x01(\x03R\n" +
 	"scheduleMs\x12\x1d\n" +
 	"\n" +

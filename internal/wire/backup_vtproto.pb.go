@@ -51,6 +51,20 @@ func (m *Backups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestEnded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestEnded))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ReleaseLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseLeft))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HeadTagged {
 		i--
 		if m.HeadTagged {
@@ -642,6 +656,12 @@ func (m *Backups) SizeVT() (n int) {
 	if m.HeadTagged {
 		n += 2
 	}
+	if m.ReleaseLeft != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseLeft))
+	}
+	if m.HighestEnded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestEnded))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1082,6 +1102,44 @@ func (m *Backups) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeadTagged = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseLeft", wireType)
+			}
+			m.ReleaseLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseLeft |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestEnded", wireType)
+			}
+			m.HighestEnded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestEnded |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -766,7 +766,7 @@ func (x *Sibling) GetLost() bool {
 	return false
 }
 
-// Decides for good that a table's removals, up to a number, are to be deleted. It stops before one that is not due.
+// Decides for good that a table's removals, up to a number, are to be deleted. It is ignored unless all are due.
 type Condemn struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`

@@ -401,7 +401,9 @@ type SavedVerdicts struct {
 	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	ClosedMs int64                  `protobuf:"varint,2,opt,name=closed_ms,json=closedMs,proto3" json:"closed_ms,omitempty"`
 	// Two for each counter of the page: its state and its fingerprint.
-	Words         []uint64 `protobuf:"fixed64,3,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Words []uint64 `protobuf:"fixed64,3,rep,packed,name=words,proto3" json:"words,omitempty"`
+	// Only in a checkpoint's root, in place of the words: where they are, their sum and their count, packed.
+	Stored        []byte `protobuf:"bytes,4,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *SavedVerdicts) GetWords() []uint64 {
 	return nil
 }
 
+func (x *SavedVerdicts) GetStored() []byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
 var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
@@ -496,11 +505,12 @@ const file_internal_wire_lease_proto_rawDesc = "" +
 	"durationMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x05 \x01(\x03R\n" +
 	"deadlineMs\x12\"\n" +
-	"\fcapabilities\x18\x06 \x03(\tR\fcapabilities\"Z\n" +
+	"\fcapabilities\x18\x06 \x03(\tR\fcapabilities\"r\n" +
 	"\rSavedVerdicts\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\tclosed_ms\x18\x02 \x01(\x03R\bclosedMs\x12\x14\n" +
-	"\x05words\x18\x03 \x03(\x06R\x05words*N\n" +
+	"\x05words\x18\x03 \x03(\x06R\x05words\x12\x16\n" +
+	"\x06stored\x18\x04 \x01(\fR\x06stored*N\n" +
 	"\tLeaseKind\x12\x16\n" +
 	"\x12LEASE_KIND_ATTEMPT\x10\x00\x12\x15\n" +
 	"\x11LEASE_KIND_INGEST\x10\x01\x12\x12\n" +

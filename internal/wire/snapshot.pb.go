@@ -437,10 +437,13 @@ type TableHeader struct {
 	ImportName   string `protobuf:"bytes,33,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
 	Borrowed     bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
-	// How many KeptRuns end the table.
-	Kept      uint64         `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
-	Retention *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
-	Forced    []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
+	// How many KeptRuns end the table: first those that linger, and then the others.
+	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
+	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
+	// Only in a checkpoint's root or on a shelf, in place of the records: the packed roots and totals of the table's queues.
+	StoredQueues []byte         `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
+	Retention    *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	Forced       []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
 	// The fingerprints of the latest alterations, oldest first.
 	RecentAlters []uint64 `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
 	Exported     bool     `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
@@ -632,6 +635,20 @@ func (x *TableHeader) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *TableHeader) GetKeptRecently() uint64 {
+	if x != nil {
+		return x.KeptRecently
+	}
+	return 0
+}
+
+func (x *TableHeader) GetStoredQueues() []byte {
+	if x != nil {
+		return x.StoredQueues
+	}
+	return nil
 }
 
 func (x *TableHeader) GetRetention() *v1.Retention {
@@ -1110,7 +1127,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xb6\t\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x80\n" +
+	"\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1134,7 +1152,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"importName\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
 	"\bborrowed\x18\" \x01(\bR\bborrowed\x12\x12\n" +
-	"\x04kept\x182 \x01(\x04R\x04kept\x120\n" +
+	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
+	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
+	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
 	"\rrecent_alters\x18\r \x03(\x06R\frecentAlters\x12\x1a\n" +

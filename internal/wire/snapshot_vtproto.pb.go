@@ -549,6 +549,22 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.StoredQueues) > 0 {
+		i -= len(m.StoredQueues)
+		copy(dAtA[i:], m.StoredQueues)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredQueues)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.KeptRecently != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptRecently))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Kept != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kept))
 		i--
@@ -1322,6 +1338,13 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.Kept != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kept))
+	}
+	if m.KeptRecently != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptRecently))
+	}
+	l = len(m.StoredQueues)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Id != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Id))
@@ -3091,6 +3114,59 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptRecently", wireType)
+			}
+			m.KeptRecently = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptRecently |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredQueues", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredQueues = append(m.StoredQueues[:0], dAtA[iNdEx:postIndex]...)
+			if m.StoredQueues == nil {
+				m.StoredQueues = []byte{}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)

@@ -18,12 +18,16 @@ func (c *collector) condemnDue(ctx context.Context) (time.Duration, error) {
 		return condemnRest, nil
 	}
 	var (
-		shard    uint32
-		commands []*wire.Command
+		shard uint32
+		read  func() []*wire.Command
 	)
-	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) { shard, commands = cat.Shard(), cat.Condemnations(roundTables) })
-	if err != nil || len(commands) == 0 {
+	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) { shard, read = cat.Shard(), cat.Condemnations(roundTables) })
+	if err != nil {
 		return condemnRest, err
+	}
+	commands := read()
+	if len(commands) == 0 {
+		return condemnRest, nil
 	}
 	if _, err = c.shard.Log(ctx, shard, commands...); len(commands) == roundTables {
 		return condemnRest / 10, err

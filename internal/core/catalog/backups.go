@@ -31,6 +31,11 @@ const (
 func init() {
 	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
 		check: rules.CheckBackupStep, apply: (*Catalog).backupStep,
+		needs: func(c *Catalog, step *wire.BackupStep) {
+			if step.Kind == wire.BackupStep_KIND_RELEASE {
+				c.needsOfRelease()
+			}
+		},
 	})
 }
 

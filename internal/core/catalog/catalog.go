@@ -92,6 +92,7 @@ type Catalog struct {
 	blockedGarbage *btree.BTreeG[timed] // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Set[TableID]   // Tables with held garbage.
 	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
+	keeping        btree.Set[TableID]   // Tables that keep files for backups.
 	retaining      btree.Set[TableID]   // Tables with a retention.
 	tidying        btree.Set[TableID]   // Tables with marks.
 	tidyBudget     int                  // What is left of it in the entry being applied.
@@ -148,12 +149,14 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 
 // NewAtLevel returns an empty catalog. A lower level means wire.BaseLevel.
 func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
+	p := &pager.Pager{}
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
 		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
-		pager:          &pager.Pager{},
+		pager:          p,
+		verdicts:       verdictMemory{pager: p},
 		shelves:        shelves{shard: shard},
 		ranking:        newTimedSet(),
 		parts:          newParts(),

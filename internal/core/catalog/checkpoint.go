@@ -43,7 +43,7 @@ func (c *Catalog) PrepareRoot() (done bool) {
 			work--
 		}
 	}
-	work = c.shelves.save(c.pager, work)
+	work = c.shelves.save(c.pager, c.verdicts.save(work))
 	if c.makeImages(max(0, min(work, len(c.stale)))); work <= 0 || len(c.stale)+len(c.shedding.discarded) > 0 {
 		return false
 	}
@@ -94,7 +94,7 @@ func (t *tableState) storedHeader() *wire.TableHeader {
 	for _, n := range [...]uint64{s.runs, s.files, s.bytes, s.rows, s.untimedRuns, s.overlaidRows, uint64(t.pairs)} {
 		h.Stored = binary.AppendUvarint(h.Stored, n)
 	}
-	h.Stored = t.runs.AppendRoot(h.Stored)
+	h.Stored, h.StoredQueues = t.runs.AppendRoot(h.Stored), t.storedQueues()
 	return h
 }
 

@@ -14,23 +14,49 @@ const condemnStepRemovals = 1 << 16
 func init() {
 	register[*wire.Command_Condemn]((*wire.Command).GetCondemn, command[*wire.Condemn]{
 		check: unchecked[*wire.Condemn], tableID: (*wire.Condemn).GetTable, apply: (*Catalog).condemn,
+		needs: func(c *Catalog, req *wire.Condemn) {
+			if t := c.table(TableID(req.GetTable())); t != nil {
+				t.garbage.Queue().Need(req.GetThrough()-1, req.GetThrough())
+			}
+		},
 	})
 }
 
-// Condemnations returns the commands that condemn the garbage which has fallen due, in up to limit tables.
-func (c *Catalog) Condemnations(limit int) (commands []*wire.Command) {
-	if c.deletingStopped() || !c.HasStore() {
-		return nil
-	}
-	for t := range c.dueTables {
-		if through := c.dueThrough(t, t.garbage.Last()); through > t.condemnedThrough() && c.mayCondemnMore(t) {
-			op := &wire.Command_Condemn{Condemn: &wire.Condemn{Table: uint64(t.table), Through: through, Incarnation: c.Incarnation()}}
-			if commands = append(commands, &wire.Command{Op: op}); len(commands) == limit {
-				break
+// Condemnations returns a function that any goroutine may call. It reads the garbage which has fallen due, in up to
+// limit tables, and returns the commands that condemn it.
+func (c *Catalog) Condemnations(limit int) func() []*wire.Command {
+	var tables []func() *wire.Condemn
+	if !c.deletingStopped() && c.HasStore() {
+		for t := range c.dueTables {
+			if t.garbage.Last() > t.condemnedThrough() && c.mayCondemnMore(t) {
+				tables = append(tables, c.condemnationOf(t))
 			}
 		}
 	}
-	return commands
+	return func() (commands []*wire.Command) {
+		for i := 0; i < len(tables) && len(commands) < limit; i++ {
+			if req := tables[i](); req.Through > 0 {
+				commands = append(commands, &wire.Command{Op: &wire.Command_Condemn{Condemn: req}})
+			}
+		}
+		return commands
+	}
+}
+
+func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
+	req := &wire.Condemn{Table: uint64(t.table), Incarnation: c.Incarnation()}
+	records, condemned, due := *t.garbage.Queue(), t.condemnedThrough(), c.dueOf(t)
+	records.Freeze(c.pager.View())
+	records.Cache()
+	return func() *wire.Condemn {
+		for number, packed := range records.After(condemned) {
+			if number > condemned+condemnStepRemovals || !due.covers(garbage.Parse(packed)) {
+				break
+			}
+			req.Through = number
+		}
+		return req
+	}
 }
 
 // mayCondemnMore is false while an earlier condemnation's link is on its way. Adding to that would keep it waiting for ever.
@@ -39,17 +65,12 @@ func (c *Catalog) mayCondemnMore(t *Table) bool {
 	return link == c.chain.Next() || c.chain.IsAgreed(link)
 }
 
-// dueThrough returns the last of the next removals that is due, up to a number.
-func (c *Catalog) dueThrough(t *Table, limit uint64) uint64 {
-	through, due := t.condemnedThrough(), c.dueOf(t)
-	limit = min(limit, through+condemnStepRemovals)
-	for number, packed := range t.garbage.PackedAfter(through) {
-		if number > limit || !due.covers(garbage.Parse(packed)) {
-			break
-		}
-		through = number
+// dueThrough reports whether the removals up to a number are due. Their times and stamps only rise, so it reads just the last.
+func (c *Catalog) dueThrough(t *Table, number uint64) bool {
+	for _, packed := range t.garbage.PackedAfter(number - 1) {
+		return c.dueOf(t).covers(garbage.Parse(packed))
 	}
-	return through
+	return false
 }
 
 func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
@@ -57,7 +78,7 @@ func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 	if t == nil || req.GetIncarnation() != c.Incarnation() || t.deletingPaused || c.deletingStopped() || !c.mayCondemnMore(t) {
 		return &wire.Outcome{}
 	}
-	if through := c.dueThrough(t, req.GetThrough()); through > t.condemnedThrough() {
+	if through := req.GetThrough(); through > t.condemnedThrough() && c.dueThrough(t, through) {
 		c.touch(t)
 		t.condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t)}
 		if c.chain.GetFull() {

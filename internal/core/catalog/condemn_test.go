@@ -35,7 +35,7 @@ func passTheDelay(c *Catalog) {
 // condemnAll lets the delay pass, and takes all garbage as far as the collector.
 func condemnAll(c *Catalog) {
 	passTheDelay(c)
-	c.Apply(&wire.Entry{Commands: c.Condemnations(1000)})
+	c.Apply(&wire.Entry{Commands: c.Condemnations(1000)()})
 	cutLink(c)
 	settleLastLink(c)
 	agreeLastLink(c)
@@ -69,7 +69,7 @@ func TestGarbageReachesTheCollectorOnlyOnceItsCondemnationIsSettledAndAgreed(t *
 	c.do(&wire.Command{Op: &wire.Command_Condemn{Condemn: early}})
 	for i, step := range []func(*Catalog){
 		passTheDelay, cutLink, settleLastLink, agreeLastLink,
-		func(c *Catalog) { c.Apply(&wire.Entry{Commands: c.Condemnations(10)}) }, cutLink, settleLastLink,
+		func(c *Catalog) { c.Apply(&wire.Entry{Commands: c.Condemnations(10)()}) }, cutLink, settleLastLink,
 	} {
 		step(c.Catalog)
 		c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, 1)}})
@@ -87,7 +87,7 @@ func TestSteadyCondemningDoesNotKeepGarbageWaitingForALaterLink(t *testing.T) {
 	c := newBackedUp()
 	condemnMore := func() {
 		passTheDelay(c.Catalog)
-		c.Apply(&wire.Entry{Commands: c.Condemnations(10)})
+		c.Apply(&wire.Entry{Commands: c.Condemnations(10)()})
 	}
 	for round := 1; round <= 3; round++ {
 		c.addGarbage(c.Table("t"), nil, 0, 0, Successor{})

@@ -28,21 +28,23 @@ func panicOf(f func()) (cause any) {
 }
 
 func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
-	damages := map[string]func(*keptRuns){
-		"its name":   func(k *keptRuns) { k.record = strings.Replace(k.record, "file-1", "file-3", 1) },
-		"its backup": func(k *keptRuns) { k.last ^= 1 },
+	damages := map[string]func(packed string) int{
+		"its name":   func(packed string) int { return strings.Index(packed, "file-1") },
+		"its backup": func(string) int { return 1 },
 	}
 	uses := map[string]func(*Catalog, *Table){
-		"released": func(c *Catalog, t *Table) { c.releaseOf(t, 1) },
+		"released": func(c *Catalog, t *Table) { c.releaseFront(t, &t.kept.recent, 1) },
 		"swept":    func(_ *Catalog, t *Table) { _ = slices.Collect(t.Known) },
 		"saved":    func(c *Catalog, _ *Table) { _, _ = c.Freeze().WriteTo(io.Discard) },
 	}
 	for where, damage := range damages {
 		for how, use := range uses {
 			c, table := withOneTable()
-			c.addKept(table, keptRuns{first: 1, last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
-			damage(&table.kept[0])
-			if got := panicOf(func() { use(c, table) }); got != intact.Complaint("a table's records of files that backups keep") {
+			c.keep(table, keptRuns{first: 1, last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
+			for _, packed := range table.kept.recent.All {
+				unsafe.Slice(unsafe.StringData(packed), len(packed))[damage(packed)] ^= 1
+			}
+			if got := panicOf(func() { use(c, table) }); got != intact.Complaint("a table's records of removed files") {
 				t.Errorf("with a flip in %s, being %s ended with %v", where, how, got)
 			}
 		}

@@ -78,13 +78,13 @@ func flagBits(flags ...bool) (word uint64) {
 func (t *tableState) digest() uint64 {
 	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
 		t.runs.Digest(), t.producerSum, t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
-		uint64(len(t.kept)), uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
+		t.kept.files, uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }
 
 func (c *Catalog) digestOf(t *Table) uint64 {
 	header := t.header()
 	header.Emptied = nil
-	return mix(t.digest(), c.digests.hash(header), t.summarySum, t.emptied.sum, t.keptSum, t.unneeded.Digest())
+	return mix(t.digest(), c.digests.hash(header), t.summarySum, t.emptied.sum, t.kept.lingering.Digest(), t.kept.recent.Digest(), t.unneeded.Digest())
 }
 
 // digestOfRest covers all but the tables.

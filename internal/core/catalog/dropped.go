@@ -86,7 +86,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (c *Catalog) noteIfSpent(t *Table) {
-	left := t.garbage.Totals().Files + t.unneeded.Totals().Files + uint64(len(t.kept)+len(t.runs.Marks)+t.pins.Len())
+	left := t.garbage.Totals().Files + t.unneeded.Totals().Files + t.kept.files + uint64(len(t.runs.Marks)+t.pins.Len())
 	if t.dropped && left == 0 && t.forgetMs == 0 {
 		c.touch(t)
 		t.forgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())

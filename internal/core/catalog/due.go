@@ -23,7 +23,9 @@ type Garbage struct {
 	outputs     []*tampv1.File
 	outputsFrom Origin
 	lineages    map[Cell]*lineage
-	tagged      *descent
+	// The kept files, from a token on.
+	tagged     *descent
+	taggedFrom uint64
 }
 
 // A Removal is the files that one change removed from a table.

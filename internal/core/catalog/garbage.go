@@ -10,6 +10,11 @@ import (
 func init() {
 	register[*wire.Command_Collected]((*wire.Command).GetCollected, command[*wire.Collected]{
 		check: unchecked[*wire.Collected], tableID: (*wire.Collected).GetTable, apply: (*Catalog).collected,
+		needs: func(c *Catalog, req *wire.Collected) {
+			if t := c.table(TableID(req.GetTable())); t != nil {
+				t.garbage.NeedsOfCollect(req.GetThrough())
+			}
+		},
 	})
 }
 

@@ -53,14 +53,21 @@ func (g *Garbage) heirsOf(by Successor) (heirs []*tampv1.File) {
 
 // taggedHeirsOf is for outputs whose rows have left the table. A backup may still need those, in the outputs or in any later file that it keeps.
 func (g *Garbage) taggedHeirsOf(by Successor) []*tampv1.File {
-	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || len(g.image.kept) == 0 {
+	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || g.image.kept.files == 0 {
 		return nil
 	}
-	if g.tagged == nil {
+	if g.tagged == nil || by.From.Counter < g.taggedFrom {
+		// Later removals mostly have later tokens, and each miss reads all the kept files again.
+		const slack = 1 << 24
+		g.taggedFrom = max(by.From.Counter, slack+1) - slack
 		var records strings.Builder
-		for _, k := range g.image.kept {
-			_, packed := k.parse()
-			records.WriteString(packed)
+		for k := range g.image.kept.all {
+			for from := range k.files {
+				if _, packed := k.parse(); from.Counter >= g.taggedFrom {
+					records.WriteString(packed)
+					break
+				}
+			}
 		}
 		g.tagged = &descent{record: records.String()}
 		g.unpack(g.tagged)

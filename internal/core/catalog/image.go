@@ -34,6 +34,7 @@ func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
 func (t *Table) imageWith(runs runstore.List) *Image {
 	image := &Image{t.tableState}
 	image.runs, image.producers = runs, t.producers.Copy()
+	image.freezeQueues(t.garbage.Queue().Pager().View())
 	return image
 }
 

@@ -172,23 +172,6 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	return outcome
 }
 
-func (s *imports) writeUnneeded(w *snapshotWriter) {
-	if s.importedRuns > 0 {
-		for _, body := range s.unneeded.Packed {
-			w.string(body)
-		}
-		w.string("")
-	}
-}
-
-func (c *Catalog) loadImports(t *Table, r *snapshotReader) {
-	if t.importedRuns > 0 {
-		for body := r.item(); len(body) > 0; body = r.item() {
-			c.keepUnneeded(t, garbage.Parse(string(body)))
-		}
-	}
-}
-
 // checkImports is given the paths that are live or garbage.
 func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
 	if files := t.unneeded.Measure().Files; files != t.unneeded.Totals().Files {

@@ -60,13 +60,6 @@ func (c *Catalog) checkTable(t *Table) error {
 	if totals := t.garbage.Measure(); totals != t.garbage.Totals() {
 		return fmt.Errorf("its garbage is %+v, but counts as %+v", totals, t.garbage.Totals())
 	}
-	var keptBytes uint64
-	for _, k := range t.kept {
-		keptBytes += k.bytes()
-	}
-	if keptBytes != t.keptBytes {
-		return fmt.Errorf("it keeps %d bytes for backups, but counts %d", keptBytes, t.keptBytes)
-	}
 	if head, ok := t.garbageHead(); ok {
 		_, due := c.dueGarbage.Get(head)
 		if _, blocked := c.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {

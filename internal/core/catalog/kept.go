@@ -1,19 +1,13 @@
 package catalog
 
 import (
-	"fmt"
+	"encoding/binary"
 	"sort"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/quarrystone/tamp/internal/core/intact"
-	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/queue"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
-
-// One release step visits tables until it has looked at about this many of them and of their records.
-const releaseStepItems = 8192
 
 // keptRuns have left their table, but backups name them. They become garbage only once those backups are
 // gone, so the collector never sees them, and what else was replaced goes on time.
@@ -22,16 +16,60 @@ type keptRuns struct {
 	first, last uint64
 	// Their successor, then the runs, without keys or blobs.
 	record string
-	// Their digest when they were added.
-	sum uint64
 }
 
-func (k keptRuns) check() {
-	intact.Check("a table's records of files that backups keep", k.digest(), k.sum)
+// keptFiles are all of a table's keptRuns. Backups mostly end oldest first, so release.go need look only at the front
+// of recent, which is in the order of their last backups. It looks at all that linger: those that came out of
+// that order, or have outlived their last backup.
+type keptFiles struct {
+	lingering, recent keptQueue
+	files, bytes      uint64
+}
+
+type keptQueue struct {
+	queue.Queue
+	// That of its last record, or 0.
+	lastBackup uint64
+}
+
+func parseKept(packed string) keptRuns {
+	r := runstore.NewReader(packed)
+	return keptRuns{r.Uvarint(), r.Uvarint(), r.Rest()}
+}
+
+func (q *keptQueue) all(yield func(keptRuns) bool) {
+	q.All(func(_ uint64, packed string) bool { return yield(parseKept(packed)) })
+}
+
+func (f *keptFiles) all(yield func(keptRuns) bool) {
+	for k := range f.lingering.all {
+		if !yield(k) {
+			return
+		}
+	}
+	f.recent.all(yield)
+}
+
+func (f *keptFiles) add(q *keptQueue, k keptRuns) {
+	var buf [256]byte
+	q.Append(append(binary.AppendUvarint(binary.AppendUvarint(buf[:0], k.first), k.last), k.record...))
+	q.lastBackup, f.files, f.bytes = k.last, f.files+k.count(), f.bytes+k.bytes()
+}
+
+func (f *keptFiles) appendRoot(b []byte) []byte {
+	for _, n := range [...]uint64{f.files, f.bytes, f.lingering.lastBackup, f.recent.lastBackup} {
+		b = binary.AppendUvarint(b, n)
+	}
+	return f.recent.AppendRoot(f.lingering.AppendRoot(b))
+}
+
+func (f *keptFiles) open(root *runstore.Reader) {
+	f.files, f.bytes, f.lingering.lastBackup, f.recent.lastBackup = root.Uvarint(), root.Uvarint(), root.Uvarint(), root.Uvarint()
+	f.lingering.Open(root)
+	f.recent.Open(root)
 }
 
 func (k keptRuns) parse() (by Successor, packed string) {
-	k.check()
 	r := runstore.NewReader(k.record)
 	by = r.Successor()
 	return by, r.Rest()
@@ -48,7 +86,7 @@ func (k keptRuns) files(yield func(Origin, string) bool) {
 	}
 }
 
-func (k keptRuns) count() (n int64) {
+func (k keptRuns) count() (n uint64) {
 	for range k.files {
 		n++
 	}
@@ -69,7 +107,7 @@ func (k keptRuns) namedBy(holds []*wire.BackupHold) bool {
 }
 
 func (t *tableState) keptFiles(yield func(Origin, string) bool) {
-	for _, k := range t.kept {
+	for k := range t.kept.all {
 		for from, name := range k.files {
 			if !yield(from, name) {
 				return
@@ -80,10 +118,7 @@ func (t *tableState) keptFiles(yield func(Origin, string) bool) {
 
 // newestKeepingBackup returns the number of the newest backup that names a file which has left the table, or 0.
 func (t *tableState) newestKeepingBackup() uint64 {
-	if len(t.kept) == 0 {
-		return 0
-	}
-	return t.kept[len(t.kept)-1].last
+	return max(t.kept.recent.lastBackup, t.kept.lingering.lastBackup)
 }
 
 // Known yields the path of every file that is live, kept for a backup or waiting as garbage.
@@ -117,7 +152,7 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 			}
 			oldest := sort.Search(len(holds), func(i int) bool { return inBackup(holds[:i+1], f.Origin) })
 			if first := holds[oldest].Number; first != k.first {
-				c.addKept(t, k, record)
+				c.keep(t, k, record)
 				k.first, record = first, runstore.AppendSuccessor(record[:0], by)
 			}
 			// Each is kept as a run of its own, with only its origin, name and size.
@@ -125,94 +160,45 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 			record = runstore.AppendPartial(record, Place{}, []File{slim})
 		}
 	}
-	c.addKept(t, k, record)
+	c.keep(t, k, record)
 	c.buf = record
 }
 
-func (k keptRuns) digest() uint64 { return mix(k.first, k.last, xxhash.Sum64String(k.record)) }
-
-func (c *Catalog) addKept(t *Table, k keptRuns, record []byte) {
-	if len(record) > 0 {
-		c.touch(t)
-		k.record = string(record)
-		k.sum = k.digest()
-		t.kept, t.keptBytes = append(t.kept, k), t.keptBytes+k.bytes()
-		t.keptSum += k.sum
-		c.gauges.kept += k.count()
+func (c *Catalog) keep(t *Table, k keptRuns, record []byte) {
+	switch k.record = string(record); {
+	case k.record == "":
+	case k.last >= t.kept.recent.lastBackup:
+		c.addKept(t, &t.kept.recent, k)
+	default:
+		c.addKept(t, &t.kept.lingering, k)
 	}
 }
 
-func (c *Catalog) loadKept(t *Table, r *snapshotReader) error {
-	saved := &wire.KeptRuns{}
-	r.message(saved)
-	c.addKept(t, keptRuns{first: saved.GetFirst(), last: saved.GetLast()}, saved.GetRecord())
-	return nil
+func (c *Catalog) addKept(t *Table, q *keptQueue, k keptRuns) {
+	c.touch(t)
+	before := t.kept.files
+	if t.kept.add(q, k); before == 0 {
+		c.keeping.Insert(t.table)
+	}
+	c.gauges.kept += int64(t.kept.files - before)
 }
 
-// releaseKept makes garbage of some runs whose backups are gone. Their delete delay starts now, which
-// also covers a reader that had just opened the backup.
-func (c *Catalog) releaseKept() {
-	b, budget := c.backups.Backups, releaseStepItems
-	if b.ReleaseFrom == 0 {
+// takeKept takes records off the front of a queue, and shows each to a function that may add more.
+func (c *Catalog) takeKept(t *Table, q *keptQueue, records uint64, taken func(keptRuns)) {
+	if records == 0 {
 		return
 	}
-	for t := range c.TablesAfter(TableID(b.ReleaseFrom - rules.MaxShards)) {
-		b.ReleaseFrom = uint64(t.table)
-		if budget <= 0 {
-			return
-		}
-		if len(t.kept) > 0 {
-			t = c.wakeBriefly(t.table)
-		}
-		released, done := c.releaseOf(t, budget)
-		if !done {
-			return
-		}
-		// Looking at a record costs far less than releasing it.
-		budget -= 1 + released + len(t.kept)/32
+	c.touch(t)
+	q.Drop(q.Dropped()+records, func(_ uint64, packed string) {
+		k := parseKept(packed)
+		files := k.count()
+		t.kept.files, t.kept.bytes, c.gauges.kept = t.kept.files-files, t.kept.bytes-k.bytes(), c.gauges.kept-int64(files)
+		taken(k)
+	})
+	if q.Len() == 0 {
+		q.lastBackup = 0
 	}
-	b.ReleaseFrom = 0
-}
-
-// releaseOf releases up to about limit files of a table, and reports whether that was all.
-func (c *Catalog) releaseOf(t *Table, limit int) (files int, done bool) {
-	holds := c.backups.Holds
-	var stay []keptRuns
-	i := 0
-	for ; i < len(t.kept) && files < limit; i++ {
-		k := t.kept[i]
-		if k.namedBy(holds) {
-			stay = append(stay, k)
-			continue
-		}
-		by, packed := k.parse()
-		c.discard(t, c.leavingRuns.read(packed, nil), by)
-		files += int(k.count())
-		c.touch(t)
-		t.keptBytes -= k.bytes()
-		t.keptSum -= k.sum
+	if t.kept.files == 0 {
+		c.keeping.Delete(t.table)
 	}
-	done = i == len(t.kept)
-	if files > 0 {
-		c.gauges.kept -= int64(files)
-		// Backups mostly end oldest first, so the released records are mostly at the front.
-		if done || len(stay) > 0 {
-			t.kept = append(stay, t.kept[i:]...)
-		} else {
-			t.kept = t.kept[i:]
-		}
-	}
-	return files, done
-}
-
-func (c *Catalog) checkKept(t *Table) error {
-	if from := c.backups.ReleaseFrom; from != 0 && TableID(from) <= t.table {
-		return nil
-	}
-	for _, k := range t.kept {
-		if !k.namedBy(c.backups.Holds) {
-			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.first, k.last)
-		}
-	}
-	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -71,7 +70,7 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	r.fail(c.loadMerges(h.GetMerges()))
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
-	r.repeat(h.GetVerdictPages(), c.verdicts.loadPage)
+	r.repeat(h.GetVerdictPages(), c.loadVerdicts)
 	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
 	r.fail(c.loadBlocks(h.GetBlocks()))
 	r.fail(c.loadParts(r))
@@ -112,14 +111,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		for data := r.item(); len(data) > 0; data = r.item() {
 			c.loadPage(t, string(data))
 		}
-	}
-	for packed := r.item(); len(packed) > 0; packed = r.item() {
-		record := garbage.Parse(string(packed))
-		t.garbage.Append(packed, record.CountFiles(), record.Bytes)
+		c.loadQueues(t, h, r)
 	}
 	c.indexTable(t)
-	c.loadImports(t, r)
-	r.repeat(h.GetKept(), func(r *snapshotReader) error { return c.loadKept(t, r) })
 	if r.isRoot {
 		return nil
 	}
@@ -149,6 +143,12 @@ func (c *Catalog) indexTable(t *Table) {
 	c.gauges.garbage += int64(t.garbage.Totals().Files)
 	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
 	c.indexGarbage(t)
+	if c.gauges.kept += int64(t.kept.files); t.kept.files > 0 {
+		c.keeping.Insert(t.table)
+	}
+	if t.unneeded.Totals().Files > 0 {
+		c.withUnneeded.Insert(t.table)
+	}
 }
 
 // addSavedTable leaves out the runs, what has left the table, and the indexes.
@@ -163,18 +163,19 @@ type common struct {
 	root        string
 	incarnation uint32
 	builds      []string
+	pager       *pager.Pager
 }
 
 func (c *Catalog) common() common {
-	return common{c.Settings().GetRoot(), c.Incarnation(), c.builds.names}
+	return common{c.Settings().GetRoot(), c.Incarnation(), c.builds.names, c.pager}
 }
 
 // load fills an empty table from a whole header.
 func (t *tableState) load(h *wire.TableHeader, of common) {
 	t.folder, t.incarnation, t.producers = folder{of.root, TableID(h.GetId())}, of.incarnation, newProducers()
 	t.setSpec(h.GetSpec())
-	t.garbage, t.condemned = garbage.Resume(h.GetCollected(), h.GetHeld()), h.GetCondemned()
-	t.unneeded, t.retention = garbage.Resume(h.GetReleased(), nil), h.GetRetention()
+	t.openQueues(h, of.pager)
+	t.condemned, t.retention = h.GetCondemned(), h.GetRetention()
 	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), of.builds
@@ -242,27 +243,6 @@ func (c *Catalog) loadLease(r *snapshotReader) error {
 	}
 	delete(c.waiting, JobID(saved.GetJob()))
 	c.addLease(l)
-	return nil
-}
-
-func (m *verdictMemory) loadPage(r *snapshotReader) error {
-	saved := &wire.SavedVerdicts{}
-	r.message(saved)
-	words := saved.GetWords()
-	if len(words) != 2*verdictsPerPage || saved.GetNumber() == math.MaxUint64 || m.page(saved.GetNumber()) != nil {
-		return fmt.Errorf("verdict page %d is repeated or cut short", saved.GetNumber())
-	}
-	p := m.writable(saved.GetNumber())
-	p.closedMs = saved.GetClosedMs()
-	for i := range p.verdicts {
-		if v := (verdict{words[2*i], words[2*i+1]}); v.end() != endUnknown {
-			m.set(p, uint64(i), v)
-			p.closed++
-		}
-	}
-	if p.closed == verdictsPerPage {
-		m.full = append(m.full, timed{p.closedMs, p.number})
-	}
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (im *Image) NeededFiles(yield func(string, uint64) bool) {
 			return
 		}
 	}
-	for _, k := range im.kept {
+	for k := range im.kept.all {
 		_, packed := k.parse()
 		for run := range runstore.Each(packed) {
 			if !yieldFiles(run) {

@@ -139,6 +139,7 @@ func (c *Catalog) needsOfAlter(req *tampv1.AlterTableRequest) {
 		t.scanCells(cells, math.MaxInt, math.MaxInt)
 		if run := t.liveRunWith(removal.GetPath(), cells); run.Record != "" {
 			t.runs.Touch(Span{Cell: run.Cell, Last: math.MaxUint64})
+			t.needsOfHazards(removal)
 		}
 	}
 	if req.GetDrop() != nil {

@@ -122,7 +122,7 @@ func (c *Catalog) fetchRecords(s *step) {
 
 // fetchContents fetches the buffers that a command reads or appends to.
 func (c *Catalog) fetchContents(s *step) {
-	if s.verdicts != nil {
+	if s.verdicts != nil && s.verdicts.verdicts != nil {
 		_, slot := verdictSlot(s.result.Token.Counter)
 		prefetch.Object(&s.verdicts.verdicts[slot])
 	}

@@ -70,7 +70,11 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
 	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
-	if hazards := t.hazardsOfRemoving(&run, files[i], kept[i].Origin, hasVersionColumn(t.spec)); len(hazards) > 0 && !req.GetForce() {
+	var hazards []string
+	if !req.GetForce() {
+		hazards = t.hazardsOfRemoving(&run, files[i], kept[i].Origin, hasVersionColumn(t.spec))
+	}
+	if len(hazards) > 0 {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
 			req.GetPath(), strings.Join(hazards, "; and because "))
 	}
@@ -162,6 +166,14 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin, an
 	return hazards
 }
 
+func (t *Table) needsOfHazards(req *tampv1.FileRemoval) {
+	for _, q := range t.queues() {
+		if !req.GetForce() {
+			q.Need(0, q.Last())
+		}
+	}
+}
+
 // inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
 func (t *tableState) inputsOf(token Origin) (paths []string) {
 	add := func(by Successor, files iter.Seq2[Origin, string]) {
@@ -174,7 +186,7 @@ func (t *tableState) inputsOf(token Origin) (paths []string) {
 	for record := range t.garbage.All {
 		add(record.By, record.Files)
 	}
-	for _, k := range t.kept {
+	for k := range t.kept.all {
 		by, _ := k.parse()
 		add(by, k.files)
 	}

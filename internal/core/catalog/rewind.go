@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -62,11 +63,6 @@ func (c *Catalog) checkRevival(old *Table) error {
 	return nil
 }
 
-type fileID struct {
-	from Origin
-	name string
-}
-
 // revive gives an empty table its past.
 func (c *Catalog) revive(old *Table) {
 	t := c.table(old.table)
@@ -76,68 +72,72 @@ func (c *Catalog) revive(old *Table) {
 		t = c.addTable(old.table, old.spec)
 	}
 	c.touch(t)
-	live := map[fileID]bool{}
+	live := &fileset.Set{}
 	for run := range old.Runs {
 		undoing.of(c).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
-			live[fileID{f.Origin, f.Name}] = true
+			live.Add(t.path(f.Origin, f.Name), 0)
 		}
 	}
-	c.unkeep(t, live)
-	t.garbage = garbageWithout(&t.garbage, live)
+	c.unkeep(t, &t.kept.lingering, live)
+	c.unkeep(t, &t.kept.recent, live)
+	c.takeOutOfGarbage(t, live)
 
 	now := t.tableState
 	t.tableState = old.tableState
+	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
+	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
 	t.runs = runstore.NewList(c.pager)
 	old.Image().runs.FullPages(nil, func(page []byte) bool {
 		c.loadPage(t, string(page))
 		return true
 	})
-	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
-	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
 	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 }
 
 // unkeep takes files out of a table's records of what backups name.
-func (c *Catalog) unkeep(t *Table, files map[fileID]bool) {
-	before := t.kept
-	t.kept = nil
-	for _, k := range before {
-		by, packed := k.parse()
-		record := runstore.AppendSuccessor(nil, by)
-		empty := len(record)
-		for run := range runstore.Each(packed) {
-			// Each is a run of one file.
-			for f := range run.EachFile() {
-				if !files[fileID{f.Origin, f.Name}] {
-					record = append(record, run.Record...)
+func (c *Catalog) unkeep(t *Table, q *keptQueue, files *fileset.Set) {
+	for left := q.Len(); left > 0; left -= min(left, recordsPerRelief) {
+		c.takeKept(t, q, min(left, recordsPerRelief), func(k keptRuns) {
+			by, packed := k.parse()
+			record := runstore.AppendSuccessor(nil, by)
+			empty := len(record)
+			for run := range runstore.Each(packed) {
+				// Each is a run of one file.
+				for f := range run.EachFile() {
+					if !files.Has(t.path(f.Origin, f.Name), 0) {
+						record = append(record, run.Record...)
+					}
 				}
 			}
-		}
-		if len(record) > empty {
-			c.addKept(t, k, record)
-		}
+			if len(record) > empty {
+				c.addKept(t, q, keptRuns{k.first, k.last, string(record)})
+			}
+		})
+		c.relieve(t)
 	}
 }
 
-// garbageWithout keeps every record, so that their numbers stay.
-func garbageWithout(log *garbage.Log, files map[fileID]bool) garbage.Log {
-	rest := garbage.Resume(log.Collected(), log.SavedHeld())
-	for _, packed := range log.Packed {
+// takeOutOfGarbage keeps every record, so that their numbers stay.
+func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set) {
+	before := *t.garbage.Queue()
+	t.garbage = garbage.Resume(c.pager, before.Dropped(), t.garbage.SavedHeld())
+	before.Drop(before.Last(), func(number uint64, packed string) {
 		record, all := garbage.Parse(packed), uint64(0)
 		var names []byte
 		var left uint64
 		for from, name := range record.Files {
-			if all++; !files[fileID{from, name}] {
+			if all++; !files.Has(t.path(from, name), 0) {
 				names, left = garbage.AppendFile(names, from, name), left+1
 			}
 		}
 		record.Bytes = record.Bytes / max(all, 1) * left // Their own sizes are not kept.
-		rest.Append(append(garbage.AppendHead(nil, record), names...), left, record.Bytes)
-	}
-	return rest
+		if t.garbage.Append(append(garbage.AppendHead(nil, record), names...), left, record.Bytes); number%recordsPerRelief == 0 {
+			c.relieve(t)
+		}
+	})
 }
 
 // spoilSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.

@@ -37,6 +37,7 @@ type shedding struct {
 // UseDisk lets a catalog that has none keep its bulk in segments.
 func (c *Catalog) UseDisk(w *segment.Writer) {
 	c.pager.Use(w)
+	c.verdicts.useDisk()
 	for t := range c.AwakeTables {
 		c.noteUnsaved(t)
 	}
@@ -83,17 +84,19 @@ func (c *Catalog) Shed() (more bool) {
 			t = next
 			return false
 		})
-		if t == nil {
+		if t != nil {
+			work = c.shedTable(t, work)
+		} else if work = c.verdicts.save(work); work > 0 {
 			c.endSweep()
 			return false
 		}
-		work = c.shedTable(t, work)
 	}
 	return true
 }
 
 func (c *Catalog) endSweep() {
 	c.pager.Rotate()
+	c.shedVerdicts()
 	asleep := func(t *Table) bool { return t.asleep }
 	c.unsaved, c.stale, c.digests.changed = slices.DeleteFunc(c.unsaved, asleep), slices.DeleteFunc(c.stale, asleep), slices.DeleteFunc(c.digests.changed, asleep)
 	s := &c.shedding
@@ -143,10 +146,7 @@ func (c *Catalog) save(t *Table, work int) int {
 		c.dropImage(t)
 		work = t.runs.Save(uint64(t.table), t.NewestWins(), work)
 	}
-	if work > 0 {
-		c.saveQueues(t)
-	}
-	return work
+	return c.saveQueues(t, work)
 }
 
 // discardList takes a list that no table has any more. Freeing a large one takes many reads, so no apply does that.

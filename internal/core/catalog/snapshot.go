@@ -133,14 +133,7 @@ func (f *frozen) WriteTo(to io.Writer) (_ int64, err error) {
 	for _, l := range sorted(f.leases, (*wire.SavedLease).GetCounter) {
 		w.message(l)
 	}
-	words := make([]uint64, 0, 2*verdictsPerPage)
-	for _, p := range sorted(f.pages, func(p verdictPage) uint64 { return p.number }) {
-		words = words[:0]
-		for _, v := range p.verdicts {
-			words = append(words, v.state, v.fingerprint)
-		}
-		w.message(&wire.SavedVerdicts{Number: p.number, ClosedMs: p.closedMs, Words: words})
-	}
+	w.verdicts(f.pages, f.view, f.isRoot)
 	f.ledger.write(w)
 	w.parts(f.parts)
 	for _, piece := range f.pieces {
@@ -189,7 +182,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, Released: t.unneeded.Collected(),
-		Kept:      uint64(len(t.kept)),
+		Kept: t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),
 		Retention: t.retention, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
 		WritesSum: t.writesSum, IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
@@ -210,7 +203,6 @@ func (f *frozen) writeTables(w *snapshotWriter) {
 	if f.isRoot {
 		f.images.Scan(func(_ TableID, im *Image) bool {
 			w.message(im.storedHeader())
-			w.queues(im)
 			return w.err == nil
 		})
 		w.shelves(f.shelves)
@@ -223,6 +215,7 @@ func (f *frozen) writeTables(w *snapshotWriter) {
 			im = &Image{}
 			im.load(h, f.common)
 			im.runs = runstore.OpenFrozen(f.view, im.loadStored(h))
+			im.freezeQueues(f.view)
 		}
 		w.message(im.wholeHeader())
 		w.runs(&im.runs)
@@ -230,19 +223,6 @@ func (f *frozen) writeTables(w *snapshotWriter) {
 		if w.queues(im); w.err != nil {
 			return
 		}
-	}
-}
-
-// queues writes what has left a table.
-func (w *snapshotWriter) queues(im *Image) {
-	for _, body := range im.garbage.Packed {
-		w.string(body)
-	}
-	w.string("")
-	im.writeUnneeded(w)
-	for _, k := range im.kept {
-		k.check()
-		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
 	}
 }
 

@@ -73,9 +73,7 @@ type tableState struct {
 	producers   *btree.Map[string, producer]
 	producerSum uint64 // For this and the other sums, see digest.go.
 	summarySum  uint64
-	kept        []keptRuns // Images share it, so it is only appended to or replaced.
-	keptBytes   uint64
-	keptSum     uint64
+	kept        keptFiles
 	marked      markedRuns
 	emptied     emptiedCells
 	// These are replaced, never changed. See rememberAlter.
@@ -138,7 +136,7 @@ func (t *tableState) AddSizes(to *tampv1.ShardStatus) {
 	to.Bytes += t.size.bytes
 	to.OverlaidRows += t.size.overlaidRows
 	to.GarbageBytes += t.garbage.Totals().Bytes
-	to.BackupBytes += t.keptBytes
+	to.BackupBytes += t.kept.bytes
 }
 
 // Bytes returns the size of the table's live files.
@@ -210,7 +208,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		Id: uint64(t.table), Incarnation: t.incarnation, Spec: t.spec, Version: uint64(t.version),
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,
-		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.Totals().Bytes, BackupBytes: t.keptBytes,
+		OverlaidRows: t.size.overlaidRows, GarbageBytes: t.garbage.Totals().Bytes, BackupBytes: t.kept.bytes,
 		IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes,
 		GarbageFiles: t.garbage.Totals().Files, HeldFiles: t.garbage.Totals().HeldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),

@@ -19,6 +19,8 @@ import (
 
 type backups struct {
 	*wire.Backups // Replaced, never changed.
+	// The last entry that moved the pass of release.go.
+	passMovedIn uint64
 }
 
 // Backups returns the shard's tags. They never change.
@@ -66,10 +68,16 @@ func (c *Catalog) takeHolds(from uint64) {
 // endHolds follows a change.
 func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	b, before := c.backups.Backups, len(c.backups.Holds)
-	b.Holds = slices.DeleteFunc(b.Holds, ends)
+	b.Holds = slices.DeleteFunc(b.Holds, func(h *wire.BackupHold) bool {
+		ended := ends(h)
+		if ended {
+			b.HighestEnded = max(b.HighestEnded, h.Number)
+		}
+		return ended
+	})
 	undoing.of(c).forget(b.Holds)
 	if len(b.Holds) < before && c.gauges.kept > 0 {
-		b.ReleaseFrom = uint64(c.tableID(1))
+		b.ReleaseFrom, b.ReleaseLeft, c.backups.passMovedIn = uint64(c.tableID(1)), 0, c.entries
 	}
 }
 

@@ -143,7 +143,7 @@ func TestAReprieveHoldsAPastStatesFilesAsAListingWouldAndNoEarlierOnes(t *testin
 	condemnAt := func(timeMs int64) {
 		c.Apply(&wire.Entry{TimeMs: timeMs})
 		c.Catalog = reloaded(t, c.Catalog)
-		c.Apply(&wire.Entry{Commands: c.Condemnations(10)})
+		c.Apply(&wire.Entry{Commands: c.Condemnations(10)()})
 	}
 	want := func(past *Image, condemned bool) {
 		t.Helper()

@@ -17,7 +17,7 @@ func describeTables(c *Catalog) string {
 			continue
 		}
 		h := t.wholeHeader()
-		h.Collected, h.Held, h.Condemned, h.Released, h.Kept = 0, nil, nil, 0, 0
+		h.Collected, h.Held, h.Condemned, h.Released, h.Kept, h.KeptRecently = 0, nil, nil, 0, 0, 0
 		fmt.Fprintln(&text, h, t.size, t.pairs, c.Table(t.spec.GetName()) == t)
 		for run := range t.Runs {
 			fmt.Fprintf(&text, "%q\n", run.Record)

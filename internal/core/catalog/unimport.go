@@ -39,7 +39,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	switch {
 	case t.lastPosition != Position(t.importedRuns):
 		use = "it has been written to"
-	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || len(t.kept) > 0 || t.Tidying():
+	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || t.kept.files > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
 	case t.pins.Len() > 0:
 		use = "a reader has it pinned"

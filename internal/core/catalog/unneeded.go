@@ -17,6 +17,11 @@ func init() {
 	register[*wire.Command_ReleaseUnneeded]((*wire.Command).GetReleaseUnneeded, command[*tampv1.ReleaseUnneededRequest]{
 		gate:  (*Catalog).RefuseWrite,
 		check: unchecked[*tampv1.ReleaseUnneededRequest], tableID: (*tampv1.ReleaseUnneededRequest).GetId, apply: (*Catalog).releaseUnneeded,
+		needs: func(c *Catalog, req *tampv1.ReleaseUnneededRequest) {
+			if t := c.table(TableID(req.GetId())); t != nil {
+				t.unneeded.NeedsOfCollect(min(req.GetThrough(), t.unneeded.Collected()+releaseUnneededFiles))
+			}
+		},
 	})
 }
 
@@ -46,11 +51,11 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 	}
 	c.touch(t)
 	through, files := t.unneeded.Collected(), uint64(0)
-	for number, body := range t.unneeded.Packed {
-		if number > req.GetThrough() || files >= releaseUnneededFiles {
-			break
-		}
-		through, files = number, files+garbage.Parse(body).CountFiles()
+	if through < req.GetThrough() {
+		t.unneeded.Packed(func(number uint64, body string) bool {
+			through, files = number, files+garbage.Parse(body).CountFiles()
+			return through < req.GetThrough() && files < releaseUnneededFiles
+		})
 	}
 	t.unneeded.Collect(&wire.Collected{Through: through}, func(record garbage.Record) {
 		var names []byte

@@ -6,6 +6,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -116,6 +118,10 @@ type verdictMemory struct {
 	full  []timed                           // When each full page filled, and its number, in that order.
 	sum   uint64                            // See digest.go.
 	epoch uint64                            // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
+
+	// See verdictpages.go. These are the numbers of the pages that are only in memory, and of those that may be saved too.
+	pager          *pager.Pager
+	unsaved, spare []uint64
 }
 
 type verdictPage struct {
@@ -124,7 +130,8 @@ type verdictPage struct {
 	closed   int
 	closedMs int64
 	sum      uint64
-	verdicts *[verdictsPerPage]verdict
+	verdicts *[verdictsPerPage]verdict // Nil if it is only on the disk.
+	saved    segment.Ref
 }
 
 func verdictSlot(counter uint64) (page, slot uint64) {
@@ -135,17 +142,25 @@ func (m *verdictMemory) page(number uint64) *verdictPage { return m.pages.Get(nu
 
 func (m *verdictMemory) lookUp(counter uint64) verdict {
 	number, slot := verdictSlot(counter)
-	if p := m.page(number); p != nil {
+	switch p := m.page(number); {
+	case p == nil:
+		return verdict{}
+	case p.verdicts == nil:
+		return verdictIn(m.pager.Get(p.saved), slot)
+	default:
 		return p.verdicts[slot]
 	}
-	return verdict{}
+}
+
+func (p *verdictPage) hash(slot uint64, v verdict) uint64 {
+	if v == (verdict{}) {
+		return 0
+	}
+	return mix(p.number, slot, v.state, v.fingerprint)
 }
 
 func (m *verdictMemory) set(p *verdictPage, slot uint64, v verdict) {
-	change := mix(p.number, slot, v.state, v.fingerprint)
-	if old := p.verdicts[slot]; old != (verdict{}) {
-		change -= mix(p.number, slot, old.state, old.fingerprint)
-	}
+	change := p.hash(slot, v) - p.hash(slot, p.verdicts[slot])
 	p.verdicts[slot] = v
 	p.sum += change
 	m.sum += change
@@ -180,8 +195,14 @@ func (m *verdictMemory) writable(number uint64) *verdictPage {
 	case p == nil:
 		p = &verdictPage{number: number, epoch: m.epoch, verdicts: new([verdictsPerPage]verdict)}
 		m.pages.Set(number+1, p)
+		m.noteUnsaved(p)
+	case p.verdicts == nil:
+		p.epoch, p.verdicts = m.epoch, unpackVerdicts(m.pager.Get(p.saved))
 	case p.epoch != m.epoch:
 		p.epoch, p.verdicts = m.epoch, new(*p.verdicts)
+	}
+	if !p.saved.IsZero() {
+		m.noteUnsaved(p)
 	}
 	return p
 }
@@ -194,6 +215,7 @@ func (m *verdictMemory) forget(closedBeforeMs int64, blocks *blockSet) {
 			return
 		}
 		m.sum -= m.page(number).sum
+		m.pager.Free(m.page(number).saved)
 		m.pages.Delete(number + 1)
 		m.full = m.full[1:]
 	}

@@ -1,16 +1,14 @@
 // Package garbage keeps the names of the files that have left a table, until they are deleted. It decides nothing:
 // the catalog says when a record is due, and the collector deletes its files.
 //
-// A busy table has ten minutes of garbage, which is many times its live files. So records are packed side by side in
-// strings, which hold no pointers for Go's collector to follow.
+// A busy table has ten minutes of garbage, which is many times its live files. So the records are in a queue, on disk.
 //
 // # Invariants
 //
 //   - Records are numbered from 1 in the order of their removal, and a number never changes. So a collector's report,
 //     however late or often it comes, can only name the records that it saw.
 //   - A record leaves a Log only by Collect. One that could not be deleted is held, and blocks no later one.
-//   - Bytes that were written never change, and slices are only appended to or replaced. So a copy of a Log is a
-//     snapshot that another goroutine may read.
+//   - Slices are only appended to or replaced, so a copy of a Log is a snapshot.
 package garbage
 
 import (

@@ -3,45 +3,57 @@ package garbage
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
-	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/quarrystone/tamp/internal/core/prefetch"
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/queue"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// Collected records are freed a chunk at a time.
-const maxChunkBytes = 64 << 10
-
-// A Log holds a table's records in order. The zero value is empty. A copy may be read, but not changed.
+// A Log holds a table's records in order. The zero value is empty. A copy may be read once its queue is frozen.
 type Log struct {
-	// The records that are not held, each between its length and its sum. The tail is the end of builder, whose start may have been collected.
-	chunks  []string
-	lasts   []uint64 // The number of each chunk's last record.
-	tail    string
-	builder strings.Builder
-	// The numbers of the last record that was taken off the front, and of the last of all.
-	collected, last uint64
-	held            []*wire.HeldGarbage
-	heldSums        []uint32 // One for each of held.
-	totals          Totals
-	sum             uint64
+	// The records that are not held.
+	records queue.Queue
+	totals  Totals
+	// When the first of them was removed, so that asking whether any is due takes no read.
+	oldestMs    int64
+	oldestStamp uint64
+	held        []*wire.HeldGarbage
+	heldSums    []uint64 // One for each of held.
 }
 
 // Totals count what a Log has. Files and Bytes include the held records. HeldFiles leaves out the mended ones.
 type Totals struct{ Files, HeldFiles, Bytes uint64 }
 
-// Resume returns the start of a Log that a snapshot had, to which Append adds the rest.
-func Resume(collected uint64, held []*wire.HeldGarbage) Log {
-	l := Log{collected: collected, last: collected, held: held}
+// Resume returns the start of a Log that a snapshot had, to which Append or Open adds the rest.
+func Resume(p *pager.Pager, collected uint64, held []*wire.HeldGarbage) Log {
+	l := Log{records: queue.New(p, collected), held: held}
 	for _, h := range held {
 		l.heldSums = append(l.heldSums, sumOfHeld(h))
 	}
 	l.totals = l.Measure()
 	return l
+}
+
+// Queue returns the records that are not held, for saving, moving and freezing them.
+func (l *Log) Queue() *queue.Queue { return &l.records }
+
+// AppendRoot packs what Open needs of a Log whose queue is saved.
+func (l *Log) AppendRoot(b []byte) []byte {
+	if b = l.records.AppendRoot(b); l.records.Len() == 0 {
+		return b
+	}
+	b = binary.AppendUvarint(binary.AppendUvarint(b, l.totals.Files), l.totals.Bytes)
+	return binary.AppendUvarint(binary.AppendVarint(b, l.oldestMs), l.oldestStamp)
+}
+
+// Open follows Resume, and reads no item.
+func (l *Log) Open(root *runstore.Reader) {
+	if l.records.Open(root); l.records.Len() > 0 {
+		l.totals.Files, l.totals.Bytes, l.oldestMs, l.oldestStamp = root.Uvarint(), root.Uvarint(), root.Varint(), root.Uvarint()
+	}
 }
 
 // Totals returns the running totals.
@@ -61,13 +73,13 @@ func (l *Log) Measure() (t Totals) {
 }
 
 // Digest returns the sum of the hashes of the records that are not held.
-func (l *Log) Digest() uint64 { return l.sum }
+func (l *Log) Digest() uint64 { return l.records.Digest() }
 
 // Collected returns the number of the last record that was deleted or held.
-func (l *Log) Collected() uint64 { return l.collected }
+func (l *Log) Collected() uint64 { return l.records.Dropped() }
 
 // Last returns the number of the last record.
-func (l *Log) Last() uint64 { return l.last }
+func (l *Log) Last() uint64 { return l.records.Last() }
 
 // SavedHeld returns the held records as a snapshot has them. They must not be changed.
 func (l *Log) SavedHeld() []*wire.HeldGarbage {
@@ -87,37 +99,19 @@ func (l *Log) Mended(number uint64) bool {
 }
 
 // Packed yields the numbers and the bytes of the records that are not held.
-func (l *Log) Packed(yield func(uint64, string) bool) { l.PackedAfter(0)(yield) }
+func (l *Log) Packed(yield func(uint64, string) bool) { l.records.All(yield) }
 
 // PackedAfter is Packed for the records after a number.
-func (l *Log) PackedAfter(after uint64) func(yield func(uint64, string) bool) {
-	return func(yield func(uint64, string) bool) {
-		number := l.collected
-		for i := 0; i <= len(l.chunks); i++ {
-			r := runstore.NewReader(l.tail)
-			if i < len(l.chunks) {
-				if l.lasts[i] <= after {
-					number = max(number, l.lasts[i])
-					continue
-				}
-				r = runstore.NewReader(l.chunks[i])
-			}
-			for r.More() {
-				number++
-				if packed, _ := readChecked(&r, number); number > after && !yield(number, packed) {
-					return
-				}
-			}
-		}
-	}
+func (l *Log) PackedAfter(number uint64) iter.Seq2[uint64, string] { return l.records.After(number) }
+
+// Oldest returns the time and the stamp of the first record that is not held, if there is one.
+func (l *Log) Oldest() (Record, bool) {
+	return Record{RemovedMs: l.oldestMs, Stamp: l.oldestStamp}, l.records.Len() > 0
 }
 
-// Oldest returns the first record that is not held, if there is one.
-func (l *Log) Oldest() (Record, bool) {
-	for _, packed := range l.Packed {
-		return Parse(packed), true
-	}
-	return Record{}, false
+func (l *Log) noteOldest(packed string) {
+	r := Parse(packed)
+	l.oldestMs, l.oldestStamp = r.RemovedMs, r.Stamp
 }
 
 // Held yields the held records and their numbers.
@@ -141,33 +135,22 @@ func (l *Log) All(yield func(Record) bool) {
 }
 
 // PrefetchEnd precedes an Append.
-func (l *Log) PrefetchEnd() {
-	const usualRecordBytes = 512
-	prefetch.After(l.tail, usualRecordBytes)
-}
+func (l *Log) PrefetchEnd() { l.records.PrefetchEnd() }
 
 // Append adds a packed record, which has so many files and bytes.
 func (l *Log) Append(packed []byte, files, bytes uint64) {
-	length := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(packed)))
-	size := len(length) + len(packed) + sumBytes
-	if l.builder.Cap()-l.builder.Len() < size {
-		if l.tail != "" {
-			l.chunks, l.lasts, l.tail = append(l.chunks, l.tail), append(l.lasts, l.last), ""
-		}
-		// Each chunk is a quarter of the waiting records, so that a quiet table wastes little and a busy one seldom allocates.
-		waiting := int(min(l.last-l.collected, maxChunkBytes)) * size
-		l.builder.Reset()
-		l.builder.Grow(max(size, min(waiting/4, maxChunkBytes)))
+	if l.records.Append(packed); l.records.Len() == 1 {
+		l.noteOldest(string(packed))
 	}
-	hash := xxhash.Sum64(packed)
-	l.builder.Write(length)
-	l.builder.Write(packed)
-	l.builder.Write(binary.LittleEndian.AppendUint32(length[:0], sumOf(l.last+1, hash)))
-	l.tail = l.builder.String()[l.builder.Len()-len(l.tail)-size:]
-	l.last++
-	l.sum += hash
 	l.totals.Files += files
 	l.totals.Bytes += bytes
+}
+
+// NeedsOfCollect asks, within a Try, for all that Collect would read.
+func (l *Log) NeedsOfCollect(through uint64) {
+	if through > l.Collected() {
+		l.records.Need(0, min(through, l.Last())+1)
+	}
 }
 
 // Collect takes a collector's report: the held records that it freed are deleted, and so are the others up to a
@@ -181,7 +164,7 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 		deleted(r)
 	}
 	var held []*wire.HeldGarbage
-	var heldSums []uint32
+	var heldSums []uint64
 	for i, h := range l.held {
 		_, gone := slices.BinarySearch(freed, h.GetNumber())
 		_, flips := slices.BinarySearch(mended, h.GetNumber())
@@ -204,7 +187,8 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 		}
 		held, heldSums = append(held, h), append(heldSums, l.heldSums[i])
 	}
-	l.trim(report.GetThrough(), func(number uint64, packed string) {
+	before := l.Collected()
+	l.records.Drop(report.GetThrough(), func(number uint64, packed string) {
 		if _, stays := slices.BinarySearch(hold, number); !stays {
 			remove(Parse(packed))
 			return
@@ -214,29 +198,10 @@ func (l *Log) Collect(report *wire.Collected, deleted func(Record)) {
 		l.totals.HeldFiles += Parse(packed).CountFiles()
 	})
 	l.held, l.heldSums = held, heldSums
-}
-
-// trim takes the records up to a number off the front, and yields them.
-func (l *Log) trim(through uint64, yield func(uint64, string)) {
-	cut := func(chunk string) string {
-		r := runstore.NewReader(chunk)
-		for l.collected < through && r.More() {
-			l.collected++
-			packed, hash := readChecked(&r, l.collected)
-			l.sum -= hash
-			yield(l.collected, packed)
-		}
-		return r.Rest()
-	}
-	kept := make([]string, 0, len(l.chunks))
-	for _, chunk := range l.chunks {
-		if rest := cut(chunk); rest != "" {
-			kept = append(kept, rest)
-		}
-	}
-	l.chunks, l.lasts, l.tail = kept, l.lasts[len(l.lasts)-len(kept):], cut(l.tail)
-	if l.tail == "" {
-		l.tail = "" // An empty part of a string still holds all of it.
-		l.builder.Reset()
+	if l.Collected() > before {
+		l.Packed(func(_ uint64, packed string) bool {
+			l.noteOldest(packed)
+			return false
+		})
 	}
 }

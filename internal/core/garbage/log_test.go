@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -21,7 +22,7 @@ func stampsOf(l *Log) (stamps []uint64) {
 
 func TestARecordLeavesOnceWhateverIsReportedAndACopyNeverChanges(t *testing.T) {
 	for seed := range uint64(10) {
-		var l Log
+		l := Resume(&pager.Pager{}, 0, nil)
 		waiting, random := map[uint64]bool{}, rand.New(rand.NewPCG(seed, 0))
 		someNumber := func() uint64 { return l.Last() - min(l.Last(), random.Uint64N(60)) }
 		for step := range 500 {

@@ -295,7 +295,7 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	for _, counter := range c.Overdue(later) {
 		apply(later, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
 	}
-	for _, cmd := range c.Condemnations(100) {
+	for _, cmd := range c.Condemnations(100)() {
 		apply(later, cmd)
 	}
 	(&script{Catalog: c, t: t}).settle()

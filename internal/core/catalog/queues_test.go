@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// housework returns commands that read queues or old verdicts, or that lead to those which do.
+func (s *scrambler) housework(c *backedUp) (commands []*wire.Command) {
+	t := pickOne(s, slices.Collect(c.TablesAfter(0)))
+	switch n := s.IntN(40); {
+	case n < 3:
+		return c.backUp()
+	case n < 6:
+		return []*wire.Command{stepOf(wire.BackupStep_KIND_DELETE, pickOne(s, c.Backups().GetHolds()).GetId())}
+	case n < 10:
+		return []*wire.Command{stepOf(wire.BackupStep_KIND_RELEASE, 0)}
+	case n < 14:
+		return append(c.Condemnations(10)(), c.cutNext())
+	case n < 18:
+		return []*wire.Command{
+			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: c.Chain().LastNamed(), Count: c.Chain().GetNamed()}}}),
+			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: c.Chain().GetNamed()}}}),
+		}
+	case n < 24:
+		through := t.garbage.Collected() + s.Uint64N(6)
+		report := &wire.Collected{Table: uint64(t.table), Incarnation: c.Incarnation(), Through: through, Hold: []uint64{through - s.Uint64N(9)}, Freed: []uint64{s.Uint64N(through + 1)}}
+		return []*wire.Command{{Op: &wire.Command_Collected{Collected: report}}}
+	case n < 25:
+		req := &tampv1.ReleaseUnneededRequest{Id: uint64(t.table), Through: t.unneeded.Collected() + s.Uint64N(3)}
+		return []*wire.Command{{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: req}}}
+	case n < 29:
+		return []*wire.Command{{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 200}}}}
+	case n < 34:
+		for _, counter := range c.Overdue(c.TimeMs()) {
+			commands = append(commands, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
+		}
+	case len(s.leases) > 0:
+		return []*wire.Command{{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: pickOne(s, s.leases).GetLease().GetToken()}}}}
+	}
+	return commands
+}
+
+func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
+	t.Parallel()
+	seen := map[string]bool{}
+	for seed := range uint64(12) {
+		c := newBackedUp()
+		s, r := &scrambler{Rand: rand.New(rand.NewPCG(seed, 2)), c: c.Catalog}, onDisk(t, newBackedUp().Catalog)
+		for i := range 1000 {
+			entry := &wire.Entry{TimeMs: c.TimeMs() + s.Int64N(6000)}
+			for range 2 {
+				entry.Commands = append(append(entry.Commands, s.command()), s.housework(c)...)
+			}
+			for _, cmd := range entry.Commands {
+				r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+			}
+			cold := r.Apply(clone(entry))
+			for i, outcome := range c.Apply(entry) {
+				if outcome.GetLease() != nil && outcome.GetLease().GetBlockTokens() == 0 {
+					s.leases = append(s.leases, outcome)
+				}
+				if outcome.GetVerdict().String() != cold[i].GetVerdict().String() {
+					t.Fatalf("seed %d: %v got %v, and %v from the disk", seed, entry.Commands[i], outcome, cold[i])
+				}
+			}
+			if _, stalls := r.pager.Counts(); stalls > 0 || r.Digest() != c.Digest() {
+				t.Fatalf("seed %d, entry %d: there were %d stalls, or the digests differ: %.2000v", seed, i, stalls, entry)
+			}
+			for range s.IntN(4) {
+				r.sweep()
+			}
+			if s.IntN(5) == 0 {
+				r.clean()
+			}
+			if s.IntN(50) == 0 {
+				r.restart()
+				if r.must(r.Check()); !bytes.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, reloaded(t, c.Catalog))) {
+					t.Fatalf("seed %d, entry %d: the replicas differ", seed, i)
+				}
+				noteCoverage(r.Catalog, seen)
+			}
+		}
+	}
+	if len(seen) != 5 {
+		t.Errorf("it covered only %v", seen)
+	}
+}
+
+func noteCoverage(c *Catalog, seen map[string]bool) {
+	for t := range c.TablesAfter(0) {
+		for i, name := range []string{"garbage", "unneeded", "lingering", "recent"} {
+			if t.queues()[i].Dropped() > 0 {
+				seen[name] = true
+			}
+		}
+	}
+	for _, p := range c.verdicts.pages.All {
+		if p.verdicts == nil {
+			seen["cold verdicts"] = true
+		}
+	}
+}
+
+// withGarbageOnDisk has a paused table and a busy one, whose garbage is written side by side. Only the second's is collected.
+func withGarbageOnDisk(t *testing.T) *coldReplica {
+	r := onDisk(t, New(0, 1, nil))
+	for _, name := range []string{"paused", "busy"} {
+		applyOne(r.Catalog, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: name, Format: "f"}}}})
+	}
+	for range 2000 {
+		r.addGarbage(r.Table("paused"), nil, 0, 0, Successor{})
+		for range 300 {
+			r.addGarbage(r.Table("busy"), nil, 0, 0, Successor{})
+		}
+		r.sweep()
+		r.collected(&wire.Collected{Table: uint64(r.Table("busy").table), Incarnation: 1, Through: r.Table("busy").garbage.Last()})
+		r.clean()
+		r.clean()
+	}
+	return r
+}
+
+func TestAPausedTablesGarbageKeepsNeitherMemoryNorWholeSegments(t *testing.T) {
+	t.Parallel()
+	r := withGarbageOnDisk(t)
+	r.sweep()
+	r.sweep()
+	if stored, live := r.pager.Writer().Bytes(); stored > 3*live || live > 300_000 || r.sleepers.tables != 2 || r.pager.DirtyBytes() > 0 {
+		t.Errorf("%d tables sleep, and %d bytes are stored for %d", r.sleepers.tables, stored, live)
+	}
+	r.must(r.Check())
+}
+
+func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
+	t.Parallel()
+	for damaged := 0; ; damaged++ {
+		c := newBackedUp()
+		r := onDisk(t, c.Catalog)
+		c.do(c.beginIngest(200))
+		c.do(c.backUp()...)
+		c.do(c.beginIngest(200))
+		c.dropAll()
+		c.do(c.beginIngest(200))
+		paths := slices.Collect(c.Table("t").Known)
+		r.restart()
+		var items []segment.Ref
+		r.EachRef(func(at segment.Ref) { items = append(items, at) })
+		r.verdicts.eachRef(func(at segment.Ref) {
+			items = slices.DeleteFunc(items, func(other segment.Ref) bool { return other == at })
+		})
+		if damaged == len(items) {
+			return
+		}
+		at := items[damaged]
+		r.store.Segments[at.Segment][at.Offset+at.Length/2] ^= 1
+		var orphans []string
+		err := func() (err error) {
+			defer pager.Catch(&err)
+			orphans = r.Sweep([]TableID{rules.MaxShards}).Orphans(paths)
+			return nil
+		}()
+		if !errors.Is(err, segment.ErrDamaged) || len(orphans) > 0 || len(paths) != 600 {
+			t.Fatalf("with item %d damaged, %d of %d files are orphans: %v", damaged, len(orphans), len(paths), err)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Once a hold has ended, a pass over the tables makes garbage of the files that no other hold names. Their delete delay
+// starts then, which also covers a reader that had just opened the backup. The pass goes in logged steps.
+
+const (
+	// A step looks at about this many files. A table counts as some, since it may take a read.
+	releaseStepFiles     = 8192
+	releaseFilesPerTable = 16
+)
+
+// A release is one table's part in a step: how many records it takes off the front of each queue.
+type release struct {
+	lingering, recent uint64
+	// The lingering records that the pass has still to look at afterwards.
+	left uint64
+	cost int
+}
+
+// planRelease only reads. It fills the release as it goes, so a Try that is abandoned shows how far it got.
+func (c *Catalog) planRelease(t *Table, budget int, r *release) {
+	*r = release{left: t.kept.lingering.Len(), cost: releaseFilesPerTable}
+	if b := c.backups; b.ReleaseFrom == uint64(t.table) && b.ReleaseLeft > 0 {
+		r.left = min(r.left, b.ReleaseLeft-1)
+	}
+	if r.left > 0 {
+		for k := range t.kept.lingering.all {
+			if r.lingering, r.left, r.cost = r.lingering+1, r.left-1, r.cost+int(k.count()); r.left == 0 || r.cost >= budget {
+				break
+			}
+		}
+	}
+	if r.cost >= budget {
+		return
+	}
+	for k := range t.kept.recent.all {
+		if k.last > c.backups.HighestEnded {
+			return
+		}
+		if r.recent, r.cost = r.recent+1, r.cost+int(k.count()); r.cost >= budget {
+			return
+		}
+	}
+}
+
+func (c *Catalog) needsOfRelease() {
+	if c.backups.ReleaseFrom == 0 {
+		return
+	}
+	budget := releaseStepFiles
+	for t := range c.tablesOf(&c.keeping, TableID(c.backups.ReleaseFrom-1)) {
+		var r release
+		if !c.pager.Try(func() { c.planRelease(t, budget, &r) }) {
+			// Reading twice as far each time takes few tries, however small the chunks are.
+			t.kept.lingering.Need(0, t.kept.lingering.Dropped()+2*r.lingering)
+			t.kept.recent.Need(0, t.kept.recent.Dropped()+2*r.recent)
+		}
+		if budget -= r.cost; budget <= 0 {
+			return
+		}
+	}
+}
+
+// releaseKept takes a step. It takes none in an entry that has moved the pass already, since the needs were those of another.
+func (c *Catalog) releaseKept() {
+	b, budget := c.backups.Backups, releaseStepFiles
+	if b.ReleaseFrom == 0 || c.backups.passMovedIn == c.entries {
+		return
+	}
+	c.backups.passMovedIn = c.entries
+	for {
+		var next TableID
+		c.keeping.Ascend(TableID(b.ReleaseFrom), func(id TableID) bool {
+			next = id
+			return false
+		})
+		if next == 0 {
+			b.ReleaseFrom, b.ReleaseLeft = 0, 0
+			return
+		}
+		t, r := c.wakeBriefly(next), release{}
+		c.planRelease(t, budget, &r)
+		c.releaseFront(t, &t.kept.lingering, r.lingering)
+		c.releaseFront(t, &t.kept.recent, r.recent)
+		if budget -= r.cost; budget <= 0 {
+			b.ReleaseFrom, b.ReleaseLeft = uint64(next), r.left+1
+			return
+		}
+		b.ReleaseFrom, b.ReleaseLeft = uint64(next)+1, 0
+	}
+}
+
+// releaseFront takes records off a queue. Those that a hold still names linger.
+func (c *Catalog) releaseFront(t *Table, q *keptQueue, records uint64) {
+	c.takeKept(t, q, records, func(k keptRuns) {
+		if k.namedBy(c.backups.Holds) {
+			c.addKept(t, &t.kept.lingering, k)
+		} else {
+			by, packed := k.parse()
+			c.discard(t, c.leavingRuns.read(packed, nil), by)
+		}
+	})
+}
+
+func (c *Catalog) checkKept(t *Table) error {
+	var files, bytes uint64
+	passed := c.backups.ReleaseFrom == 0 || TableID(c.backups.ReleaseFrom) > t.table
+	for k := range t.kept.all {
+		if files, bytes = files+k.count(), bytes+k.bytes(); passed && !k.namedBy(c.backups.Holds) {
+			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.first, k.last)
+		}
+	}
+	if files != t.kept.files || bytes != t.kept.bytes {
+		return fmt.Errorf("it keeps %d files of %d bytes for backups, but counts %d of %d", files, bytes, t.kept.files, t.kept.bytes)
+	}
+	if c.keeping.Contains(t.table) != (files > 0) {
+		return errors.New("the index of tables that keep files for backups is wrong about it")
+	}
+	return nil
+}
