@@ -16,7 +16,7 @@ import (
 )
 
 // A FileMerger is a Codec that merges whole files by its own means, where passing each row through a Reader and a
-// Writer would be slow. It must honour the job's cut keys, and check each input with [CheckFile].
+// Writer would be slow. It must honour the job's cut keys, check each input with [CheckFile], and upload no name twice.
 type FileMerger interface {
 	Codec
 	// MergeFiles is given the job's runs, oldest first.

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/internal/hedge"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -13,7 +14,7 @@ import (
 // Progress is reported, and cancellation noticed, at every so many rows.
 const rowsPerReport = 1024
 
-// Merger returns the means for a worker to do jobs of the format. It is a [worker.Cutter].
+// Merger returns the means for a worker to do jobs of the format. It is a [worker.Cutter] and a [worker.Overlapper].
 func Merger(f Format) worker.Merger { return &merger{format: f, turn: make(chan struct{}, 1)} }
 
 type merger struct {
@@ -24,6 +25,7 @@ type merger struct {
 }
 
 func (*merger) HonoursCuts() {}
+func (*merger) Overlaps()    {}
 
 // Capabilities are those of the format, if it has such a method.
 func (r *merger) Capabilities() []string {
@@ -34,6 +36,7 @@ func (r *merger) Capabilities() []string {
 }
 
 func (r *merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
+	ctx = hedge.AllowWrites(ctx) // Each output has a name of its own.
 	out, err := NewRunWriter(ctx, task, r.format)
 	if err != nil {
 		return worker.Result{}, err
@@ -100,6 +103,7 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	if err := start(m.ctx, cursors, m.width); err != nil {
 		return err
 	}
+	defer m.task.Compute(m.ctx)()
 	err := m.drain(cursors, emit)
 	if errors.Is(err, ErrEnough) {
 		return cmp.Or(verifyOpen(cursors), err)

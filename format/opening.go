@@ -35,6 +35,9 @@ func (d *distance) saw(took time.Duration) {
 
 // widthFor returns how many of a job's files to open at once.
 func (d *distance) widthFor(job *tampv1.Job) int {
+	if d.shortest.Load() == 0 {
+		return maxOpening // This costs a close store little, and the other guess would cost a distant one much.
+	}
 	var total uint64
 	for _, run := range job.GetInputs() {
 		for _, file := range run.Files {

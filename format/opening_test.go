@@ -35,7 +35,7 @@ func TestRunsAreOpenedTogetherOnlyFromADistantStore(t *testing.T) {
 			delay time.Duration
 			waits int
 		}{
-			{"unknown", 30 * time.Millisecond, 10},
+			{"unknown", 30 * time.Millisecond, 1},
 			{"distant", 30 * time.Millisecond, 1},
 			{"coming closer", time.Millisecond, 1},
 			{"close", time.Millisecond, 10},

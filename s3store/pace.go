@@ -94,6 +94,12 @@ func (p *pacer) isUnused(now time.Time) bool {
 	return now.Sub(p.windowStart) > paceMemory && now.Sub(p.next) > paceMemory
 }
 
+func (p *pacer) isSlowed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rate > 0
+}
+
 // wait returns when a request for that many keys may be sent, or ctx has ended. It reports whether that took any time.
 func (p *pacer) wait(ctx context.Context, keys int) bool {
 	delay := p.reserve(time.Now(), keys)

@@ -56,8 +56,7 @@ func (s *Store) send(ctx context.Context, r request, read func(*http.Response) e
 	return nil
 }
 
-// open is send for a caller that reads the answer's body itself, and closes it.
-func (s *Store) open(ctx context.Context, r request) (*http.Response, error) {
+func (s *Store) openOnce(ctx context.Context, r request) (*http.Response, error) {
 	keys, err := s.keys.get(ctx)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,7 @@ type Store struct {
 	signer      *v4.Signer
 	keys        keySource
 	pacers      pacers
+	hedges      hedges
 	largeChecks *semaphore.Weighted
 
 	// These are learned from the server's answers.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -26,12 +27,14 @@ type memory struct {
 	workingBytes     int64
 }
 
+// budgetOr returns the budget that was configured, or else the default.
+func budgetOr(configured uint64) uint64 {
+	// The other half is for garbage that is not yet collected, and for the program itself.
+	return cmp.Or(configured, heap.Limit()/2)
+}
+
 func newMemory(bytes uint64, slots int64) *memory {
-	if bytes == 0 {
-		// The other half is for garbage that is not yet collected, and for the program itself.
-		bytes = heap.Limit() / 2
-	}
-	total := int64(min(bytes, math.MaxInt64))
+	total := int64(min(budgetOr(bytes), math.MaxInt64))
 	scratch := min(total/4, slots*maxScratchBytesPerSlot)
 	return &memory{semaphore.NewWeighted(scratch), semaphore.NewWeighted(total - scratch), total - scratch}
 }

@@ -21,8 +21,9 @@ type Task struct {
 	prefix   string
 	store    Store
 	progress interface{ Progress() }
-	// memory is nil outside Run.
+	// These are nil outside Run.
 	memory *memory
+	turns  chan struct{}
 	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
 	outage atomic.Pointer[StoreDownError]
 }

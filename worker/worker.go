@@ -11,7 +11,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -37,8 +36,10 @@ type Config struct {
 	Mergers map[string]Merger
 	// Store may be nil if no merger reads or writes through its task.
 	Store Store
-	// Slots is how many jobs run at once. The default is the number of cores.
+	// Slots is how many jobs run at once. The default is one for each core, or up to three if every merger is an [Overlapper].
 	Slots int
+	// Cores is how many the worker may use. The default is GOMAXPROCS.
+	Cores int
 	// MemoryBytes is the budget that jobs share for their buffers and pages. A job waits until its part is free.
 	// The default is half of the least of the machine's memory, the cgroup's and the process's own limit.
 	MemoryBytes uint64
@@ -62,6 +63,8 @@ type worker struct {
 	Config
 	gate   gate
 	memory *memory
+	// turns has an element for each job that has a core.
+	turns chan struct{}
 }
 
 // Run takes and runs jobs until ctx ends. Then it declines its polls, hands back the jobs that are still running
@@ -74,13 +77,13 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	if config.Slots < 0 {
 		return fmt.Errorf("the worker has %d slots; give 1 or more", config.Slots)
 	}
-	w := &worker{Config: config}
+	w := &worker{Config: config, turns: make(chan struct{}, config.cores())}
 	w.Logger = cmp.Or(w.Logger, slog.Default())
 	// Workers that started together would otherwise renew all their polls at once, and a new job would wait behind that.
 	wait := pollWait + rand.N(pollWait/2)
 	poll := &tampv1.PollRequest{
 		Formats: slices.Sorted(maps.Keys(w.Mergers)), Worker: cmp.Or(w.Name, defaultName()), Build: w.Build,
-		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(cmp.Or(w.Slots, runtime.GOMAXPROCS(0))),
+		WaitMs: uint64(wait.Milliseconds()), Slots: uint32(w.SlotCount()),
 		HonoursCuts: allHonourCuts(w.Mergers), Capabilities: capabilitiesOf(w.Mergers),
 	}
 
@@ -160,7 +163,7 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if err := task.checkStore(lease); err != nil {
 		return Result{}, err
 	}
-	task.memory = w.memory
+	task.memory, task.turns = w.memory, w.turns
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())

@@ -38,6 +38,8 @@ type job struct {
 	ledger   *merging.Ledger
 	uploader *merging.Uploader
 	outputs  []*tampv1.File
+	// computed lets another job have the core.
+	computed func()
 }
 
 // MergeFiles implements [format.FileMerger].
@@ -52,7 +54,8 @@ func (c *codec) MergeFiles(ctx context.Context, task *worker.Task, runs [][]form
 }
 
 func (c *codec) mergeFiles(ctx context.Context, task *worker.Task, runs [][]format.Input) (worker.Result, error) {
-	j := &job{codec: c, ctx: ctx, task: task, scratch: task.NewScratch()}
+	j := &job{codec: c, ctx: ctx, task: task, scratch: task.NewScratch(), computed: task.Compute(ctx)}
+	defer j.computed()
 	j.ledger, j.uploader = merging.NewLedger(task.Table, task.Job, merging.ByColumn), merging.NewUploader(ctx, c.Extension())
 	defer j.scratch.Close()
 	if err := j.open(runs); err != nil || len(j.inputs) == 0 {
@@ -199,6 +202,7 @@ func (j *job) upload(written writtenFile) error {
 	j.outputs = append(j.outputs, written.file)
 	name, store := j.uploader.NextName(), j.uploader.Start
 	if written.isLast {
+		j.computed()
 		store = j.uploader.Finish
 	}
 	return store(written.file, func(ctx context.Context) (*tampv1.File, error) {

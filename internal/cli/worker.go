@@ -47,7 +47,7 @@ func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
 
 type workerCmd struct {
 	clusterFlag
-	Slots         uint          `placeholder:"N" help:"Jobs to run at once. Default: one for each core."`
+	Slots         uint          `placeholder:"N" help:"Jobs to run at once. Default: three for each core if memory allows, or one with --exec."`
 	Name          string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build         string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
 	Memory        byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, merges in passes, or goes to a larger worker. By default, jobs get half of what the machine or cgroup allows."`
@@ -93,13 +93,14 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	if heapBytes > 0 && os.Getenv("GOMEMLIMIT") == "" {
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
 	}
-	slots := cmp.Or(int(c.Slots), runtime.GOMAXPROCS(0)) // Before FitWorker changes it.
-	defer procs.FitWorker(slots)()
 	logger := c.logger(out)
 	config := worker.Config{
-		Mergers: mergers, Slots: slots, MemoryBytes: jobBytes, Grace: c.Grace,
+		Mergers: mergers, Slots: int(c.Slots), MemoryBytes: jobBytes, Grace: c.Grace,
 		Name: c.Name, Build: cmp.Or(c.Build, version()), Logger: logger,
+		Cores: runtime.GOMAXPROCS(0), // Before FitWorker changes it.
 	}
+	config.Slots = config.SlotCount()
+	defer procs.FitWorker(config.Slots)()
 	if c.MetricsListen != "" {
 		stop, err := serveWorkerMetrics(c.MetricsListen, &config)
 		if err != nil {

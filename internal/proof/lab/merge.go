@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -30,6 +31,8 @@ type mergeFlags struct {
 	shape, inputs, sortBy, keep string
 	fileMB                      float64
 	storeDelay                  time.Duration
+	backlog                     uint
+	program                     string
 }
 
 var merge = scenario{
@@ -45,6 +48,8 @@ var merge = scenario{
 		f.StringVar(&m.sortBy, "sort-by", "", "with --inputs: their sort `columns`, separated by commas")
 		f.StringVar(&m.keep, "keep", "", "copy the inputs to in/ and the outputs to out/ under this `folder`")
 		f.DurationVar(&m.storeDelay, "store-delay", 0, "time added to each request to the store")
+		f.UintVar(&m.backlog, "backlog", 0, "then give the worker this many such jobs at once")
+		f.StringVar(&m.program, "worker", "", "run this `program`, another build of tamp, as the worker (default: the lab's own)")
 	},
 	check: func(c *config) error {
 		switch m := c.merge; {
@@ -73,6 +78,8 @@ type mergeReport struct {
 	WorkerPeakMiB   uint64  `json:"worker_peak_mib"`
 	Requests        uint64  `json:"requests"`
 	FetchedPerInput float64 `json:"fetched_per_input_byte"`
+	BacklogSPerJob  float64 `json:"backlog_s_per_job,omitempty"`
+	CoreBusyPercent float64 `json:"core_busy_percent,omitempty"`
 }
 
 // A mergeRun is the table of that scenario.
@@ -96,7 +103,7 @@ func runMerge(ctx context.Context, b *bench) error {
 		return err
 	}
 	defer meter.close()
-	worker, err := startLoneWorker(ctx, b.cluster)
+	worker, err := startLoneWorker(ctx, b.cluster, b.merge.program)
 	if err != nil {
 		return err
 	}
@@ -120,7 +127,7 @@ func runMerge(ctx context.Context, b *bench) error {
 		}
 		meter.count(inputs[0].GetFiles()[0].GetPath())
 		used, err = b.cluster.usageDuring(ctx, func() (err error) {
-			outputs, err = m.commitAndAwait(ctx, inputs)
+			outputs, err = m.commitAndAwait(ctx, inputs, 1)
 			return err
 		})
 		if err != nil {
@@ -144,8 +151,42 @@ func runMerge(ctx context.Context, b *bench) error {
 	b.fillReport(timed{usage: used, workerCPU: cpu[1]})
 	b.report.mergeReport, b.report.Slots, b.report.Workers, b.report.WorkerProcesses = r, 1, 1, 1
 
+	if b.merge.backlog > 0 {
+		if err := m.drainBacklog(ctx, worker, inputs, r); err != nil {
+			return err
+		}
+	}
 	b.sayf("checking every row")
 	return errors.Join(m.compare(ctx, inputs, outputs), m.keep(ctx, "in", inputs), m.keep(ctx, "out", outputs))
+}
+
+// drainBacklog commits copies of the inputs to other cells, and times the worker until each has been merged.
+func (m *mergeRun) drainBacklog(ctx context.Context, worker *loneWorker, inputs []*tampv1.Run, r *mergeReport) (err error) {
+	if m.ingest, err = m.cluster.client(0).BeginIngest(ctx, m.spec.GetName()); err != nil {
+		return err
+	}
+	_ = m.ingest.Location() // It is the meter's, and so leads to the same store.
+	copies := make([]*tampv1.Run, int(m.merge.backlog)*len(inputs))
+	err = parallel(ctx, len(inputs), len(copies), func(ctx context.Context, i int) error {
+		original := inputs[i%len(inputs)].GetFiles()[0]
+		file := proto.CloneOf(original)
+		file.Path = m.ingest.Path(strconv.Itoa(i))
+		copies[i] = &tampv1.Run{Window: int64(1 + i/len(inputs)), Files: []*tampv1.File{file}}
+		return m.store.Copy(ctx, original.GetPath(), file.GetPath(), int64(file.GetBytes()))
+	})
+	before, _, usageErr := worker.usage()
+	if err := errors.Join(err, usageErr); err != nil {
+		return err
+	}
+	m.sayf("merging the backlog")
+	began := time.Now()
+	if _, err := m.commitAndAwait(ctx, copies, 1+int(m.merge.backlog)); err != nil {
+		return err
+	}
+	seconds := time.Since(began).Seconds()
+	after, peak, err := worker.usage()
+	r.BacklogSPerJob, r.CoreBusyPercent, r.WorkerPeakMiB = ratio(seconds, float64(m.merge.backlog)), ratio(100*(after-before).Seconds(), seconds), peak>>20
+	return err
 }
 
 // upload makes the table, and stores its inputs under one ingest's lease.
@@ -191,8 +232,8 @@ func (m *mergeRun) uploadParquet(ctx context.Context, i int, name string) (*tamp
 	return parquet.Upload(ctx, m.cluster.client(0), m.store, m.ingest, strconv.Itoa(i)+".parquet", bytes.NewReader(data), int64(len(data)))
 }
 
-// commitAndAwait returns the one run that the inputs become.
-func (m *mergeRun) commitAndAwait(ctx context.Context, inputs []*tampv1.Run) (outputs []*tampv1.Run, err error) {
+// commitAndAwait returns the table's runs, once each of its cells has only one.
+func (m *mergeRun) commitAndAwait(ctx context.Context, inputs []*tampv1.Run, cells int) (outputs []*tampv1.Run, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, checkTimeout, errors.New("the files were not merged"))
 	defer cancel()
 	m.tally.began.Store(time.Now().UnixNano())
@@ -203,7 +244,7 @@ func (m *mergeRun) commitAndAwait(ctx context.Context, inputs []*tampv1.Run) (ou
 	err = await(ctx, func() (bool, error) {
 		listing, err := m.cluster.client(0).List(ctx, &tampv1.ListFilesRequest{Table: m.spec.GetName()})
 		outputs, m.spec = listing.GetRuns(), listing.GetTable().GetSpec()
-		return len(outputs) == 1, err
+		return len(outputs) == cells, err
 	})
 	m.tally.lastAnswer.Store(time.Now().UnixNano())
 	return outputs, err

@@ -2,9 +2,11 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -40,6 +42,7 @@ func meterStore(ctx context.Context, c *client.Client, store *tampv1.Store, dela
 	}
 	m := &storeMeter{}
 	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, 0) // A client abandons the slower copy of a request.
 	proxy.ModifyResponse = func(response *http.Response) error {
 		request := response.Request
 		if folder := m.folder.Load(); folder != nil && strings.Contains(request.URL.Path, *folder) {
@@ -70,7 +73,7 @@ func (m *storeMeter) count(object string) {
 
 func (m *storeMeter) close() { m.server.Close() }
 
-// A loneWorker is "tamp worker" with one slot and one processor.
+// A loneWorker is "tamp worker" on one processor.
 type loneWorker struct {
 	pid int
 	// stop ends it, and returns its log.
@@ -78,12 +81,12 @@ type loneWorker struct {
 }
 
 // startLoneWorker returns once the worker is waiting for a job.
-func startLoneWorker(ctx context.Context, c *cluster) (*loneWorker, error) {
+func startLoneWorker(ctx context.Context, c *cluster, program string) (*loneWorker, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(executable, append([]string{"worker", "--slots", "1", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args()...)...)
+	cmd := exec.Command(cmp.Or(program, executable), append([]string{"worker", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args()...)...)
 	cmd.Env = append(c.workerCredentials.Env(), local.ChildVariable+"=1", "GOMAXPROCS=1", "TMPDIR="+os.TempDir())
 	var log bytes.Buffer
 	cmd.Stderr = &log

@@ -40,6 +40,7 @@ type report struct {
 	CommitMs         latency `json:"commit_ms"`
 	StartMs          latency `json:"start_ms"`
 	ListMs           latency `json:"list_ms"`
+	JobMs            latency `json:"job_ms"`
 	IngestMs         latency `json:"ingest_ms"`
 	WorstWindowP99Ms float64 `json:"worst_window_p99_ms"`
 
@@ -99,6 +100,7 @@ func (b *bench) fillReport(timed timed) {
 	r.JobsPerS, r.FilesRetiredPerS = ratio(r.Jobs, seconds), ratio(t.retired.Load(), seconds)
 	r.ListingsPerS = ratio(t.list.count(), u.seconds)
 	r.CommitMs, r.StartMs, r.ListMs, r.IngestMs = t.commit.latency(), t.start.latency(), t.list.latency(), t.ingest.latency()
+	r.JobMs = t.job.latency()
 	r.Series = timed.series
 	for _, p := range r.Series {
 		r.WorstWindowP99Ms = max(r.WorstWindowP99Ms, p.CommitP99)

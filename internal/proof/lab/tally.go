@@ -8,7 +8,7 @@ import (
 
 // A tally holds the figures of one timed part. It is safe for concurrent use.
 type tally struct {
-	commit, start, list, ingest histogram
+	commit, start, job, list, ingest histogram
 	// window holds the commits since the last point of the time series, and slowestStart the longest that one of those jobs waited.
 	window       atomic.Pointer[histogram]
 	slowestStart atomic.Int64
@@ -43,6 +43,7 @@ func (b *bench) settle(a attempt) {
 	if a.Ready != 0 {
 		took := time.Duration(a.Answered - a.Ready)
 		t.commit.add(took)
+		t.job.add(time.Duration(a.Ready - a.Granted))
 		t.window.Load().add(took)
 		if t.keeping.Load() {
 			t.mu.Lock()

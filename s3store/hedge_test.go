@@ -1,0 +1,74 @@
+package s3store
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/hedge"
+)
+
+func TestLateRequestsAreSentAgainWithinABudget(t *testing.T) {
+	const calls = 4000
+	get := func(ctx context.Context, s *Store) error {
+		body, _ := s.Get(ctx, "t/a", 0, 5)
+		defer body.Close()
+		_, err := io.ReadFull(body, make([]byte, 5))
+		return err
+	}
+	put := func(ctx context.Context, s *Store) error { return s.Put(ctx, "t/a", strings.NewReader("bytes"), 5) }
+	putOutput := func(ctx context.Context, s *Store) error { return put(hedge.AllowWrites(ctx), s) }
+	getChecked := func(ctx context.Context, s *Store) error {
+		return get(BeforeRetry(ctx, func() error { return nil }), s)
+	}
+	for name, c := range map[string]struct {
+		call  func(context.Context, *Store) error
+		usual time.Duration
+		// These are shares of the calls.
+		tail, mostSlow, mostCopies float64
+	}{
+		"reads":                  {get, 30 * time.Millisecond, 0.01, 0.001, 0.015},
+		"outputs":                {putOutput, 30 * time.Millisecond, 0.01, 0.001, 0.015},
+		"other writes":           {put, 30 * time.Millisecond, 0.01, 1, 0},
+		"reads that are checked": {getChecked, 30 * time.Millisecond, 0.01, 1, 0},
+		"a close store":          {get, time.Millisecond, 0.01, 1, 0},
+		"a struggling store":     {get, 30 * time.Millisecond, 0.04, 1, 0.026},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var mu sync.Mutex
+				random, requests, slow := rand.New(rand.NewPCG(1, 2)), 0, 0
+				s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
+					mu.Lock()
+					wait := c.usual
+					if requests++; random.Float64() < c.tail {
+						wait = time.Second
+					}
+					mu.Unlock()
+					sleep(r.Context(), wait)
+					w.Header().Set("ETag", `"x"`)
+					_, _ = io.WriteString(w, "bytes")
+				})
+				for range calls {
+					began := time.Now()
+					if err := c.call(t.Context(), s); err != nil {
+						t.Fatal(err)
+					}
+					if time.Since(began) > 300*time.Millisecond {
+						slow++
+					}
+				}
+				synctest.Wait()
+				if copies := requests - calls; float64(slow) > c.mostSlow*calls || float64(copies) > c.mostCopies*calls {
+					t.Errorf("of %d calls, %d were slow and %d were sent twice", calls, slow, copies)
+				}
+			})
+		})
+	}
+}
