@@ -233,21 +233,27 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 		}
 		b.LastId = max(b.LastId, step.Id)
 	}
-	outcome := &wire.Outcome{}
-	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
-		outcome.Tags = append(outcome.Tags, WithoutCounters(h))
-	}
-	// A takeover in a bucket that two histories were copied into may give the shards different ones.
-	tagged := map[[2]uint64]bool{}
+	return &wire.Outcome{Tags: answerRegister(b, step.Holds)}
+}
+
+// answerRegister returns a shard's tags of the backups that are running, and the complete backups of which it has none.
+// It goes by the register's states, since a takeover in a bucket that two histories were copied into may give the shards different ones.
+func answerRegister(b *wire.Backups, register []*wire.BackupHold) (tags []*wire.BackupHold) {
+	tagged := map[[2]uint64]*wire.BackupHold{}
 	for _, h := range b.Holds {
-		tagged[[2]uint64{h.Id, h.Request}] = true
+		tagged[[2]uint64{h.Id, h.Request}] = h
 	}
-	for _, h := range step.Holds {
-		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && !tagged[[2]uint64{h.Id, h.Request}] {
-			outcome.Tags = append(outcome.Tags, h)
+	for _, h := range register {
+		switch own := tagged[[2]uint64{h.Id, h.Request}]; {
+		case h.State == wire.BackupState_BACKUP_STATE_RUNNING && own != nil:
+			own = WithoutCounters(own)
+			own.State = h.State
+			tags = append(tags, own)
+		case h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && own == nil:
+			tags = append(tags, h)
 		}
 	}
-	return outcome
+	return tags
 }
 
 func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {

@@ -267,3 +267,18 @@ func TestAnExportedTableLosesNoCellOrFile(t *testing.T) {
 		t.Errorf("the table has %d files", files)
 	}
 }
+
+// A takeover in a bucket that two histories were copied into can leave the register behind its follower.
+func TestAShardGivesItsPartOfABackupThatOnlyAnotherRegisterCompleted(t *testing.T) {
+	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
+	view := func(kind wire.BackupStep_Kind) *wire.Command {
+		register.do(stepOf(kind, 1))
+		return &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Backups())}}
+	}
+	running, complete := view(wire.BackupStep_KIND_BEGIN), view(wire.BackupStep_KIND_COMPLETE)
+	follower.do(running, follower.cutNext())
+	follower.do(complete)
+	if tags := follower.do(running).GetTags(); len(tags) != 1 || tags[0].GetState() != wire.BackupState_BACKUP_STATE_RUNNING || tags[0].GetAt().GetLink() == "" {
+		t.Errorf("the shard answers with the tags %v", tags)
+	}
+}
