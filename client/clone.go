@@ -32,9 +32,6 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 	req := &tampv1.CheckCloneRequest{Settings: &tampv1.Settings{}, Parent: &tampv1.Parent{Root: o.ParentRoot, Backup: o.Backup}, AllowMissing: o.AllowMissing}
 	if o.Parent != nil {
 		parent, err := o.Parent.Status(ctx)
-		if err == nil && o.Backup == "" {
-			req.Parent.Backup, err = o.Parent.CreateBackup(ctx)
-		}
 		if err != nil {
 			return fmt.Errorf("the parent: %w", err)
 		}
@@ -45,6 +42,15 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 	proto.Merge(req.Settings, genesis.GetSettings())
 	req.Settings.Root = cmp.Or(req.Settings.Root, req.Parent.Root+"-clone-"+tampv1.FormatClusterID(genesis.GetClusterId()))
 	plan, err := direct(ctx, c, c.config.Addresses[0], tampv1.TampClient.CheckClone, req)
+	// A new backup expires the oldest, so all that can be refused without one comes first.
+	if err == nil && o.Backup == "" {
+		if req.Parent.Backup, err = o.Parent.CreateBackup(ctx); err != nil {
+			return fmt.Errorf("the parent: %w", err)
+		}
+		if plan, err = direct(ctx, c, c.config.Addresses[0], tampv1.TampClient.CheckClone, req); err != nil {
+			return fmt.Errorf("%w. The parent has made the backup %s, which a repeat may name", err, req.Parent.Backup)
+		}
+	}
 	switch {
 	case err != nil:
 		return err

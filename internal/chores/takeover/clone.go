@@ -39,6 +39,7 @@ func checkPlaces(settings *tampv1.Settings, parent *tampv1.Parent) error {
 }
 
 // CheckClone finds what a clone would start from, and refuses one that would fail. It only reads.
+// With no backup it checks only where the clone is to be, and the plan is empty.
 func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest) (*tampv1.ClonePlan, error) {
 	if err := checkPlaces(req.GetSettings(), req.GetParent()); err != nil {
 		return nil, err
@@ -51,6 +52,9 @@ func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest)
 		return nil, own.cannotRead(err)
 	} else if len(ids) > 0 {
 		return nil, refusef("cluster %s has used the root %q: give the clone another", tampv1.FormatClusterID(ids[0]), own.Root)
+	}
+	if req.GetParent().GetBackup() == "" {
+		return &tampv1.ClonePlan{}, nil
 	}
 	vault := o.vaultOf(req.GetParent(), own)
 	in, err := vault.Find(ctx, req.GetParent().GetBackup())

@@ -245,7 +245,11 @@ func TestACloneOfACloneHarmsNeitherAndOutlivesTheirDrops(t *testing.T) {
 	for _, root := range []string{"tamp", "tamp/chain", "a", "a/first/x"} {
 		first.wantFailure("root", cloneOnto(second, "--clone-root", root)...)
 	}
+	backups := r.tamp("backup", "list", "--json")
 	r.wantFailure("has used the root", cloneOnto(second, "--clone-root", "a/first")...)
+	if now := r.tamp("backup", "list", "--json"); now != backups {
+		t.Errorf("a refused clone changed the backups from\n%s\nto\n%s", backups, now)
+	}
 	first.tamp(cloneOnto(second)...)
 
 	for _, forebear := range []operator{r.operator, first} {
