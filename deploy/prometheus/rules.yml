@@ -97,6 +97,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Changes are not reaching the store. The last {{ $value | humanizeDuration }} of them are only on the coordinators' disks.", runbook: "runbook.md#changes-are-not-reaching-the-store"}
 
+      - alert: TampIngestsAwaitSalvage
+        expr: sum by (job) (tamp_unsalvaged_ingests) > 0
+        labels: {severity: page}
+        annotations: {summary: "A takeover has left out {{ $value }} ingests that were acknowledged.", runbook: "recovery.md#salvage"}
+
       - alert: TampBackupIsOverdue
         expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800
         for: 5m
