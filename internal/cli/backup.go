@@ -130,13 +130,17 @@ func printBackupAge(g *grid, s *tampv1.ClusterStatus) {
 			age := time.Since(time.UnixMilli(int64(made))).Round(time.Second)
 			g.row("Backups", fmt.Sprintf("the newest is %v old; they hold %s", age, plural(s.Totals.BackupFiles, "replaced file")))
 		} else if shard.BackupDueUnixMs != 0 {
-			g.row("Backups", "none yet")
+			g.row("Backups", `the first is yet to come; "tamp backup list" has any of cold starts and takeovers`)
 		}
 	}
 }
 
 // backupExpiry says when a backup that was made at some time will have expired, if backups keep to their schedule.
 func backupExpiry(made time.Time, settings *tampv1.Settings) string {
+	// The hold of a cold start counts on from the last backup's time, or from 0 if there was none.
+	if made.Year() < 2000 {
+		return "until the cluster has made " + plural(uint64(settings.GetBackupsKept()), "newer backup")
+	}
 	// In seconds, since a thousand backups a year apart would overflow a Duration.
 	life := int64(settings.GetBackupsKept()) * int64(settings.GetBackupEveryMs()) / 1000
 	if expiry := time.Unix(made.Unix()+life, 0); expiry.After(time.Now()) {

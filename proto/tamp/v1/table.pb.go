@@ -380,7 +380,8 @@ type Table struct {
 	// It has imported objects that another cluster may still use, so none becomes unneeded.
 	Borrowed bool `protobuf:"varint,24,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// When the newest backup that holds files which have left the table was made, in Unix ms. 0 if none does.
-	// Their rows stay in the store until that backup has expired.
+	// Their rows stay in the store until that backup has expired. That of a cold start expires with the backup before it, and
+	// has about its time, or a small number if there was none.
 	HeldByBackupUnixMs uint64 `protobuf:"varint,100,opt,name=held_by_backup_unix_ms,json=heldByBackupUnixMs,proto3" json:"held_by_backup_unix_ms,omitempty"`
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
