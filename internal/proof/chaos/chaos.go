@@ -125,7 +125,13 @@ func (r *run) record(ctx context.Context) (err error) {
 
 func (r *run) drive(ctx context.Context) (err error) {
 	r.cluster, err = openCluster(ctx, r.config, r.history)
-	defer func() { err = errors.Join(err, r.cluster.close()) }()
+	endedEarly := false
+	defer func() {
+		// Deletes are recorded until the cluster has stopped.
+		if err = errors.Join(err, r.cluster.close()); endedEarly {
+			r.allowLastCutoffs()
+		}
+	}()
 	if err != nil {
 		return err
 	}
@@ -156,7 +162,7 @@ func (r *run) drive(ctx context.Context) (err error) {
 	}
 	if f, ok := errors.AsType[finding](err); ok {
 		r.note(f.Violation)
-		r.allowLastCutoffs()
+		endedEarly = true
 		return nil
 	}
 	return err

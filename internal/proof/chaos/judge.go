@@ -101,7 +101,6 @@ func judge(c config) (*report, error) {
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),
 	}
 	checker := check.New()
-	checker.MayBeginAtLevel1 = f.External
 	seen := newSurvey(checker)
 	add := func(e *check.Event) {
 		checker.Add(e)

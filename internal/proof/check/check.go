@@ -78,9 +78,6 @@ func (r *Report) Err() error {
 
 // A Checker takes a history's events and then judges them. It is not safe for concurrent use.
 type Checker struct {
-	// MayBeginAtLevel1 says that the history may have commits from before level 2, with which no repeat can be compared.
-	MayBeginAtLevel1 bool
-
 	settings    *tampv1.Settings
 	events      int
 	leases      map[token]*lease

@@ -27,7 +27,7 @@ func (r *result) isSameAs(other *result) bool {
 func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
 	t := l.table
 	sentBefore := func(rival *lease) bool { return rival.result.first.sent < answered.received }
-	return !c.MayBeginAtLevel1 && !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
+	return !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
 		original := certainOf(t.sequences[r.step])
 		if original == nil || r.step.sequence > 1 && slices.ContainsFunc(t.sequences[step{r.step.producer, r.step.sequence + rememberedSteps}], sentBefore) {
 			return true
