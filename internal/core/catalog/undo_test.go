@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -25,6 +26,18 @@ func describeTables(c *Catalog) string {
 	}
 	fmt.Fprintln(&text, len(c.byName), c.ledger.entries.Keys())
 	return text.String()
+}
+
+func wantRestorable(t *testing.T, present, past *Catalog) {
+	t.Helper()
+	want, _ := liveIn(past)
+	head := reloaded(t, present)
+	if err := head.Rewind(past); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := liveIn(reloaded(t, head)); !maps.Equal(got, want) {
+		t.Fatalf("the restore has the files %v, not %v", got, want)
+	}
 }
 
 func TestAnyLaterStateLeadsBackToTheStartOfEachEpochWhoseTagIsUnsettled(t *testing.T) {
@@ -55,6 +68,7 @@ func TestAnyLaterStateLeadsBackToTheStartOfEachEpochWhoseTagIsUnsettled(t *testi
 			if got := describeTables(past); got != want {
 				t.Fatalf("seed %d: tag %d has\n%s\nand its epoch began with\n%s", seed, hold, got, want)
 			}
+			wantRestorable(t, s.c, past)
 		}
 	}
 }
@@ -81,6 +95,8 @@ func TestTheWayBackGoesOnceItsTagIsSettled(t *testing.T) {
 		t.Error("the state should lead back only to the second tag")
 	} else if live, _ := liveIn(past); len(live) != 1 {
 		t.Errorf("the second tag has %d files", len(live))
+	} else {
+		wantRestorable(t, c.Catalog, past)
 	}
 	c.do(c.cutNext())
 	if c.settle(); undoing.of(c.Catalog).save() != nil {
