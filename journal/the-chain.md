@@ -43,7 +43,7 @@ Ballots now go by Raft's index, which damage to the state cannot move, and a res
 **A job's inputs are checked twice.** The leader checks them against their sum before it grants them, which covers a job that waited in memory. The result then repeats a hash of the paths that its worker saw, which covers the way there, and every replica checks that.
 
 **The leader reads its chain back.** A listing shows only sizes, so a link that rotted went unnoticed until the next checkpoint, while deletes went on. An ETag would not help, since a store records it at the write.
-Damage now fails a look, so it takes the path that an absent object already had. Reading each of shard 0's idle links costs 0.2 requests a second, which idle looks pay for by coming every 40 s instead of 30.
+Damage now fails a look, so it takes the path that an absent object already had. Reading each of shard 0's idle links costs 0.2 requests a second, which idle looks pay for by coming every 50 s instead of 30. At 40 s, the first backup took an idle cluster to 1.54 a second in its first twelve minutes.
 Holding each delete until the whole chain had been read again was rejected: it would read the log many times over, and an object can still rot just after.
 
 ## What went wrong

@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { _ = rpc.Serve(clientSide) })
 	serving.Go(func() { _ = rpc.Serve(inner) })
 	serving.Go(func() { _ = web.Serve(httpSide) })
-	collecting, stopCollecting := context.WithCancel(ctx)
+	collecting, stopCollecting := context.WithCancel(context.WithoutCancel(ctx))
 	serving.Go(func() { collect(collecting, n, service, log) })
 	serving.Go(func() { settleHome(collecting, n, service, cfg.Node.DataDir, log) })
 	serving.Go(func() { sec.run(collecting) })
@@ -129,6 +129,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	select {
 	case <-ctx.Done():
+		shipLastLinks(collecting, n, service, log)
 	case err = <-n.Failed():
 	}
 	if errors.Is(err, node.ErrRemoved) {

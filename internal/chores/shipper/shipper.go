@@ -59,7 +59,7 @@ type Config struct {
 
 // DefaultConfig returns the durations of a real node.
 func DefaultConfig() Config {
-	return Config{IdleLook: 40 * time.Second, Watch: watch, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
+	return Config{IdleLook: 50 * time.Second, Watch: watch, WaitForFirst: time.Minute, CheckpointEvery: time.Hour, CheckpointLinks: 800, Replaying: new(atomic.Bool)}
 }
 
 // A Shard is a replica whose log can be shipped.

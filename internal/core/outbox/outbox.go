@@ -182,6 +182,11 @@ func (o *Outbox) AgeMsAt(name string) int64 {
 // Changed reports whether anything since the last cut is worth a link.
 func (o *Outbox) Changed() bool { return o.open.changed }
 
+// Unsettled reports whether any change is in no settled link.
+func (o *Outbox) Unsettled() bool {
+	return o.open.changed || slices.ContainsFunc(o.cut, func(s stretch) bool { return s.changed })
+}
+
 // Crowded reports whether a link should leave early, before entries have to be dropped.
 func (o *Outbox) Crowded() bool { return o.kept > o.limit/4 }
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,4 +60,24 @@ func TestAnIdleClusterAsksTheStoreUnderOneAndAHalfTimesASecond(t *testing.T) {
 		}
 	}
 	t.Errorf("in periods of %v it made %v requests", window, counts)
+}
+
+func TestACleanStopLeavesEveryCommitInTheStore(t *testing.T) {
+	r := start(t, local.Config{Nodes: 3, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}})
+	table := r.createTable(tableIn(1))
+	r.tamp("backup", "create") // The next link is a minute away.
+	r.write(table, 1, 3)
+	var stops sync.WaitGroup
+	for _, node := range r.Nodes {
+		stops.Go(func() {
+			if err := node.Stop(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stops.Wait()
+	r.takeDisks()
+	r.boot(nil)
+	r.tamp(r.restore("latest", r.store)...)
+	r.wantRows(table, 3)
 }
