@@ -83,7 +83,7 @@ type Catalog struct {
 	tablesInOrder  btree.Map[TableID, *Table]
 	spent          *btree.BTreeG[timed] // Dropped tables with nothing left, by when they are forgotten.
 	formats        map[string]int       // How many tables have each.
-	droppedIDs     map[string]TableID   // The last dropped table of each name.
+	droppedIDs     droppedIDs
 	dueGarbage     *btree.BTreeG[timed]
 	blockedGarbage *btree.BTreeG[timed]       // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Map[TableID, *Table] // Tables with held garbage.
@@ -144,7 +144,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 		totals:         &wire.Totals{},
 		parts:          newParts(),
 		byName:         map[string]*Table{},
-		droppedIDs:     map[string]TableID{},
+		droppedIDs:     droppedIDs{},
 		formats:        map[string]int{},
 		blocks:         newBlockSet(),
 		waiting:        map[JobID]*Job{},

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -27,14 +29,40 @@ func init() {
 	})
 }
 
+// droppedIDs has the dropped tables of each name, by id. No snapshot has the order of their drops, which a rewind can change.
+type droppedIDs map[string][]TableID
+
+func (d droppedIDs) last(name string) TableID {
+	if ids := d[name]; len(ids) > 0 {
+		return ids[len(ids)-1]
+	}
+	return 0
+}
+
+func (d droppedIDs) add(name string, id TableID) {
+	if i, found := slices.BinarySearch(d[name], id); !found {
+		d[name] = slices.Insert(d[name], i, id)
+	}
+}
+
+func (d droppedIDs) forget(name string, id TableID) {
+	switch i, found := slices.BinarySearch(d[name], id); {
+	case !found:
+	case len(d[name]) == 1:
+		delete(d, name)
+	default:
+		d[name] = slices.Delete(d[name], i, i+1)
+	}
+}
+
 // createUnlessDropped keeps a request that was made before a drop from taking effect after it.
 func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()
 	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
-	if id := max(c.droppedIDs[name], c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
+	if id := max(c.droppedIDs.last(name), c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.byName[name] == nil {
 		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
-		outcome.NameDropped = c.droppedIDs[name] != 0
+		outcome.NameDropped = c.droppedIDs.last(name) != 0
 		return outcome
 	}
 	return c.createTable(req.GetSpec(), req.GetImportName())
@@ -70,7 +98,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.epoch++
 	t.producers, t.producerSum, t.summarySum = newProducers(), 0, 0
 	delete(c.byName, req.GetTable())
-	c.droppedIDs[req.GetTable()] = t.table
+	c.droppedIDs.add(req.GetTable(), t.table)
 	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}
 	t.spec = clone(t.spec)
 	t.spec.FormatOptions, t.spec.Schema = "", ""
@@ -107,9 +135,7 @@ func (c *Catalog) forgetSpentTables() {
 		c.tablesInOrder.Delete(t.table)
 		c.images.Delete(t.table)
 		c.forgottenTable = max(c.forgottenTable, t.table)
-		if name := t.spec.GetName(); c.droppedIDs[name] == t.table {
-			delete(c.droppedIDs, name)
-		}
+		c.droppedIDs.forget(t.spec.GetName(), t.table)
 	}
 }
 

@@ -115,7 +115,7 @@ func (c *Catalog) addSavedTable(h *wire.TableHeader) *Table {
 	}
 	c.setRetention(t, h.GetRetention())
 	if t.dropped {
-		c.droppedIDs[t.spec.GetName()] = t.table
+		c.droppedIDs.add(t.spec.GetName(), t.table)
 	} else {
 		c.name(t)
 	}

@@ -28,7 +28,7 @@ func (l *ledger) undone(table TableID) bool {
 // judgeUndo returns a refusal, or the table as it is.
 func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	name := req.GetTable()
-	id := cmp.Or(TableID(req.GetId()), c.droppedIDs[name])
+	id := cmp.Or(TableID(req.GetId()), c.droppedIDs.last(name))
 	if c.ledger.undone(id) {
 		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}
