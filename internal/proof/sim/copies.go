@@ -134,3 +134,18 @@ func (s *store) rollBack(to storeSnapshot) {
 		s.reviewChain(shard)
 	}
 }
+
+// isCopyOfAnUnsealedStore reports whether some shard has never settled a link here, and is still at home in the other store.
+// Nothing tells a restore from such a copy from a rehearsal, so the two may go separate ways.
+func (s *store) isCopyOfAnUnsealedStore() bool {
+	if len(s.stores) == 1 {
+		return false
+	}
+	other := s.otherStore(s)
+	for shard := range other.settled {
+		if s.settled[shard] == nil && !other.heads[shard].sealed {
+			return true
+		}
+	}
+	return false
+}

@@ -156,6 +156,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		genesis.RestoredFrom, genesis.AcceptDataLoss, genesis.KeepCredentials = plan.GetRestoredFrom(), true, true
 		restored := w.branch(genesis)
 		restored.store, restored.takenOver = w.storeAt(genesis.GetSettings().GetStore()), true
+		w.forked = w.forked || restored.store.isCopyOfAnUnsealedStore()
 		w.logf("history %d is restored from %s", restored.id, plan.GetRestoredFrom())
 		started(restored)
 		restored.after(restored.between(500*ms, time.Second), func() { restored.takeOver(req.GetTakeover()) })
