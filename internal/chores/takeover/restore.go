@@ -197,9 +197,19 @@ func (p *plan) findBackup(ctx context.Context) (err error) {
 		return err
 	}
 	if p.backup, err = p.vault().FindComplete(ctx, *p.point.backup); err != nil {
-		return Refusal(err.Error())
+		return p.outOfReach(err)
 	}
 	return nil
+}
+
+// StartAgain ends the refusal of a restore that has begun, and whose point has since left the store. Its genesis can name no other.
+const StartAgain = "If that cannot be mended, this restore cannot end: empty the data folders, and restore another state"
+
+func (p *plan) outOfReach(cause error) error {
+	if p.Cluster == nil {
+		return Refusal(cause.Error())
+	}
+	return refusef("%v. %s", cause, StartAgain)
 }
 
 func (p *plan) vault() *backup.Vault {
@@ -214,7 +224,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 	case p.Genesis.GetClonedFrom() != nil:
 		return p.clone(ctx, s, head)
 	case head == nil && !p.backup.OldLayout:
-		return nil, p.target.noHistory(s.shard)
+		return nil, p.outOfReach(p.target.noHistory(s.shard))
 	case p.point.backup != nil:
 		past, err = p.vault().Load(ctx, p.backup, s.shard)
 	case p.point.atMs != 0:
@@ -230,7 +240,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 		err = head.Rewind(past)
 	}
 	if err != nil {
-		return nil, refusef("shard %d cannot go back to %s: %v", s.shard, p.point, err)
+		return nil, p.outOfReach(fmt.Errorf("shard %d cannot go back to %s: %w", s.shard, p.point, err))
 	}
 	return head, nil
 }
