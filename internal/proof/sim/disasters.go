@@ -270,7 +270,7 @@ func (s *story) moveAny(w *world) bool {
 		return false
 	}
 	s.copyBucket(w.store)
-	w.move(&tampv1.ConfigureRequest{OldStoreGone: s.oneIn(5), AllowMissing: s.oneIn(10)})
+	w.move(s.otherStore(w.store), &tampv1.ConfigureRequest{OldStoreGone: s.oneIn(5), AllowMissing: s.oneIn(10)})
 	// Copies from the middle of a move have done the most harm.
 	w.after(s.between(0, time.Second), func() { s.images = append(s.images, w.takeImage()) })
 	return true
@@ -305,9 +305,27 @@ func (s *story) finish() {
 		}
 		return ""
 	})
-	w := s.chooseSurvivor()
+	w := s.recoverOne()
+	for ; s.err == nil && w.hopeless; w = s.recoverOne() {
+		s.reach("a restore is started again")
+		if w.end(); len(s.worlds) > 2*maxHistories {
+			s.fail("no progress: every restore has to be started again")
+		}
+	}
 	if s.err != nil {
 		return
+	}
+	w.awaitSalvage()
+	w.weather.ingested = false
+	w.settle()
+	w.checkRowsAtTheEnd()
+}
+
+// recoverOne returns a history once it has its store, or its operator has been told to start again.
+func (s *story) recoverOne() *world {
+	w := s.chooseSurvivor()
+	if s.err != nil {
+		return nil
 	}
 	s.logf("history %d is to go on", w.id)
 	for _, other := range slices.Concat(s.alive(), s.clones) {
@@ -321,25 +339,17 @@ func (s *story) finish() {
 	for _, in := range s.stores[:len(s.stores)/2*2] {
 		in.startMirror(&mirror{to: s.otherStore(in), withChain: true})
 	}
+	w.hopeless = false
 	w.followStatus()
 	w.await(recoverWithin, w.unrecovered)
 	for _, in := range s.stores {
 		in.mirror = nil
 	}
-	w.awaitSalvage()
-	w.weather.ingested = false
-	w.settle()
-	w.checkRowsAtTheEnd()
+	return w
 }
 
-// chooseSurvivor restores the cluster if no history is left, or else starts the latest image.
+// chooseSurvivor restores the cluster if no history is left, or else starts the latest image that needs no restore.
 func (s *story) chooseSurvivor() *world {
-	// The time that a restore was to go back to may since have been trimmed away. An operator would start again.
-	for _, w := range s.alive() {
-		if strings.Contains(w.plan.genesis.GetRestoredFrom(), "-at-") && !w.opened {
-			w.end()
-		}
-	}
 	for _, from := range slices.Backward(s.worlds) {
 		if len(s.alive()) == 0 && !from.isClone() {
 			s.restoring = from.restore(from.store, &tampv1.CheckRestoreRequest{From: "latest"}, s.join)
@@ -351,7 +361,8 @@ func (s *story) chooseSurvivor() *world {
 			s.fail("no history is left, and none can be restored")
 			return nil
 		}
-		s.join(s.images[len(s.images)-1].start())
+		whole := slices.DeleteFunc(slices.Clone(s.images), func(im *image) bool { return im.restoring })
+		s.join(whole[len(whole)-1].start())
 	}
 	return pick(s.world, s.alive()...)
 }
@@ -361,7 +372,13 @@ func (w *world) followStatus() {
 	w.after(200*ms, w.followStatus)
 	for _, g := range w.groups {
 		h, req := w.leaderOf(g), &tampv1.TakeoverRequest{}
-		if h != nil && !w.task.underWay() && (w.heed(req, w.store, takeover.Refusal(h.shard.Status().GetChain().GetTrouble())) || w.needsTakeover()) {
+		if h == nil || w.task.underWay() {
+			continue
+		}
+		switch trouble := h.shard.Status().GetChain().GetTrouble(); {
+		case strings.Contains(trouble, "repeat the move with --old-store-gone") && !w.needsTakeover():
+			w.move(w.store, &tampv1.ConfigureRequest{OldStoreGone: true})
+		case w.heed(req, w.store, takeover.Refusal(trouble)) || w.needsTakeover():
 			w.takeOver(req)
 		}
 	}
@@ -369,6 +386,9 @@ func (w *world) followStatus() {
 
 // unrecovered names what keeps a history from having its store.
 func (w *world) unrecovered() string {
+	if w.hopeless {
+		return ""
+	}
 	for _, in := range w.stores {
 		if in.inFlight > 0 {
 			return "a request has yet to reach the store"

@@ -16,12 +16,14 @@ type image struct {
 	disks [][]*disk
 	// waiting says that it was taken while its history waited for an override.
 	waiting bool
+	// restoring says that its history had yet to get all its state from the store.
+	restoring bool
 	// events are those of the history until then, with the calls that were in flight. They are nil if it is not judged.
 	events []*check.Event
 }
 
 func (w *world) takeImage() *image {
-	im := &image{of: w, at: w.now, waiting: w.overriding}
+	im := &image{of: w, at: w.now, waiting: w.overriding, restoring: !w.opened && w.plan.genesis.GetRestoredFrom() != ""}
 	for _, n := range w.nodes {
 		im.disks = append(im.disks, cloneDisks(n.disks))
 	}

@@ -95,11 +95,18 @@ func (w *world) takeOver(req *tampv1.TakeoverRequest) {
 				err = takeover.Refusal(report.GetWaiting())
 			}
 			if !w.heed(req, at, err) {
+				w.noteIfHopeless(err)
 				return err
 			}
 			w.logf("history %d heeds %q: %v", w.id, err, req)
 		}
 	})
+}
+
+// noteIfHopeless lets a restore's point leave the store only by trimming, a rollback or a partial copy.
+func (w *world) noteIfHopeless(err error) {
+	mayBeGone := w.forked || strings.Contains(w.plan.genesis.GetRestoredFrom(), "-at-")
+	w.hopeless = w.hopeless || mayBeGone && err != nil && strings.HasSuffix(err.Error(), takeover.StartAgain)
 }
 
 // overrideAll keeps telling the members that wait to go on with the disks that have replied.
@@ -169,9 +176,7 @@ func (w *world) outside() *world {
 	return &world{universe: w.universe, id: -1, plan: w.plan, groups: w.groups, weather: weather{healed: w.weather.healed}}
 }
 
-// move asks for a move to the other store.
-func (w *world) move(req *tampv1.ConfigureRequest) {
-	to := w.otherStore(w.store)
+func (w *world) move(to *store, req *tampv1.ConfigureRequest) {
 	req.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: to.address.GetEndpoint()}}
 	w.forked, to.incomplete = w.forked || req.GetOldStoreGone(), to.incomplete || req.GetAllowMissing()
 	w.recordFault(&check.Fault{Kind: "move", Effect: check.Effect_EFFECT_STORE_MOVE}, w.now, time.Hour)

@@ -21,6 +21,8 @@ type promisedTag struct {
 	files map[string]uint64
 	// whole says that the store has had all its links, and firm that a settled link has had it.
 	whole, firm, exported bool
+	// unheld says that some shard's head knows nothing of it, as after a rollback. It promises nothing until they all do.
+	unheld bool
 }
 
 // stateOfTag loads one shard of a backup from the archive.
@@ -53,7 +55,7 @@ func (s *store) reviewTags() {
 			continue
 		}
 		tag, known := before[id]
-		if !known {
+		if !known || tag.unheld {
 			tag = s.promise(hold)
 		}
 		tag.firm = tag.firm || head == s.settled[catalog.BackupShard]
@@ -82,8 +84,8 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 	excused := s.anyRolledBack() || s.incomplete || s.takenInto
 	for shard, at := range hold.GetParts() {
 		// A cluster disowns a backup whose files some shard does not hold.
-		if at.GetLink() == "" && excused {
-			return tag
+		if excused && (at.GetLink() == "" || !s.headHolds(uint32(shard), hold)) {
+			return promisedTag{BackupHold: hold, unheld: true}
 		}
 		maps.Copy(tag.files, liveFiles(s.stateOfTag(uint32(shard), at)))
 	}
@@ -96,6 +98,11 @@ func (s *store) promise(hold *wire.BackupHold) promisedTag {
 		}
 	}
 	return tag
+}
+
+func (s *store) headHolds(shard uint32, of *wire.BackupHold) bool {
+	same := func(h *wire.BackupHold) bool { return h.GetId() == of.GetId() && h.GetRequest() == of.GetRequest() }
+	return s.heads[shard] != nil && slices.ContainsFunc(s.stateAt(s.heads[shard]).Backups().GetHolds(), same)
 }
 
 // checkExpiry lets a backup that nobody has deleted go only by the count.
@@ -165,6 +172,11 @@ func (w *world) noteExported(id backup.ID, in *store, asked time.Duration) {
 	if !found {
 		w.fail("Export: that of %v is acknowledged, and the head, %v, lacks it", id, in.heads[catalog.BackupShard])
 		return
+	}
+	if tag.unheld {
+		if tag = in.promise(tag.BackupHold); tag.unheld {
+			w.fail("Export: that of %v is acknowledged, and some shard's head does not hold its files", id)
+		}
 	}
 	tag.exported = true
 	in.tags[id] = tag

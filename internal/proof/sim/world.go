@@ -40,6 +40,8 @@ type world struct {
 	cutOffs int
 	// overriding is set while an operator tells its members to go on without the disks that it lacks.
 	overriding bool
+	// hopeless says that its restore cannot end.
+	hopeless bool
 	// opened is set once every shard has been open.
 	opened bool
 	// adoptedAt is when a shard last gave up its log for a store's.
