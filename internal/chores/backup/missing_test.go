@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -267,7 +268,13 @@ func TestABackupThatAShardHasLetGoIsNotOffered(t *testing.T) {
 			}
 			return nil
 		})
+		if err := w.alone().ExportAlone(t.Context(), w.find(id)); !errors.Is(err, backup.ErrNotHeld) {
+			t.Errorf("an export with no cluster gave %v", err)
+		}
 		w = w.restoreLatest()
+		if _, err := backup.Lend(t.Context(), chores.Machine{}, w, id, &tampv1.BackupUses{Exported: true}); !errors.Is(err, backup.ErrNotHeld) {
+			t.Errorf("an export gave %v", err)
+		}
 		time.Sleep(time.Minute)
 		w.wantMissing(id)
 	})

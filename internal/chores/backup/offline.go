@@ -37,11 +37,28 @@ func (v *Vault) ExportAlone(ctx context.Context, in Info) error {
 			return err
 		}
 	}
+	if err := v.checkHeld(ctx, in); err != nil {
+		return err
+	}
 	if err := v.amend(ctx, in.Chain, Keep(in.ID, &tampv1.BackupUses{Exported: true})); err != nil {
 		return err
 	}
 	_, err := v.FindComplete(ctx, in.ID)
 	return err
+}
+
+// checkHeld is Lend's check, of the heads from which any cluster would go on.
+func (v *Vault) checkHeld(ctx context.Context, in Info) error {
+	for shard := uint32(catalog.BackupShard + 1); shard < in.Shards && !in.OldLayout; shard++ {
+		c, _, err := v.folder(in.Chain, shard).LoadHead(ctx, catalog.Load)
+		if err != nil {
+			return err
+		}
+		if c == nil || !slices.ContainsFunc(c.Backups().GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == in.ID }) {
+			return ErrNotHeld
+		}
+	}
+	return nil
 }
 
 // DeleteAlone ends a backup, with no cluster. Its files go once a cluster has taken the chain over.

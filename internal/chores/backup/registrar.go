@@ -107,7 +107,7 @@ func (r *registrar) settle(ctx context.Context, v view) error {
 		if err != nil {
 			return err
 		}
-		if same, err := settle(ctx, r, tenure); !same {
+		if same, err := settle(ctx, r, r.id, tenure); !same {
 			return cmp.Or(err, errors.New("its history may have changed while it was saved"))
 		}
 		r.settled = catalog.FollowStep(v.Backups)

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -82,20 +83,51 @@ func Log(ctx context.Context, to chores.Logger, step *wire.BackupStep) (*wire.Ba
 
 // Promise is Log, but returns only once no takeover can undo the step.
 func Promise(ctx context.Context, to chores.Logger, step *wire.BackupStep) (*wire.BackupHold, error) {
+	outcome, err := logAndSettle(ctx, to, catalog.BackupShard, step)
+	return outcome.GetBackup(), err
+}
+
+// ErrNotHeld refuses a use of a backup whose files may be deleted.
+var ErrNotHeld = errors.New("a shard no longer holds the backup's files, as after a rollback of the store: make another backup")
+
+// Lend is the Promise of some uses. If they outlast the cluster, it has every shard settle its tag again, since a rollback
+// may have taken that, and whoever went on from there would delete the files.
+func Lend(ctx context.Context, env chores.Env, to chores.Logger, id ID, uses *tampv1.BackupUses) (*wire.BackupHold, error) {
+	hold, err := Promise(ctx, to, Keep(id, uses))
+	if err != nil || hold.GetOldLayout() || !uses.GetExported() && len(uses.GetClones()) == 0 {
+		return hold, err
+	}
+	// With no last id, this view of the register ends no other hold.
+	ask := catalog.FollowStep(&wire.Backups{Holds: []*wire.BackupHold{hold}})
+	return hold, eachShard(env, uint32(len(hold.GetParts())), func(shard uint32) error {
+		if hold.GetParts()[shard].GetLink() == "" {
+			return ErrNotHeld
+		} else if shard == catalog.BackupShard {
+			return nil
+		}
+		outcome, err := logAndSettle(ctx, to, shard, ask)
+		if err == nil && len(outcome.GetTags()) > 0 {
+			return ErrNotHeld
+		}
+		return err
+	})
+}
+
+func logAndSettle(ctx context.Context, to chores.Logger, shard uint32, step *wire.BackupStep) (*wire.Outcome, error) {
 	for {
-		outcome, err := to.Log(ctx, catalog.BackupShard, commandOf(step))
+		outcome, err := to.Log(ctx, shard, commandOf(step))
 		if err != nil {
 			return nil, err
 		}
-		if same, err := settle(ctx, to, outcome.GetChain().GetTenure()); same || err != nil {
-			return outcome.GetBackup(), err
+		if same, err := settle(ctx, to, shard, outcome.GetChain().GetTenure()); same || err != nil {
+			return outcome, err
 		}
 	}
 }
 
-// settle waits until the register is settled. It reports whether that was in a tenure, and so in the same history.
-func settle(ctx context.Context, to chores.Logger, tenure uint64) (same bool, err error) {
-	after, err := chores.LogChain(ctx, to, catalog.BackupShard, &wire.ChainStep{Step: &wire.ChainStep_Want{Want: true}})
+// settle waits until all that a shard has applied is settled. It reports whether that was in a tenure, and so in the same history.
+func settle(ctx context.Context, to chores.Logger, shard uint32, tenure uint64) (same bool, err error) {
+	after, err := chores.LogChain(ctx, to, shard, &wire.ChainStep{Step: &wire.ChainStep_Want{Want: true}})
 	return err == nil && after.GetTenure() == tenure, err
 }
 

@@ -113,7 +113,8 @@ func (w world) promise(step *wire.BackupStep) {
 
 func (w world) export(id backup.ID) {
 	w.T.Helper()
-	w.promise(backup.Keep(id, &tampv1.BackupUses{Exported: true}))
+	_, err := backup.Lend(w.T.Context(), chores.Machine{}, w, id, &tampv1.BackupUses{Exported: true})
+	w.must(err)
 }
 
 func (w world) deleteBackup(id backup.ID) {

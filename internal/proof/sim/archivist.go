@@ -75,7 +75,7 @@ func (a *archivist) create(ctx context.Context, by agent) error {
 func (a *archivist) export(id backup.ID) {
 	a.operate("an export of "+id.String(), func(ctx context.Context, by agent) error {
 		in, asked := a.store, a.now
-		_, err := backup.Promise(ctx, by, backup.Keep(id, &tampv1.BackupUses{Exported: true}))
+		_, err := backup.Lend(ctx, by, by, id, &tampv1.BackupUses{Exported: true})
 		if err == nil {
 			a.noteExported(id, in, asked)
 		}

@@ -31,7 +31,7 @@ func (s *story) cloneAny(parent *world) bool {
 		if err != nil {
 			return err
 		}
-		if _, err := backup.Promise(ctx, a, backup.Keep(backup.IDOf(made), &tampv1.BackupUses{Clones: []uint64{id}})); err != nil {
+		if _, err := backup.Lend(ctx, a, a, backup.IDOf(made), &tampv1.BackupUses{Clones: []uint64{id}}); err != nil {
 			return err
 		}
 		parent.noteExported(backup.IDOf(made), in, asked)

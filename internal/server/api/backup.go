@@ -106,7 +106,10 @@ func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest)
 		_, err := backup.Log(ctx, s, backup.Unkeep(id, req.GetUses()))
 		return &tampv1.Backup{Id: req.GetId()}, err
 	}
-	hold, err := backup.Promise(ctx, s, backup.Keep(id, req.GetUses()))
+	hold, err := backup.Lend(ctx, chores.Machine{}, s, id, req.GetUses())
+	if errors.Is(err, backup.ErrNotHeld) {
+		return nil, refusalOfBackup(ctx, err)
+	}
 	return s.vouchFor(ctx, hold, err)
 }
 
