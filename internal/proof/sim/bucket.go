@@ -192,6 +192,7 @@ func (b bucket) page(_ context.Context, prefix, after string, size int) (page []
 			page = append(page, s3store.Entry{Path: path, Bytes: size})
 		}
 	})
+	b.noteListing(prefix)
 	return page, err
 }
 
@@ -225,6 +226,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 	if err != nil {
 		return err
 	}
+	b.checkClaim(path)
 	var refusal error
 	err = b.change(func() {
 		if b.w.checkWithinRoot(path); b.followsLostClaim(path) {
@@ -242,6 +244,7 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 		if shard, object, found := b.shardOfChainObject(path); found {
 			b.w.noteChainObject(shard, object, data)
 			b.written[b.links[path]] = true
+			b.mayRot(path)
 			b.reviewChain(shard)
 			b.copyToMirror(path)
 		}
@@ -250,7 +253,9 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 }
 
 func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]error) {
-	paths = slices.Clone(paths)
+	if paths = slices.Clone(paths); len(paths) > 0 {
+		b.checkLooked(paths[0])
+	}
 	err := b.change(func() {
 		for _, path := range paths {
 			if b.w.isClone() {

@@ -18,7 +18,7 @@ func TestDisasters(t *testing.T) {
 		"phase: CHAIN_PHASE_LOST", "phase: CHAIN_PHASE_HALTED", "phase: CHAIN_PHASE_COPY", "phase: CHAIN_PHASE_SEALED",
 		"restored", "restored to an earlier time", "store moved", "move refused", "files given up", "ingests salvaged", "uploads of earlier epochs removed",
 		"revocation acknowledged", "export confirmed", "epoch's backup complete", "a clone deletes",
-		"checked: seals", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
+		"checked: seals", "checked: looks before deletes", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
 	}
 	for _, d := range disasters() {
 		states = append(states, "disaster: "+d.name)

@@ -221,6 +221,8 @@ func (u *universe) noteSettled(l *link) {
 
 // checkSealed demands that a shard goes on in one store only, unless an operator has said otherwise.
 func (s *store) checkSealed(l *link) {
+	// So does an override in the middle of a move, after which the old store gets only a note.
+	s.forked = s.forked || s.stateAt(l).Recovery().GetLeft() != nil && l.by.takenOver
 	if len(s.stores) == 1 || s.forked || l.sealed || l != s.heads[l.shard] {
 		return
 	}

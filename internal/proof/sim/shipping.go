@@ -134,7 +134,12 @@ func (h *host) lastEntryNames(name string) bool {
 	// The first byte is the replica's own.
 	entry, err := wire.DecodeEntry(stored.GetData()[1:])
 	names := func(cmd *wire.Command) bool { return cmd.GetChain().GetCut().GetName() == name }
-	return err == nil && slices.ContainsFunc(entry.GetCommands(), names) && h.status.Applied == h.appliedBefore+1
+	i := slices.IndexFunc(entry.GetCommands(), names)
+	if err != nil || i < 0 {
+		return false
+	}
+	h.checkCutsTerm(entry.GetCommands()[i].GetChain().GetCut(), stored.GetTerm())
+	return h.status.Applied == h.appliedBefore+1
 }
 
 // noteCut demands that a name stands for one state, in every history that logs it.
@@ -176,7 +181,7 @@ func (w *world) unshipped(leader *host) string {
 	if limit := 2*w.plan.shipping.CheckpointLinks + recent + 4; links > limit {
 		return fmt.Sprintf("the chain of shard %d keeps %d links, where %d would do", leader.group.id, links, limit)
 	}
-	return ""
+	return w.unreadable(head)
 }
 
 // plantStray puts an object that Tamp did not write in a shard's folder. It must stop nothing, and may stay.

@@ -134,6 +134,11 @@ func TestNarrowConditions(t *testing.T) {
 		{"members that come and go, and no fault to excuse a delay", "seat handed over", func(p *plan) {
 			p.faults, p.moving, p.ingestGap = nil, true, 100*ms
 		}},
+		{"links and checkpoints that rot, while leaders come and go", "an object of a chain rots", func(p *plan) {
+			rot := faultKind{name: "rot", inject: func(w *world, _ *node) func() { return raise(&w.store.rotting) }}
+			p.faults, p.faultGap, p.faultsFor, p.calmFor, p.archiving = append(only("process crash"), rot, rot), 500*ms, 5*time.Second, 0, false
+			p.shipping.CheckpointLinks = 800
+		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
 		}},

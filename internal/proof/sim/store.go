@@ -42,6 +42,8 @@ type store struct {
 	newest  string
 	// These count the faults that fail every request, and those that fail or delay some.
 	outages, flaky int
+	// rotting counts those that alter some objects of chains as they are stored.
+	rotting int
 	// inFlight counts the failed requests that have yet to land.
 	inFlight int
 	// capacity is how many bytes it can hold, or 0 for any number.
@@ -186,6 +188,7 @@ func (w *world) remove(s *store, path string) {
 		return
 	}
 	s.checkNotNeeded(path, w)
+	s.checkHeadKnows(path, w)
 	name, _ := rules.ParsePath(root, path)
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)

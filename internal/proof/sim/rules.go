@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// Breaking some of the chain's rules loses data only in races that few seeds draw. This file checks those rules themselves.
+
+// noteListing follows a routine's listing.
+func (b bucket) noteListing(prefix string) {
+	if r := b.w.running; r != nil && strings.HasPrefix(prefix, b.w.root()+"/chain/") {
+		r.looked = true
+	}
+}
+
+// checkLooked precedes each request that deletes a data file or a link.
+func (b bucket) checkLooked(path string) {
+	_, _, inChain := b.shardOfChainObject(path)
+	if r := b.w.running; r != nil && (inChain || b.uploaded[path] != nil) {
+		if b.reach("checked: looks before deletes"); !r.looked {
+			b.fail("File: history %d deletes %s with no look at the chain", b.w.id, path)
+		}
+		r.looked = false
+	}
+}
+
+// checkHeadKnows precedes a deletion. Whoever goes on from the head must find the file's token closed.
+func (s *store) checkHeadKnows(path string, by *world) {
+	name, ours := rules.ParsePath(root, path)
+	head := s.heads[rules.ShardOfTableID(name.Table)]
+	if !ours || s.uploadsGivenUp || s.uploaded[path] == nil {
+		return
+	}
+	if head == nil || name.Counter > s.stateAt(head).LastCounter() {
+		s.fail("File: history %d deletes %s, whose token the head, %v, has yet to issue", by.id, path, head)
+	} else if open, _ := s.stateAt(head).TableOfToken(wire.Token{Counter: name.Counter}); open != 0 {
+		s.fail("File: history %d deletes %s, whose lease is open in the head, %v", by.id, path, head)
+	}
+}
+
+// checkClaim precedes the put of an object in a shard's folder. A claim must be above all that its log has named.
+func (b bucket) checkClaim(path string) {
+	shard, name, found := b.shardOfChainObject(path)
+	if r := b.w.running; r != nil && found && strings.HasSuffix(name, "-00000000") {
+		for _, h := range b.w.hostsOf(b.w.groups[shard]) {
+			if named := h.chain.LastNamed(); h.process == r.process && h.leads() && named != "" && name[:16] <= named[:16] {
+				b.fail("Catalog: %v claims %s, having named %s", h, name, named)
+			}
+		}
+	}
+}
+
+// checkCutsTerm demands that no door has passed a cut on to another leader, while a copy of a disk may hold the first try.
+func (h *host) checkCutsTerm(cut *wire.Cut, term uint64) {
+	if cut.GetTerm() != term {
+		h.fail("Catalog: %s was cut in term %d, and is logged in term %d", cut.GetName(), cut.GetTerm(), term)
+	}
+}
