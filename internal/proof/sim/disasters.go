@@ -350,6 +350,9 @@ func (s *story) recoverOne() *world {
 
 // chooseSurvivor restores the cluster if no history is left, or else starts the latest image that needs no restore.
 func (s *story) chooseSurvivor() *world {
+	for _, clone := range s.clones {
+		clone.heal() // Its faults may be keeping the store down.
+	}
 	for _, from := range slices.Backward(s.worlds) {
 		if len(s.alive()) == 0 && !from.isClone() {
 			s.restoring = from.restore(from.store, &tampv1.CheckRestoreRequest{From: "latest"}, s.join)
