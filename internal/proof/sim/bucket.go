@@ -256,7 +256,11 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 	if paths = slices.Clone(paths); len(paths) > 0 {
 		b.checkLooked(paths[0])
 	}
+	refused := false
 	err := b.change(func() {
+		if refused = b.locked > 0; refused {
+			return
+		}
 		for _, path := range paths {
 			if b.w.isClone() {
 				b.w.checkWithinRoot(path)
@@ -289,12 +293,12 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 			}
 		}
 	})
-	if err == nil {
+	if err == nil && !refused {
 		return nil
 	}
 	failed = map[string]error{}
 	for _, path := range paths {
-		failed[path] = err
+		failed[path] = cmp.Or(err, fs.ErrPermission)
 	}
 	return failed
 }

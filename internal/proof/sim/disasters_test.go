@@ -41,6 +41,13 @@ func TestNarrowDisasters(t *testing.T) {
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
 			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
 		}},
+		{"restores beside condemned files that cannot be deleted", []string{"a restore"}, func(p *plan) {
+			lock := faultKind{name: "refused deletes", inject: func(w *world, _ *node) func() { return raise(&w.store.locked) }}
+			p.faults, p.faultGap, p.collectGap, p.genesis.Settings.ShipEveryMs = []faultKind{lock}, 100*ms, 20*ms, 5000
+			for _, table := range p.tables {
+				table.Policy.FanIn = 2
+			}
+		}},
 		{"links that are named and never written", []string{"an image starts at once", "a takeover"}, func(p *plan) {
 			p.faults, p.faultGap = slices.Concat(only("lost and late"), only("isolation"), only("process crash")), 300*ms
 			p.archiving, p.genesis.Settings.ShipEveryMs = true, 5000

@@ -69,6 +69,9 @@ func (w *world) settle() {
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
 	w.awaitMerging(w.unfinished)
+	// A history that has only just restarted passes for recovered, and may have needed a takeover since.
+	w.awaitSalvage()
+	w.awaitMerging(w.unfinished)
 	w.removeEarlierUploads()
 
 	var final *client

@@ -42,8 +42,8 @@ type store struct {
 	newest  string
 	// These count the faults that fail every request, and those that fail or delay some.
 	outages, flaky int
-	// rotting counts those that alter some objects of chains as they are stored.
-	rotting int
+	// rotting counts those that alter some objects of chains as they are stored, and locked those that refuse every delete.
+	rotting, locked int
 	// inFlight counts the failed requests that have yet to land.
 	inFlight int
 	// capacity is how many bytes it can hold, or 0 for any number.
