@@ -81,7 +81,7 @@ func Open(config *tampv1.Store, options ...Option) (*Store, error) {
 		bucket: config.GetBucket(),
 		region: cmp.Or(config.GetRegion(), s3utils.GetRegionFromURL(*endpoint), "us-east-1"),
 		scheme: endpoint.Scheme, host: endpoint.Host, base: "/" + config.GetBucket(),
-		transport: newTransport(), largeChecks: semaphore.NewWeighted(largeChecksAtOnce),
+		transport: newTransport(), largeChecks: semaphore.NewWeighted(LargeChecksAtOnce),
 		// S3 signs a path as it is sent, where other AWS services escape it a second time.
 		signer:     v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }),
 		timeout:    30 * time.Second,

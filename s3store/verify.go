@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// The checks of objects up to this size cost little more than a request each.
-	maxSmallCheckBytes = 256 << 10
-	// Only this many larger ones are read at once, which leaves the network to other work.
-	largeChecksAtOnce = 8
+	// MaxSmallCheckBytes is the size up to which checking an object costs little more than a request.
+	MaxSmallCheckBytes = 256 << 10
+	// LargeChecksAtOnce is how many larger ones Verify reads at once, which leaves the network to other work.
+	LargeChecksAtOnce = 8
 )
 
 // ErrDiffers is wrapped by the error of Verify for an object that has other bytes than were expected.
@@ -22,20 +22,14 @@ var ErrDiffers = errors.New("the object differs from what was written")
 //
 // It reads the object. The checksum that a store keeps is that of the upload, and says nothing of what a reader gets now.
 func (s *Store) Verify(ctx context.Context, path string, size int64, checksum uint32) error {
-	if size > maxSmallCheckBytes {
+	if size > MaxSmallCheckBytes {
 		if err := s.largeChecks.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer s.largeChecks.Release(1)
 	}
 	// One more byte is asked for, which shows an object that is too long.
-	body, err := s.Get(ctx, path, 0, size+1)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	sum := crc32.New(castagnoli)
-	read, err := io.CopyBuffer(sum, body, make([]byte, min(size+1, 32<<10)))
+	read, sum, err := s.Sum(ctx, path, size+1)
 	switch {
 	case err != nil:
 		return err
@@ -43,8 +37,20 @@ func (s *Store) Verify(ctx context.Context, path string, size int64, checksum ui
 		return fmt.Errorf("%w: it has more than %d bytes", ErrDiffers, size)
 	case read < size:
 		return fmt.Errorf("%w: it has %d bytes, not %d", ErrDiffers, read, size)
-	case sum.Sum32() != checksum:
-		return fmt.Errorf("%w: its checksum is %08x, not %08x", ErrDiffers, sum.Sum32(), checksum)
+	case sum != checksum:
+		return fmt.Errorf("%w: its checksum is %08x, not %08x", ErrDiffers, sum, checksum)
 	}
 	return nil
+}
+
+// Sum implements worker.CheckingStore.
+func (s *Store) Sum(ctx context.Context, path string, limit int64) (bytes int64, checksum uint32, err error) {
+	body, err := s.Get(ctx, path, 0, limit)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer body.Close()
+	sum := crc32.New(castagnoli)
+	bytes, err = io.CopyBuffer(sum, body, make([]byte, min(max(limit, 1), 128<<10)))
+	return bytes, sum.Sum32(), err
 }

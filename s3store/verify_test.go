@@ -15,7 +15,7 @@ import (
 )
 
 // One size is small, one is put whole, and one is put in parts.
-var verifiedSizes = []int{100, maxSmallCheckBytes + 1, partBytes + 1}
+var verifiedSizes = []int{100, MaxSmallCheckBytes + 1, partBytes + 1}
 
 func testVerify(t *testing.T, config *tampv1.Store) {
 	var gets atomic.Int64

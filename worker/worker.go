@@ -100,6 +100,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 		slots[i] = c.NewSlot(poll, w.judged)
 		serving.Go(func() { stop(w.serve(running, working, slots[i])) })
 	}
+	serving.Go(func() { w.checkForCluster(running, c, len(slots)) })
 	<-running.Done()
 	failed := ctx.Err() == nil
 	w.shutDown(&serving, interrupt, slots)

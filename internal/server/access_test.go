@@ -27,7 +27,7 @@ var mayCall = map[string]string{
 	"Session": "reader writer worker", "Status": "reader writer worker",
 	"BeginIngest": "writer", "begin_ingest": "writer", "take_block": "writer",
 	"Pin": "reader writer", "pin": "reader writer",
-	"Poll": "worker", "poll": "worker", "decline": "worker",
+	"Poll": "worker", "poll": "worker", "decline": "worker", "CheckOutputs": "worker",
 	"Renew": "reader writer worker", "renew": "reader writer worker",
 	"Release": "reader writer worker", "release": "reader writer worker",
 	"Batch":  "reader writer worker",
@@ -172,7 +172,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject Pin ListFiles GetTable GetSchema DeclareSchema CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll " +
+	ownTables = "BeginIngest FindObject Pin ListFiles GetTable GetSchema DeclareSchema CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"

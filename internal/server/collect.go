@@ -34,7 +34,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })
 		runner := chores.Runner{Env: chores.Machine{}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
 		shipping.MayClaim = (&copyWatch{hosted: hosted{n, service, id}, log: runner.Log}).mayClaim
-		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.OpenStore, runner.Log)
+		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.Checks, service.OpenStore, runner.Log)
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })

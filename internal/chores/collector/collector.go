@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -31,6 +32,7 @@ type Shard interface {
 // A Guard knows whether the store is still the shard's own. The methods are those of shipper.Shipper.
 type Guard interface {
 	InTurn() bool
+	Turn() string
 	Confirm(context.Context) (chainstate.State, error)
 	Look(ctx context.Context, decided chainstate.State) error
 }
@@ -39,13 +41,14 @@ type collector struct {
 	env   chores.Env
 	shard Shard
 	guard Guard
+	desk  *checks.Desk
 	open  func(*tampv1.Store) (Store, error)
 	log   *slog.Logger
 }
 
 // Chores returns the collector's chores for one replica. They call open for every use of the store.
-func Chores(env chores.Env, shard Shard, guard Guard, open func(*tampv1.Store) (Store, error), log *slog.Logger) []chores.Chore {
-	c := &collector{env: env, shard: shard, guard: guard, open: open, log: log}
+func Chores(env chores.Env, shard Shard, guard Guard, desk *checks.Desk, open func(*tampv1.Store) (Store, error), log *slog.Logger) []chores.Chore {
+	c := &collector{env: env, shard: shard, guard: guard, desk: desk, open: open, log: log}
 	sweep := &fullSweep{collector: c, ended: env.Now()}
 	return []chores.Chore{
 		{Name: "condemning replaced files", Step: c.condemnDue, Idle: idleRest},
@@ -72,16 +75,15 @@ type viewer func(context.Context, func(*catalog.Catalog)) error
 
 // view runs f on the catalog, and returns the shard's store as of that moment. That is nil in a cluster that holds only metadata.
 func (c *collector) view(ctx context.Context, by viewer, f func(*catalog.Catalog)) (*site, error) {
-	var config *tampv1.Store
-	at := &site{}
+	at := &site{turn: c.guard.Turn()}
 	err := by(ctx, func(cat *catalog.Catalog) {
-		config, at.chain, at.deleteDelayMs = cat.ChainStore(), cat.Chain(), cat.Settings().GetDeleteDelayMs()
+		at.location, at.chain, at.deleteDelayMs = cat.ChainStore(), cat.Chain(), cat.Settings().GetDeleteDelayMs()
 		f(cat)
 	})
-	if err != nil || config.GetEndpoint() == "" {
+	if err != nil || at.location.GetEndpoint() == "" {
 		return nil, err
 	}
-	if at.Store, err = c.open(config); err != nil {
+	if at.Store, err = c.open(at.location); err != nil {
 		return nil, err
 	}
 	return at, nil

@@ -11,28 +11,40 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
 
 // A site is a store, with the terms on which its files were judged. What was found in it counts only while they last.
 type site struct {
 	Store
+	location      *tampv1.Store
+	turn          string
 	chain         chainstate.State
 	deleteDelayMs uint64
 }
 
-var errNewTerms = errors.New("the store or the delete delay has changed since the files were judged, so they will be judged again")
+// hasTermsOf reports whether two views are of one history, in which removals keep their numbers.
+func (s *site) hasTermsOf(other *site) bool {
+	return s != nil && s.turn == other.turn && s.chain.GetTenure() == other.chain.GetTenure()
+}
+
+var errNewTerms = errors.New("the store, the turn or the delete delay has changed since the files were judged, so they will be judged again")
 
 // checkSite precedes each request that deletes. The terms come last, since the look may be slow.
 func (c *collector) checkSite(ctx context.Context, store *site) error {
 	if err := c.guard.Look(ctx, store.chain); err != nil {
 		return err
 	}
+	return c.checkTerms(ctx, store)
+}
+
+func (c *collector) checkTerms(ctx context.Context, store *site) error {
 	same := false
 	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
 		same = cat.Chain().GetTenure() == store.chain.GetTenure() && cat.Settings().GetDeleteDelayMs() == store.deleteDelayMs
 	})
-	if err == nil && !same {
+	if err == nil && (!same || c.guard.Turn() != store.turn) {
 		return errNewTerms
 	}
 	return err
@@ -44,7 +56,9 @@ func (c *collector) confirm(ctx context.Context, store *site) (*site, error) {
 	if err == nil && decided.GetTenure() != store.chain.GetTenure() {
 		err = errNewTerms
 	}
-	return &site{store.Store, decided, store.deleteDelayMs}, err
+	confirmed := *store
+	confirmed.chain = decided
+	return &confirmed, err
 }
 
 // pausedOf asks a quorum in which of these tables deleting has stopped.

@@ -12,17 +12,18 @@ import (
 // The collector remembers about this many heirs that it has found sound.
 const maxSoundHeirs = 20_000
 
-// checkHeirs adds to unsound why each heir that is not known to be sound is not. One file may be an heir in many rounds, so
+// checkHeirs notes why each heir that is not known to be sound is not. One file may be an heir in many rounds, so
 // its bytes are compared only the first time, and then its size. They are compared again before its own inputs go.
-func (r *replaced) checkHeirs(ctx context.Context, store *site, heirs []*tampv1.File, unsound map[string]error) error {
-	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
-		r.soundHeirs = map[string]bool{}
-	}
+func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
+	store, unsound := o.store, o.unsound
 	var unread, sized []*tampv1.File
-	for _, f := range heirs {
-		if f.Checksum != nil && !r.soundHeirs[f.Path] {
+	for _, f := range o.Heirs() {
+		switch {
+		case o.read[f.Path]:
+			o.soundHeirs[f.Path] = unsound[f.Path] == nil
+		case f.Checksum != nil && !o.soundHeirs[f.Path]:
 			unread = append(unread, f)
-		} else {
+		default:
 			sized = append(sized, f)
 		}
 	}
@@ -31,7 +32,7 @@ func (r *replaced) checkHeirs(ctx context.Context, store *site, heirs []*tampv1.
 		return err
 	}
 	for _, f := range unread {
-		r.soundHeirs[f.Path] = faults[f.Path] == nil
+		o.soundHeirs[f.Path] = faults[f.Path] == nil
 	}
 	maps.Copy(unsound, faults)
 

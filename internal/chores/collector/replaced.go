@@ -2,6 +2,8 @@ package collector
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -16,6 +18,8 @@ const (
 	roundTables = 2048
 	// A few seconds of a store's work, which is also how long a pause takes to bite.
 	roundFiles = 8000
+	// No round begins while those that are open have this many. That bounds how old a check is when its inputs go.
+	openFiles = 6 * roundFiles
 	// Without a store, a round costs only its read and its log entry.
 	roundFilesWithoutStore = 64_000
 
@@ -36,8 +40,56 @@ type replaced struct {
 	soundHeirs map[string]bool
 }
 
+// deleteDue begins further rounds while workers check an earlier one, so that they wait neither for its slowest reading nor
+// for its deletes. A report covers all of a table's removals up to a number. So rounds finish in order, and one that does not
+// report all its removals takes the later ones with it.
 func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
-	began := r.env.Now()
+	var open []*openRound
+	defer func() {
+		for _, o := range open {
+			o.abandon()
+		}
+	}()
+	var lookedAt time.Time
+	taken, files, more := map[catalog.TableID]uint64{}, 0, true
+	for {
+		waits := slices.ContainsFunc(open, func(o *openRound) bool { return o.batch != nil })
+		if len(open) == 0 || waits && files < openFiles && (more || r.since(lookedAt).Abs() >= idleRest) {
+			lookedAt = r.env.Now()
+			o, full, err := r.beginDue(ctx, taken)
+			switch more = full; {
+			case err != nil || o == nil && len(open) == 0:
+				return idleRest, err
+			case o != nil:
+				if open, files = append(open, o), files+o.files; len(open) > 1 && !o.store.hasTermsOf(open[0].store) {
+					return 0, errNewTerms
+				}
+			}
+		}
+		first := open[0]
+		if first.batch != nil {
+			if err := r.hearFleet(ctx, first); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		removals := len(first.removals)
+		if err := r.finish(ctx, first); err != nil || len(first.removals) < removals {
+			return idleRest, err
+		}
+		if open, files = slices.Delete(open, 0, 1), files-first.files; len(open) == 0 {
+			break
+		}
+	}
+	if more {
+		return 0, nil
+	}
+	// A rest on top of a long round would only make the next one larger.
+	return max(idleRest-r.since(lookedAt), 0), nil
+}
+
+// beginDue begins a round, if anything is due after what has been taken. full says that more may be.
+func (r *replaced) beginDue(ctx context.Context, taken map[catalog.TableID]uint64) (o *openRound, full bool, err error) {
 	var tables []*catalog.Garbage
 	due := func(limit int) func(*catalog.Catalog) {
 		return func(c *catalog.Catalog) {
@@ -48,24 +100,23 @@ func (r *replaced) deleteDue(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	if err := r.shard.Inspect(ctx, due(1)); err != nil || len(tables) == 0 {
-		return idleRest, err
+		return nil, false, err
 	}
 	// Garbage that was once due stays due, but only a current view knows whether deleting was paused.
 	store, err := r.view(ctx, r.shard.Read, due(roundTables))
-	if err != nil || len(tables) == 0 {
-		return idleRest, err
+	if err != nil {
+		return nil, false, err
 	}
 	maxFiles := roundFiles
 	if store == nil {
 		maxFiles = roundFilesWithoutStore
 	}
-	round := DueRound(tables, maxFiles)
-	err = r.carryOut(ctx, store, round)
-	if len(tables) == roundTables || round.files >= maxFiles/2 {
-		return 0, err
+	round := DueRound(tables, taken, maxFiles, r.desk)
+	if len(round.removals) == 0 {
+		return nil, false, nil
 	}
-	// A rest on top of a long round would only make the next one larger.
-	return max(idleRest-r.since(began), 0), err
+	o, err = r.begin(ctx, store, round)
+	return o, len(tables) == roundTables || round.files >= maxFiles/2, err
 }
 
 func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
@@ -86,8 +137,13 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	start := r.env.Now()
 	var round *Round
 	// The cursor moves even if the round fails, so that removals which always fail hide no others.
-	round, r.cursor = HeldRound(tables, r.cursor, roundFiles)
-	if err := r.carryOut(ctx, store, round); err != nil {
+	round, r.cursor = HeldRound(tables, r.cursor, roundFiles, r.desk)
+	o, err := r.begin(ctx, store, round)
+	if err != nil {
+		return 0, err
+	}
+	defer o.abandon()
+	if err := r.finish(ctx, o); err != nil {
 		return 0, err
 	}
 	r.busy += r.workSince(start)
@@ -99,32 +155,36 @@ func (r *replaced) retryHeld(ctx context.Context) (time.Duration, error) {
 	return rest, nil
 }
 
-// checkOutputs returns why each of a round's outputs and heirs that is not known to be sound is not.
-func (r *replaced) checkOutputs(ctx context.Context, store *site, round *Round) (map[string]error, error) {
-	overwriting := round.overwriting()
-	unsound, err := r.checkFiles(ctx, store, round.Outputs(), func(ctx context.Context, f *tampv1.File) error {
+// checkOutputs notes why each of a round's outputs and heirs that is not known to be sound is not.
+func (r *replaced) checkOutputs(ctx context.Context, o *openRound) error {
+	for o.batch != nil {
+		if err := r.hearFleet(ctx, o); err != nil {
+			return err
+		}
+	}
+	overwriting := o.overwriting()
+	unread := slices.DeleteFunc(o.Outputs(), func(f *tampv1.File) bool { return o.read[f.Path] })
+	faults, err := r.checkFiles(ctx, o.store, unread, func(ctx context.Context, f *tampv1.File) error {
 		// A writer need declare no checksum, and has given up the rows that it replaced.
 		if f.Checksum == nil && overwriting[f] {
-			return compareSize(ctx, store, f)
+			return compareSize(ctx, o.store, f)
 		}
-		return compare(ctx, store, f)
+		return compare(ctx, o.store, f)
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return unsound, r.checkHeirs(ctx, store, round.Heirs(), unsound)
+	maps.Copy(o.unsound, faults)
+	return r.checkHeirs(ctx, o)
 }
 
 // checkAndDelete returns the cause for each path that it could not delete.
-func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round) (map[string]error, error) {
-	// In a store that is down or another's, every output would seem to be at fault.
-	if err := r.guard.Look(ctx, store.chain); err != nil {
-		return nil, err
-	}
-	unsound, err := r.checkOutputs(ctx, store, round)
+func (r *replaced) checkAndDelete(ctx context.Context, round *openRound) (map[string]error, error) {
+	err := r.checkOutputs(ctx, round)
 	if err != nil {
 		return nil, err
 	}
+	store, unsound := round.store, round.unsound
 	if round.restsOnLaterEntries(unsound) {
 		if store, err = r.confirm(ctx, store); err != nil {
 			return nil, err
@@ -135,16 +195,20 @@ func (r *replaced) checkAndDelete(ctx context.Context, store *site, round *Round
 	if err != nil {
 		return nil, err
 	}
+	// A round that deletes nothing still reports.
+	if err := r.checkTerms(ctx, store); err != nil {
+		return nil, err
+	}
 	round.leaveOut(paused)
 	return r.deleteAll(ctx, store, round.Deletable(unsound))
 }
 
-// carryOut takes a round through its steps. Without a store, every output counts as present.
-func (r *replaced) carryOut(ctx context.Context, store *site, round *Round) error {
+// finish takes a round through its other steps. Without a store, every output counts as present.
+func (r *replaced) finish(ctx context.Context, round *openRound) error {
 	var undeleted map[string]error
-	if store != nil {
+	if round.store != nil {
 		var err error
-		if undeleted, err = r.checkAndDelete(ctx, store, round); err != nil {
+		if undeleted, err = r.checkAndDelete(ctx, round); err != nil {
 			return err
 		}
 	}

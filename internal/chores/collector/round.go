@@ -3,12 +3,14 @@ package collector
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
-// Checking an output may mean reading it. This many of its bytes take about as long as a deletion.
+// Checking an output may mean reading it. This many of its bytes take a coordinator about as long as a deletion.
 const outputBytesPerFile = 256 << 10
 
 // Most heirs are those of the removal before, and cost only memory.
@@ -32,17 +34,21 @@ type removal struct {
 	kept error
 	// Deleting is paused in its table.
 	paused bool
+	// Some worker offers to check its table's outputs.
+	offered bool
 }
 
 // DueRound takes about maxFiles files from the result of Catalog.DueGarbage. Every table gets a share,
-// so one that the store refuses to delete from cannot stop the others.
-func DueRound(tables []*catalog.Garbage, maxFiles int) *Round {
+// so one that the store refuses to delete from cannot stop the others. It goes on from the last removal that has been
+// taken from each table, and updates that.
+func DueRound(tables []*catalog.Garbage, taken map[catalog.TableID]uint64, maxFiles int, desk *checks.Desk) *Round {
 	r := &Round{}
 	// The longest due come last, and so get what the others leave.
 	for i, table := range slices.Backward(tables) {
 		limit := r.files + (maxFiles-r.files)/(i+1)
-		for due := range table.Due {
-			r.add(table, due)
+		for due := range table.DueAfter(taken[table.Table()]) {
+			r.add(table, due, desk)
+			taken[table.Table()] = due.Number
 			if r.files >= limit {
 				break
 			}
@@ -59,7 +65,7 @@ type Cursor struct {
 
 // HeldRound takes about maxFiles files after a cursor from the result of Catalog.HeldGarbage.
 // It returns the zero Cursor once it has reached the end.
-func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, Cursor) {
+func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int, desk *checks.Desk) (*Round, Cursor) {
 	r := &Round{retry: true}
 	for _, table := range tables {
 		if table.Table() < after.table {
@@ -69,7 +75,7 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 			if table.Table() == after.table && held.Number <= after.number {
 				continue
 			}
-			r.add(table, held)
+			r.add(table, held, desk)
 			if r.files >= maxFiles {
 				return r, Cursor{table.Table(), held.Number}
 			}
@@ -78,14 +84,19 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int) (*Round, C
 	return r, Cursor{}
 }
 
-func (r *Round) add(table *catalog.Garbage, rm catalog.Removal) {
+func (r *Round) add(table *catalog.Garbage, rm catalog.Removal, desk *checks.Desk) {
+	slots := desk.Slots(table.Name())
 	// The removals of one commit are adjacent and share its outputs, which are checked once.
 	if len(r.removals) == 0 || !slices.Equal(r.removals[len(r.removals)-1].Outputs, rm.Outputs) {
 		for _, output := range rm.Outputs {
-			r.files += int(output.Bytes / outputBytesPerFile)
+			work := int(output.Bytes / outputBytesPerFile)
+			if desk.Takes(output) {
+				work /= max(1, slots/s3store.LargeChecksAtOnce)
+			}
+			r.files += work
 		}
 	}
-	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed})
+	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed, offered: slots > 0})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
 	r.files += len(rm.Heirs()) / heirsPerFile
 }

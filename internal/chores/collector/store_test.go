@@ -48,13 +48,14 @@ func realStore(t testing.TB, objects int) (*s3store.Store, []string) {
 
 func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]error, error) {
 	round := &Round{removals: []removal{{Removal: catalog.Removal{Outputs: outputs}}}}
-	return (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), &site{Store: store}, round)
+	o := &openRound{Round: round, store: &site{Store: store}, unsound: map[string]error{}}
+	return o.unsound, (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), o)
 }
 
 func deleteWith(ctx context.Context, b *bucket, store Store, paths []string) (map[string]error, error) {
 	w := &world{bucket: b, catalog: catalog.New(0, 0xa1, &tampv1.Settings{})}
 	c := &collector{env: chores.Machine{}, shard: replica{world: w}, guard: guard{w}}
-	return c.deleteAll(ctx, &site{store, w.catalog.Chain(), w.catalog.Settings().GetDeleteDelayMs()}, paths)
+	return c.deleteAll(ctx, &site{Store: store, chain: w.catalog.Chain(), deleteDelayMs: w.catalog.Settings().GetDeleteDelayMs()}, paths)
 }
 
 func TestADeletionIsNotRetriedInAStoreThatCameBackAsAnother(t *testing.T) {

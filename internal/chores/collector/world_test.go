@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -40,6 +41,7 @@ type bucket struct {
 	denied string
 	// The guard takes it for another cluster's, though it answers.
 	foreign bool
+	turn    string
 	// This object has its size, and other bytes.
 	damaged string
 	// The store keeps no checksums.
@@ -157,6 +159,11 @@ type guard struct{ *world }
 
 func (guard) InTurn() bool { return true }
 
+func (g guard) Turn() (turn string) {
+	g.with(func() { turn = g.turn })
+	return turn
+}
+
 func (g guard) Confirm(ctx context.Context) (state chainstate.State, err error) {
 	g.look(func(c *catalog.Catalog) { state = c.Chain() })
 	return state, g.Look(ctx, state)
@@ -204,6 +211,7 @@ type world struct {
 	*testing.T
 	*bucket
 	start time.Time
+	desk  *checks.Desk
 
 	loop    sync.Mutex
 	catalog *catalog.Catalog
@@ -221,7 +229,7 @@ func inWorld(t *testing.T, test func(*world)) {
 
 func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *world {
 	settings := &tampv1.Settings{DeleteDelayMs: uint64(deleteDelay.Milliseconds()), Store: &tampv1.Store{Endpoint: endpoint}}
-	w := &world{T: t, bucket: b, start: time.Now(), catalog: catalog.New(0, incarnation, settings)}
+	w := &world{T: t, bucket: b, start: time.Now(), desk: checks.NewDesk(time.Now, 0), catalog: catalog.New(0, incarnation, settings)}
 	var collectors sync.WaitGroup
 	for id := range 2 {
 		collectors.Go(func() {
@@ -236,7 +244,7 @@ func newWorld(t *testing.T, b *bucket, incarnation uint32, endpoint string) *wor
 func (w *world) run(ctx context.Context, shard Shard) {
 	env, log := chores.Machine{}, slog.New(slog.DiscardHandler)
 	open := func(*tampv1.Store) (Store, error) { return w.bucket, nil }
-	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, shard, guard{w}, open, log))
+	chores.Runner{Env: env, Shard: shard, Log: log}.RepeatAll(ctx, Chores(env, shard, guard{w}, w.desk, open, log))
 }
 
 type replica struct {

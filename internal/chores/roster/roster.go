@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/chores/migration"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
@@ -35,7 +36,9 @@ type Store interface {
 }
 
 // Chores returns the chores of one replica of a shard. They call open for every use of the store, and never close one.
-func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (S, error), log *slog.Logger) []chores.Chore {
+func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis, id uint32, shard Shard, desk *checks.Desk,
+	open func(*tampv1.Store) (S, error), log *slog.Logger,
+) []chores.Chore {
 	openForBackups := func(config *tampv1.Store) (backup.Store, error) { return open(config) }
 	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
 	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
@@ -51,7 +54,7 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
 	migrate := migration.Chores(env, migration.Config{Watch: cfg.Watch * 3 / 2, MayClaim: cfg.MayClaim}, genesis, id, shard, openForBackups, log)
-	return slices.Concat(ship.Chores(), migrate, []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, openForCollector, log),
+	return slices.Concat(ship.Chores(), migrate, []chores.Chore{operator.NoteLeftStore(shard)}, collector.Chores(env, shard, ship, desk, openForCollector, log),
 		backup.Chores(env, genesis, id, shard, ship, openForBackups, log))
 }
 

@@ -103,6 +103,14 @@ func (s *Shipper) InTurn() bool {
 	return t != nil && t.settled > 0 && !s.doubted.Load()
 }
 
+// Turn names the present turn, or is "" between two. What was seen in the store counts only within one.
+func (s *Shipper) Turn() string {
+	if t := s.turn.Load(); t != nil {
+		return string(t.mine.Claim())
+	}
+	return ""
+}
+
 // Confirm settles all that the shard has applied, and waits until most replicas have had the same state since.
 // It returns the state to give to Look.
 func (s *Shipper) Confirm(ctx context.Context) (chainstate.State, error) {

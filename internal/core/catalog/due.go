@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"iter"
+
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
@@ -179,10 +181,15 @@ func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
 // Due yields, in order, the removals that a settled link has condemned. A longer delay still holds them back.
-func (g *Garbage) Due(yield func(Removal) bool) {
-	for number, body := range g.image.garbage.Packed {
-		if r := garbage.Parse(body); number > g.deletable || !g.due.covers(r) || !yield(g.removal(number, r)) {
-			return
+func (g *Garbage) Due(yield func(Removal) bool) { g.DueAfter(0)(yield) }
+
+// DueAfter is Due for the removals after a number.
+func (g *Garbage) DueAfter(last uint64) iter.Seq[Removal] {
+	return func(yield func(Removal) bool) {
+		for number, body := range g.image.garbage.PackedAfter(last) {
+			if r := garbage.Parse(body); number > g.deletable || !g.due.covers(r) || !yield(g.removal(number, r)) {
+				return
+			}
 		}
 	}
 }

@@ -52,7 +52,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	dir := t.TempDir()
 	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --tls --dir "+dir)
 	must(t, err)
-	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 {
+	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 || r.DamagedOutputs == 0 {
 		t.Fatalf("the report is %+v", r)
 	}
 	for _, kind := range []string{"jobs", "rows", "deletes", "listings", "producer steps", "stored objects", "linearized calls", "parts of merges", "settled cells"} {
@@ -94,7 +94,7 @@ func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	t.Parallel()
 	r, err := runChaos(t, "--seed 1 --duration 8s --rate 20 --fan-in 4 --tables 4 --shards 2 --lease 2s --delete-delay 1s --move-store --only kill,kill-worker --safety-only --dir "+t.TempDir())
 	must(t, err)
-	if r.Checked["moves of the store"] == 0 || r.Checked["deletes"] == 0 || r.RestoredTables == 0 {
+	if r.Checked["moves of the store"] == 0 || r.Checked["deletes"] == 0 || r.RestoredTables == 0 || r.DamagedOutputs == 0 {
 		t.Errorf("the report is %+v", r)
 	}
 }

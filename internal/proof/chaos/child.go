@@ -43,6 +43,7 @@ type child struct {
 	history *recorder
 	client  *client.Client
 	store   worker.Store
+	bare    *s3store.Store
 }
 
 func (c *child) name() string { return c.Role + strconv.Itoa(c.Index+1) }
@@ -124,7 +125,7 @@ func (c *child) run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		c.store = c.Plan.direct(store)
+		c.store, c.bare = c.Plan.direct(store), store
 	}
 	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index), logSessions()); err != nil {
 		return err
@@ -149,6 +150,9 @@ func (c *child) work(ctx context.Context) (err error) {
 	config := worker.Config{Mergers: map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.mergeDeclared)}, Slots: c.Plan.slots(), Name: c.name()}
 	if !c.Plan.Crowd {
 		config.Store = c.Plan.direct(recordedStore{c.store, c.history}) // A writer records its own puts, with their rows.
+		if c.Index > 0 { // The first worker checks no outputs, like an older build.
+			config.Store = checkingStore{config.Store, c.bare}
+		}
 		config.Mergers = map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}
 	}
 	// A program does not honour cuts, and one such merger keeps its worker from all jobs with cuts.
@@ -189,6 +193,9 @@ func (c *child) merge(ctx context.Context, task *worker.Task, f format.Format) (
 	before := min(total, jobDuration) / 2
 	sleep(ctx, before)
 	result, err := format.Merger(f).Merge(ctx, task)
+	if err == nil && isOf(task.Table.GetName(), rottenTable) {
+		err = rot(ctx, c.store, task.Job, result.Files)
+	}
 	if err == nil {
 		sleep(ctx, total-before) // A result is sent even if its lease is lost, to try the fence.
 	}

@@ -33,7 +33,7 @@ type facts struct {
 	// Drained and Collected are 0 if that never happened.
 	Began, Ended, Drained, Collected time.Duration
 	Snapshots                        uint64
-	BalancerMoves                    int
+	BalancerMoves, DamagedOutputs    int
 	Upgrade                          upgradeDrill
 	Resizes                          resizeDrill
 	RestoredTables                   int
@@ -66,8 +66,10 @@ type report struct {
 	FaultsByKind map[string]int `json:"faults_by_kind"`
 	Acknowledged int            `json:"acknowledged"`
 	figures
-	Snapshots       uint64  `json:"snapshots"`
-	BalancerMoves   int     `json:"balancer_moves"`
+	Snapshots     uint64 `json:"snapshots"`
+	BalancerMoves int    `json:"balancer_moves"`
+	// DamagedOutputs counts those whose inputs were found to have been kept.
+	DamagedOutputs  int     `json:"damaged_outputs"`
 	RestoredTables  int     `json:"restored_tables"`
 	DrainedAfterS   float64 `json:"drained_after_s"`
 	CollectedAfterS float64 `json:"collected_after_s"`
@@ -95,7 +97,8 @@ func judge(c config) (*report, error) {
 	}
 	r := &report{
 		Seed: f.Seed, Nodes: f.Nodes, Shards: f.Shards, Replicas: f.Replicas, Rate: f.Rate, FanIn: f.FanIn,
-		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, BalancerMoves: f.BalancerMoves, RestoredTables: f.RestoredTables, Usage: f.Usage, FaultsByKind: map[string]int{},
+		Seconds: seconds(f.Ended - f.Began), Snapshots: f.Snapshots, BalancerMoves: f.BalancerMoves, DamagedOutputs: f.DamagedOutputs,
+		RestoredTables: f.RestoredTables, Usage: f.Usage, FaultsByKind: map[string]int{},
 		DrainedAfterS: seconds(max(f.Drained-f.Ended, 0)), CollectedAfterS: seconds(max(f.Collected-f.Ended, 0)),
 		TimeBounds: !c.safetyOnly && (!f.External || c.periods != ""),
 		History:    filepath.Join(c.dir, historyFile), Timeline: filepath.Join(c.dir, timelineFile),

@@ -150,7 +150,7 @@ func (r reader) scanSideTable(ctx context.Context) {
 	if r.crowd {
 		return
 	}
-	if t := r.sideTables[r.random.IntN(len(r.sideTables))]; t.kind != damagedTable && t.kind != largeTable {
+	if t := r.sideTables[r.random.IntN(len(r.sideTables))]; t.kind != damagedTable && t.kind != rottenTable && t.kind != largeTable {
 		_, _ = r.scan(ctx, &tampv1.ListFilesRequest{Table: t.spec.GetName()}, 0)
 	}
 }

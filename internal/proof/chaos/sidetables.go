@@ -34,6 +34,8 @@ const (
 	partsTable = "parts"
 	// Until the load ends, some of its files have a flipped bit.
 	damagedTable = "damaged"
+	// Until the load ends, half of its jobs' outputs have one.
+	rottenTable = "rotten"
 	// Until the load ends, the merger of each of these fails.
 	failingTable  = "failing"
 	failingTables = 8
@@ -61,6 +63,8 @@ type sideTable struct {
 
 	// originals holds the sound bytes of each damaged object.
 	originals map[string][]byte
+	// cells holds the runs that were written to each window of the rotten table.
+	cells [][]*tampv1.Run
 	// retainedUntil is the last second, in Unix time, whose cutoff the history allows.
 	retainedUntil int64
 }
@@ -90,6 +94,8 @@ func (r *run) planSideTables() {
 	parts.leastCommits, parts.spec.Policy.FullRunBytes, parts.spec.Policy.PurgeMs = 20, 24<<10, purgeMs
 	damaged := add(damagedTable, 2*often, (*sideTable).writeDamaged)
 	damaged.originals, damaged.finish = map[string][]byte{}, (*sideTable).mendDamage
+	rotten := add(rottenTable, 5*often, (*sideTable).writeCell)
+	rotten.leastCommits, rotten.finish = 8, (*sideTable).mendRot
 	if r.linesMerger != "" {
 		add(linesTable, often, (*sideTable).writeLines).spec.Format = r.plan.linesName()
 	}

@@ -146,3 +146,11 @@ func (w *timedWorker) askAfter(token *tampv1.Token) error {
 	}
 	return err
 }
+
+// A standInStore is a worker.CheckingStore that serves only checks.
+type standInStore struct {
+	worker.Store
+	distant.StandIn
+}
+
+func (s standInStore) At(*tampv1.Store) (worker.StoreMethods, error) { return s, nil }

@@ -89,6 +89,7 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 	var err error
 	var options []grpc.DialOption
 	if s := spec.standIns; s != nil {
+		w.config.Store = standInStore{StandIn: s.store}
 		if w.merger = s; s.flags.killWorkersAfter > 0 && spec.Index%5 == 0 {
 			w.mortal, w.config.Logger = &mortal{doom: s.doom}, slog.New(slog.DiscardHandler)
 			options = append(options, w.mortal.dialOption())

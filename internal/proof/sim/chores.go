@@ -28,7 +28,7 @@ func startChores(h *host) {
 	c, log := hostAgent(h), h.logger()
 	config := h.plan.shipping
 	config.Writer, config.MayClaim = h.String(), c.refuseCopy
-	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.openBucket, log) {
+	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
@@ -56,6 +57,7 @@ type server struct {
 	balancer *balancerHost
 	hosts    []*host
 	streams  []*stream
+	desk     *checks.Desk
 }
 
 // A host runs one replica.
@@ -79,6 +81,7 @@ type host struct {
 	appliedBefore uint64
 	// adoptions counts the states that it has taken from a store.
 	adoptions uint64
+	readings  readings
 	// electedAt is when it last began to lead.
 	electedAt time.Duration
 	// compared is the index through which its stored entries have been held against the others'.
@@ -136,6 +139,7 @@ func (w *world) boot(n *node) {
 	w.logf("history %d, node %d boots", w.id, n.id)
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
 	n.server = s
+	s.desk = checks.NewDesk(agent{s}.Now, rowBytes)
 	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
 	s.door.CrowdedAt -= w.plan.ballast
 	s.doorLoop.advance = func() {

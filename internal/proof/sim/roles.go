@@ -110,6 +110,9 @@ func isCommitted(kind tampv1.VerdictKind) bool {
 }
 
 func startWorker(c *client) {
+	if c.plan.checking {
+		c.startChecking()
+	}
 	formats := []string{"rows", "columns"}
 	// Two workers of every format must be left to agree that a file is bad.
 	if c.name == "worker2" {
@@ -218,6 +221,7 @@ func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 		h.reach("job without outputs")
 	} else {
 		request.Runs = []*tampv1.Run{u.run(rows)}
+		h.noteOutputs(h.lease.GetJob(), u.paths)
 		u.lost = h.misbehaves() && h.oneIn(6) && !h.followsRows || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
 		// A mender may replace a damaged file, and its job's inputs may then go.
 		if u.lost && !h.plan.curated && h.oneIn(3) {

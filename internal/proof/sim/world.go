@@ -29,6 +29,8 @@ type world struct {
 	upgrader *upgrader
 	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
 	dropped map[uint64]bool
+	// outputsOf holds, for each file that a job has read, the outputs of all its attempts.
+	outputsOf map[string][]string
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
 	pausedSince map[uint64]time.Duration
 	// refusedForRoom holds the jobs of which the cluster has heard how much memory they need.
@@ -59,11 +61,12 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := newUniverse(seed, trace).addWorld()
 	w.plan = w.drawPlan()
 	w.plan.curated = seed%4 == 3
+	w.plan.checking = seed%3 != 0
 	return w
 }
 
 func (u *universe) addWorld() *world {
-	w := &world{universe: u, id: len(u.worlds), dropped: map[uint64]bool{}, pausedSince: map[uint64]time.Duration{}, checker: check.New()}
+	w := &world{universe: u, id: len(u.worlds), dropped: map[uint64]bool{}, outputsOf: map[string][]string{}, pausedSince: map[uint64]time.Duration{}, checker: check.New()}
 	u.worlds = append(u.worlds, w)
 	return w
 }

@@ -49,6 +49,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_BeginIngest_FullMethodName:         mayIngest,
 	tampv1.Tamp_Pin_FullMethodName:                 mayPin,
 	tampv1.Tamp_Poll_FullMethodName:                mayPoll,
+	tampv1.Tamp_CheckOutputs_FullMethodName:        mayPoll,
 	tampv1.Tamp_Renew_FullMethodName:               mayHold,
 	tampv1.Tamp_Commit_FullMethodName:              mayCommit,
 	tampv1.Tamp_FindObject_FullMethodName:          mayCommit,

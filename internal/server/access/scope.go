@@ -58,6 +58,8 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return c.narrow(&r.Prefix)
 	case *tampv1.PollRequest:
 		return c.narrow(&r.Tables)
+	case *tampv1.CheckOutputsRequest:
+		return c.narrow(&r.Tables)
 	case *tampv1.TakeBlockRequest:
 		refusal := c.refuseScope("a block's tokens are good for any table")
 		refusal.RetryAfterMs = blockRetryMs

@@ -21,11 +21,13 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -41,6 +43,8 @@ type Service struct {
 	CopiedFolder atomic.Bool
 	// Clock bounds every cutoff of retention that this node logs.
 	Clock *retention.Clock
+	// Checks is where this node's collectors find workers to read outputs.
+	Checks *checks.Desk
 
 	tampv1.UnimplementedTampServer
 	node         *node.Node
@@ -58,7 +62,7 @@ type Service struct {
 
 // New returns the service of a node, which need not be in a cluster yet.
 func New(n *node.Node, certificate Certificate, log *slog.Logger) *Service {
-	s := &Service{node: n, certificate: certificate, log: log}
+	s := &Service{node: n, certificate: certificate, log: log, Checks: checks.NewDesk(time.Now, s3store.MaxSmallCheckBytes)}
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s
 }

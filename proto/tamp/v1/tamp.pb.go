@@ -2375,7 +2375,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2561,7 +2561,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xda\x16\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xab\x17\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2570,7 +2570,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05Renew\x12\x15.tamp.v1.RenewRequest\x1a\x10.tamp.v1.Verdict\x122\n" +
 	"\x06Commit\x12\x16.tamp.v1.CommitRequest\x1a\x10.tamp.v1.Verdict\x124\n" +
 	"\aRelease\x12\x17.tamp.v1.ReleaseRequest\x1a\x10.tamp.v1.Verdict\x126\n" +
-	"\x05Batch\x12\x15.tamp.v1.BatchRequest\x1a\x16.tamp.v1.BatchResponse\x12:\n" +
+	"\x05Batch\x12\x15.tamp.v1.BatchRequest\x1a\x16.tamp.v1.BatchResponse\x12O\n" +
+	"\fCheckOutputs\x12\x1c.tamp.v1.CheckOutputsRequest\x1a\x1d.tamp.v1.CheckOutputsResponse(\x010\x01\x12:\n" +
 	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12?\n" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
@@ -2687,46 +2688,48 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Job)(nil),                     // 53: tamp.v1.Job
 	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
 	(*Settings)(nil),                // 55: tamp.v1.Settings
-	(*GetSchemaRequest)(nil),        // 56: tamp.v1.GetSchemaRequest
-	(*DeclareSchemaRequest)(nil),    // 57: tamp.v1.DeclareSchemaRequest
-	(*ImportRequest)(nil),           // 58: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 59: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 60: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 61: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 62: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 63: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 64: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 65: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 66: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 67: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 68: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 69: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 70: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 71: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 72: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 73: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 74: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 75: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 76: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 77: tamp.v1.ListAddressesRequest
-	(*TableSchema)(nil),             // 78: tamp.v1.TableSchema
-	(*ImportResponse)(nil),          // 79: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 80: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 81: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 82: tamp.v1.Credential
-	(*CredentialList)(nil),          // 83: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 84: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 85: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 86: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 87: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 88: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 89: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 90: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 91: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 92: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 93: tamp.v1.Placement
-	(*AddressList)(nil),             // 94: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 95: tamp.v1.ClusterStatus
+	(*CheckOutputsRequest)(nil),     // 56: tamp.v1.CheckOutputsRequest
+	(*GetSchemaRequest)(nil),        // 57: tamp.v1.GetSchemaRequest
+	(*DeclareSchemaRequest)(nil),    // 58: tamp.v1.DeclareSchemaRequest
+	(*ImportRequest)(nil),           // 59: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 60: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 61: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 62: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 63: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 64: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 65: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 66: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 67: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 68: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 69: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 70: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 71: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 72: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 73: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 74: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 75: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 76: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 77: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 78: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 79: tamp.v1.CheckOutputsResponse
+	(*TableSchema)(nil),             // 80: tamp.v1.TableSchema
+	(*ImportResponse)(nil),          // 81: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 82: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 83: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 84: tamp.v1.Credential
+	(*CredentialList)(nil),          // 85: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 86: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 87: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 88: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 89: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 90: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 91: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 92: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 93: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 94: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 95: tamp.v1.Placement
+	(*AddressList)(nil),             // 96: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 97: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2772,92 +2775,94 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	37, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
 	38, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
 	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	7,  // 43: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	10, // 44: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12, // 45: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13, // 46: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	56, // 47: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	57, // 48: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	15, // 49: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 50: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 51: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 52: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 53: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22, // 54: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	58, // 55: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	59, // 56: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	60, // 57: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	61, // 58: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	62, // 59: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	63, // 60: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	64, // 61: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	65, // 62: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	66, // 63: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	67, // 64: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	68, // 65: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26, // 66: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29, // 67: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27, // 68: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30, // 69: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	69, // 70: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	70, // 71: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	71, // 72: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	72, // 73: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	73, // 74: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	74, // 75: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	75, // 76: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	76, // 77: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	77, // 78: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 79: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 80: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 81: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 82: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 83: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 84: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 85: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 86: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 87: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 88: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	8,  // 89: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 90: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 91: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 92: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	78, // 93: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	78, // 94: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	44, // 95: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 96: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 97: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 98: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 99: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 100: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	79, // 101: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	80, // 102: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 103: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	81, // 104: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	82, // 105: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	82, // 106: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	83, // 107: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	84, // 108: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	85, // 109: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	84, // 110: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	84, // 111: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	86, // 112: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 113: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 114: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	86, // 115: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	87, // 116: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	88, // 117: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	89, // 118: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	90, // 119: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	91, // 120: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	92, // 121: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	93, // 122: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	93, // 123: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	94, // 124: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	86, // 125: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	95, // 126: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	81, // [81:127] is the sub-list for method output_type
-	35, // [35:81] is the sub-list for method input_type
+	56, // 43: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,  // 44: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	10, // 45: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12, // 46: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13, // 47: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	57, // 48: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	58, // 49: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	15, // 50: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 51: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 52: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 53: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24, // 54: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22, // 55: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	59, // 56: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	60, // 57: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	61, // 58: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	62, // 59: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	63, // 60: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	64, // 61: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	65, // 62: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	66, // 63: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	67, // 64: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	68, // 65: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	69, // 66: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26, // 67: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29, // 68: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27, // 69: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30, // 70: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	70, // 71: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	71, // 72: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	72, // 73: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	73, // 74: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	74, // 75: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	75, // 76: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	76, // 77: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	77, // 78: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	78, // 79: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 80: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 81: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 82: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 83: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 84: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 85: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 86: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 87: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 88: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 89: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	79, // 90: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,  // 91: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 92: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 93: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 94: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	80, // 95: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	80, // 96: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	44, // 97: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 98: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 99: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 100: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 101: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 102: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	81, // 103: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	82, // 104: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 105: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	83, // 106: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	84, // 107: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	84, // 108: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	85, // 109: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	86, // 110: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	87, // 111: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	86, // 112: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	86, // 113: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	88, // 114: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	55, // 115: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 116: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	88, // 117: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	89, // 118: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	90, // 119: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	91, // 120: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	92, // 121: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	93, // 122: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	94, // 123: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	95, // 124: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	95, // 125: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	96, // 126: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	88, // 127: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	97, // 128: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	82, // [82:129] is the sub-list for method output_type
+	35, // [35:82] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -2871,6 +2876,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_adopt_proto_init()
 	file_proto_tamp_v1_backup_proto_init()
+	file_proto_tamp_v1_check_proto_init()
 	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_lease_proto_init()

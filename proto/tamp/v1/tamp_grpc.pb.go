@@ -27,6 +27,7 @@ const (
 	Tamp_Commit_FullMethodName              = "/tamp.v1.Tamp/Commit"
 	Tamp_Release_FullMethodName             = "/tamp.v1.Tamp/Release"
 	Tamp_Batch_FullMethodName               = "/tamp.v1.Tamp/Batch"
+	Tamp_CheckOutputs_FullMethodName        = "/tamp.v1.Tamp/CheckOutputs"
 	Tamp_ListFiles_FullMethodName           = "/tamp.v1.Tamp/ListFiles"
 	Tamp_GetTable_FullMethodName            = "/tamp.v1.Tamp/GetTable"
 	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
@@ -85,6 +86,9 @@ type TampClient interface {
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*Verdict, error)
 	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
+	// Offers to read large outputs just before their inputs are deleted, which the coordinators must otherwise do.
+	// A node grants checks only for the shards that it leads, so make the offer to every node. Its leases end with the stream.
+	CheckOutputs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CheckOutputsRequest, CheckOutputsResponse], error)
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(ctx context.Context, in *ListFilesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Listing], error)
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
@@ -244,9 +248,22 @@ func (c *tampClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *tampClient) CheckOutputs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CheckOutputsRequest, CheckOutputsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[1], Tamp_CheckOutputs_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CheckOutputsRequest, CheckOutputsResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_CheckOutputsClient = grpc.BidiStreamingClient[CheckOutputsRequest, CheckOutputsResponse]
+
 func (c *tampClient) ListFiles(ctx context.Context, in *ListFilesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Listing], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[1], Tamp_ListFiles_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[2], Tamp_ListFiles_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -325,7 +342,7 @@ func (c *tampClient) DropTable(ctx context.Context, in *DropTableRequest, opts .
 
 func (c *tampClient) ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[2], Tamp_ListTables_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[3], Tamp_ListTables_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -394,7 +411,7 @@ func (c *tampClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc
 
 func (c *tampClient) ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[3], Tamp_ListUnneeded_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[4], Tamp_ListUnneeded_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -669,6 +686,9 @@ type TampServer interface {
 	Release(context.Context, *ReleaseRequest) (*Verdict, error)
 	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
+	// Offers to read large outputs just before their inputs are deleted, which the coordinators must otherwise do.
+	// A node grants checks only for the shards that it leads, so make the offer to every node. Its leases end with the stream.
+	CheckOutputs(grpc.BidiStreamingServer[CheckOutputsRequest, CheckOutputsResponse]) error
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
@@ -768,6 +788,9 @@ func (UnimplementedTampServer) Release(context.Context, *ReleaseRequest) (*Verdi
 }
 func (UnimplementedTampServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedTampServer) CheckOutputs(grpc.BidiStreamingServer[CheckOutputsRequest, CheckOutputsResponse]) error {
+	return status.Error(codes.Unimplemented, "method CheckOutputs not implemented")
 }
 func (UnimplementedTampServer) ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error {
 	return status.Error(codes.Unimplemented, "method ListFiles not implemented")
@@ -1036,6 +1059,13 @@ func _Tamp_Batch_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Tamp_CheckOutputs_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(TampServer).CheckOutputs(&grpc.GenericServerStream[CheckOutputsRequest, CheckOutputsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_CheckOutputsServer = grpc.BidiStreamingServer[CheckOutputsRequest, CheckOutputsResponse]
 
 func _Tamp_ListFiles_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ListFilesRequest)
@@ -1880,6 +1910,12 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Session",
 			Handler:       _Tamp_Session_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "CheckOutputs",
+			Handler:       _Tamp_CheckOutputs_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -159,7 +160,7 @@ func (c *Cluster) runChores(ctx context.Context, h *host) {
 		c.options.Shipper(&cfg)
 	}
 	runner := chores.Runner{Env: cmp.Or[chores.Env](c.options.Env, chores.Machine{}), Shard: h, Log: slog.New(slog.DiscardHandler)}
-	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, c.Open, runner.Log))
+	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, checks.NewDesk(runner.Env.Now, 0), c.Open, runner.Log))
 }
 
 // Open returns the store at an endpoint.

@@ -3,6 +3,8 @@ package distant
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"io/fs"
 	"math/rand/v2"
 	"time"
@@ -68,6 +70,21 @@ func (s StandIn) Write(ctx context.Context, original, key string) (time.Duration
 func (s StandIn) Fetch(ctx context.Context, key string) error {
 	_, err := s.fetch(ctx, key)
 	return cmp.Or(err, s.request(ctx, kindGet, key, 0))
+}
+
+// Sum takes as long as reading an object on one connection, and gives the size and the CRC32C of what is stored.
+func (s StandIn) Sum(ctx context.Context, key string, _ int64) (bytes int64, checksum uint32, err error) {
+	began := time.Now()
+	o, err := s.fetch(ctx, key)
+	if err != nil {
+		return 0, 0, err
+	}
+	sum, err := base64.StdEncoding.DecodeString(o.crc)
+	if err := cmp.Or(err, sleep(ctx, s.store.model.wait()+s.store.model.transfer(len(o.data)))); err != nil {
+		return 0, 0, err
+	}
+	s.store.tell(func(w Watcher) { w.Read(key, began, len(o.data)) })
+	return int64(len(o.data)), binary.BigEndian.Uint32(sum), nil
 }
 
 func (s StandIn) fetch(ctx context.Context, key string) (*object, error) {
