@@ -14,6 +14,7 @@ import (
 //  1. Space: in a newest-wins table, the oldest runs once they are large and the first is at most twice the rest.
 //  2. Tiers: a cell numbers its ingested runs, and the numbers form aligned blocks of fan-in, its square, and so on.
 //     A block merges once it is complete, whatever its bytes, so the order of commits changes nothing.
+//     One that has waited for a slot takes its neighbours along (wider.go).
 //  3. Forced, or quiet with a quarter as much above the oldest run in a newest-wins table: everything.
 //  4. Quiet: the newest runs. Then, by itself, any run that a merge in parts has left with too many small files.
 //  5. Purge: the runs under a tombstone that is nearly as old as the purge period (purge.go).
@@ -41,7 +42,7 @@ func purgeDueMs(p *tampv1.Policy, tombstoneMs int64) int64 {
 	return tombstoneMs + purgePeriodMs(p)*9/10
 }
 
-// widest is the most runs in a merge.
+// widest is the most runs in a merge that was not widened.
 func widest(p *tampv1.Policy) int { return max(40, 4*int(p.GetFanIn())) }
 
 // pressed reports whether the table's writers are held back by its runs, so that no merge should wait for quiet.
@@ -139,7 +140,7 @@ func (p *picker) pick() (choice, bool) {
 			return choice{}, false
 		}
 		if runs, all := p.tiers(c.hints[0]); p.worthwhile(runs) {
-			return choice{cell: c, since: c.hints[0].since, inputs: runs, usesUpHint: all}, true
+			return choice{cell: c, since: c.hints[0].since, inputs: p.widen(c.hints[0], runs), usesUpHint: all}, true
 		}
 		p.table.dropHint(c)
 		p.misses++

@@ -180,6 +180,9 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	if c.usesUpHint {
 		t.dropHint(c.cell)
 	}
+	if len(c.inputs) > int(t.fanIn) {
+		t.dropHintsOf(c.cell, c.inputs)
+	}
 	t.served(c.cell)
 	round := firstRound(t.Table, c, by.cuts)
 	if round != nil && len(round.GetParts()) == 0 {

@@ -73,6 +73,7 @@ var streams = map[string]func(*play, context.Context) error{
 	"rising-flushes": func(p *play, ctx context.Context) error {
 		return p.rising(ctx, 1600, p.size(flushBytes), p.policy.shrink)
 	},
+	"deep-backfill":     (*play).deepBackfill,
 	"trickle":           (*play).trickle,
 	"overwrite-uniform": func(p *play, ctx context.Context) error { return p.overwrite(ctx, false) },
 	"overwrite-skewed":  func(p *play, ctx context.Context) error { return p.overwrite(ctx, true) },

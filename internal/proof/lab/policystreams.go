@@ -72,6 +72,26 @@ func (p *play) rising(ctx context.Context, files int, fileBytes, shrink uint64) 
 	return err
 }
 
+// deepBackfill has a few slots drain cells of a hundred overlapping files, which were all there before them.
+func (p *play) deepBackfill(ctx context.Context) error {
+	const cells, files, slots, fileBytes, rowBytes = 6, 100, 3, 20_000_000, 1000
+	t, err := p.newTable(ctx, "", &tampv1.Policy{})
+	if err == nil {
+		err = t.putMany(ctx, cells*files, func(i int) []playRun {
+			return []playRun{{window: int64(i % cells), keys: evenKeys(uint64(i/cells), p.size(fileBytes)/rowBytes, files), valueBytes: rowBytes - 20}}
+		})
+	}
+	if err != nil {
+		return err
+	}
+	sleep(ctx, atRestAfter)
+	began := time.Now()
+	p.startWorkers(ctx, slots)
+	_, err = t.finish(ctx)
+	p.figures["files_per_s"] = ratio(cells*files, time.Unix(0, t.lastCommit.Load()).Sub(began).Seconds())
+	return err
+}
+
 // settledCell makes a table that has one run of some keys, and starts its workers.
 func (p *play) settledCell(ctx context.Context, keys []uint64, policy *tampv1.Policy) (*playTable, error) {
 	t, err := p.newTable(ctx, "", policy)
