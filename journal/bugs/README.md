@@ -299,7 +299,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Jobs started seconds late after a change of leader in a large shard](late-starts-after-a-change-of-leader.md)
 - [Large polls made a healthy member look down, and could fill memory](large-polls.md)
 - [Large rows made sstables that Tamp could not read](sstable-block-too-large.md)
-- [Large values that small ones overwrite stay (open)](merging-that-does-not-settle.md)
+- [Large values that small ones overwrite stay (partly open)](merging-that-does-not-settle.md)
 - [Leases ran out while the session was silent](renewals-behind-a-silent-session.md)
 - [Lost leases made jobs wait](lost-leases-made-jobs-wait.md)
 - [No leader lasted over long round trips](no-leader-over-long-round-trips.md)

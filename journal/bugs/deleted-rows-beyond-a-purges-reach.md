@@ -22,10 +22,12 @@
 The tombstone must stay too, or the row would come back with the mended file. `TestKnownBugADeletedRowInOrUnderAQuarantinedRunIsNotPurged` shows this and the next.
 
 **A row in an older run than that.** A job of the row and its tombstone has one output, and the quarantined run may hold any of its keys. Above that run, the output's old rows would hide newer ones. Below it, the tombstone would no longer hide that run's row.
-So no job of today's kinds is sound. One that writes below and also leaves its newer inputs listed would be, but needs new rules in the catalog, the collector and the checker. It was not tried.
+So no job of today's kinds is sound. One that writes below and also leaves its newer inputs listed would give the right rows, but lists a file beside its ancestors, which promise 3 forbids.
+A job that only filters the older file would do, and needs a new operation of every format's plug. It was not tried.
 
-**An island of over 40 full sizes, with no cutter.** A job must hold all of an island, and only cut keys divide one. A job without a bound was rejected: one that fails is split into rewrites of single files, which succeed, so the purge would start again for ever.
-`TestKnownBugAPurgeThatIsLargerThanAnyJobNeedsAWorkerThatCuts`.
+**An island of over 1 MiB of metadata, with no cutter.** A job must hold all of an island, and only cut keys divide one. `TestKnownBugAPurgeWithMoreMetadataThanAnyJobNeedsAWorkerThatCuts`.
+The limit was first 40 full sizes, since a job that fails is split into rewrites of single files, which succeed, so the purge would start again for ever.
+Such a job is now granted once no cutter has asked for ten minutes, and after a failure each leader tries it once in a period.
 
 **39 runs in a row with no room**, each at 10,000 files or 1.25 MiB of metadata. The tombstone drops their rows, and cannot sink further. Overfilling a run would make a table that no import takes.
 A wider merge was rejected, since each step of one reads all its metadata on the shard's loop. `TestKnownBugATombstoneAboveManyRunsWithNoRoomIsNotPurged`.

@@ -1,4 +1,4 @@
-# Large values that small ones overwrite stay (open)
+# Large values that small ones overwrite stay (partly open)
 
 **Found by** a model, in a test of rows on real processes.
 
@@ -14,4 +14,9 @@ Only something that reads rows can tell them apart: a new kind of job that measu
 
 **Failed attempt.** Merging all of every quiet newest-wins cell mends this case. A trickle of 10 KiB files beside a run of 900 MiB then had each byte rewritten 92,000 times, and `TestATrickleDoesNotRewriteALargeRun` failed.
 
-**Test.** `TestKnownBugLargeValuesThatSmallOnesOverwriteStay`. `tamp table merge` frees the bytes.
+**What was done.** The counts do show when sizes differ widely. A run whose rows average under a quarter of the oldest run's is now treated as a delete is, and its cell merges once in a purge period.
+That frees this case, and any engine's that deletes by writing a small marker. A trickle of such rows costs what a trickle of deletes does, and promise 14 now says so.
+
+**Still open.** If the new rows are a quarter of the average or more, the proof above stands. `tamp table merge` frees the bytes.
+
+**Tests.** `TestLargeValuesThatSmallOnesOverwriteGoWithinThePurgePeriod`, `TestKnownBugAFewLargeValuesStayIfTheyBarelyRaiseTheAverage`.

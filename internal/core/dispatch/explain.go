@@ -146,12 +146,7 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 
 func (p *picker) hasTombstones() bool {
 	free, _ := p.oldestFree()
-	for i := range free {
-		if free[i].Tombstones.NeedPurge(i == 0) {
-			return true
-		}
-	}
-	return false
+	return oldestTombstoneMs(p.table.Table, free) != runstore.Never
 }
 
 // maySink reports whether a tombstone lies above another run that is not barred. It counts down the runs that it may read.

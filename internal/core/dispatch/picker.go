@@ -18,6 +18,7 @@ import (
 //  3. Forced, or quiet with a quarter as much above the oldest run in a newest-wins table: everything.
 //  4. Quiet: the newest runs. Then, by itself, any run that a merge in parts has left with too many small files.
 //  5. Purge: the runs under a tombstone that is nearly as old as the purge period (purge.go).
+//  6. Shrinking: the oldest runs, once far smaller rows have lain above them for as long (shrinking.go).
 //
 // Rules 2 and 4 trim their choice: they leave out the oldest run while it is over twice the rest. So a byte is
 // rewritten only when its run grows by half, and a quiet cell's runs are logarithmically few.
@@ -150,10 +151,16 @@ func (p *picker) pick() (choice, bool) {
 		if runs := p.settle(quiet); runs != nil {
 			return choice{cell: c, since: c.since, inputs: runs}, true
 		}
+		if quiet {
+			p.noteShrinking()
+		}
 		c.quietUntried = !quiet
 	}
-	runs := p.purge()
-	return choice{cell: c, since: c.since, inputs: runs, purge: true}, runs != nil
+	if runs := p.purge(); runs != nil {
+		return choice{cell: c, since: c.since, inputs: runs, purge: true}, true
+	}
+	runs := p.shrinking()
+	return choice{cell: c, since: c.since, inputs: runs}, runs != nil
 }
 
 // worthwhile reports whether merging some runs would change anything. It would not if they are too many files

@@ -128,12 +128,34 @@ func TestFullRunsWaitForACutterThatIsBusy(t *testing.T) {
 	}
 }
 
-func TestKnownBugLargeValuesThatSmallOnesOverwriteStay(t *testing.T) {
-	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
-	// A tenth of the first run's rows have nearly all its bytes, and the second overwrites just those.
-	for _, f := range []*tampv1.File{{Bytes: 10 << 20, Rows: 1000, Tombstones: new(uint64)}, {Bytes: 2000, Rows: 100, Tombstones: new(uint64)}} {
-		r.commitFiles(r.apply(beginIngest("t")), []*tampv1.File{f}, nil)
+func (r *rig) ingestRows(rows, bytes uint64) {
+	r.commitFiles(r.apply(beginIngest("t")), []*tampv1.File{{Bytes: bytes, Rows: rows, Tombstones: new(uint64)}}, nil)
+}
+
+// A tenth of the first run's rows have nearly all its bytes, and the second overwrites just those.
+func TestLargeValuesThatSmallOnesOverwriteGoWithinThePurgePeriod(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		r := newRig(t, &tampv1.Policy{QuietMs: 1000, PurgeMs: 100_000}, "t")
+		r.ingestRows(1000, 10<<20)
+		r.ingestRows(100, 2000)
+		if r.pass(89 * time.Second); newLeader {
+			r.lead()
+		}
+		if r.start() != nil {
+			t.Fatal("a trickle of small rows would have the cell rewritten each time that it is quiet")
+		}
+		r.explains("their purge starts within 1s")
+		if r.pass(time.Second); len(inputs(r.start())) != 2 {
+			t.Fatal("no merge frees the overwritten bytes")
+		}
 	}
+}
+
+// One of the first run's rows has half of its bytes, and the second overwrites that.
+func TestKnownBugAFewLargeValuesStayIfTheyBarelyRaiseTheAverage(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")
+	r.ingestRows(1000, 2_000_000)
+	r.ingestRows(1, 1000)
 	r.pass(30 * 24 * time.Hour)
 	var wrong error
 	if r.start() == nil {

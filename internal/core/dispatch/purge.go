@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // The picker's rule of purges. A tombstone goes only in a merge that holds its cell's oldest run. Where no merge can reach
@@ -76,8 +77,8 @@ func (p *picker) mustPurge(r *seenRun, oldest bool) bool {
 	return r.Tombstones.NeedPurge(oldest) && (purgeDueMs(p.policy(), r.TombstoneMs) <= p.ageMs() || p.table.Forced(r.Place))
 }
 
-// purge returns the runs of the cell's next purge, or nil. A worker that honours no cuts may have full runs too, unless
-// the files that tombstones overlap are more than any of its ordinary jobs can be.
+// purge returns the runs of the cell's next purge, or nil. A worker that honours no cuts may have full runs too. If the
+// files that tombstones overlap are more than any ordinary job can be, cutters have their chance first.
 func (p *picker) purge() []seenRun {
 	if !p.purgeDue(p.table, p.cell) {
 		return nil
@@ -88,6 +89,8 @@ func (p *picker) purge() []seenRun {
 			return runs
 		}
 		p.wantedCuts = true
+		// It stays due, since no cutter may ever come.
+		defer func(dueSinceMs int64) { p.cell.tombstoneMs = dueSinceMs }(p.cell.tombstoneMs)
 	}
 	return p.nextPurge()
 }
@@ -99,13 +102,30 @@ func (p *picker) fitsUncut(runs []seenRun) bool {
 	}
 	parts := firstPlanner(p.table.Table, &choice{inputs: runs, purge: true}, false)
 	for _, island := range catalog.Islands(plainRuns(runs)) {
-		tooLarge := island.Bytes/uint64(widest(p.policy())) >= p.policy().GetFullRunBytes() || island.PackedBytes > rules.MaxJobPackedBytes
+		tooLarge := (oversized(p.policy(), island.Bytes) && p.now-p.table.format.cutterSeen < cutterPatience) || island.PackedBytes > rules.MaxJobPackedBytes
 		if tooLarge && parts.frees(&island) {
 			p.cell.rarePurges().needsCutsUntilMs = p.ageMs() + purgeRetryMs(p.policy())
 			return false
 		}
 	}
 	return true
+}
+
+func oversized(p *tampv1.Policy, bytes uint64) bool {
+	return bytes/uint64(widest(p)) >= p.GetFullRunBytes()
+}
+
+// noteFailedPurge follows the decision to narrow a job. If it is a purge that failed for its size, its files will each pass alone.
+// So that they are not rewritten without end, it is left to cutters for a period.
+func (d *Dispatcher) noteFailedPurge(j *catalog.Job) {
+	m, policy := j.Merge(), j.Table.Spec().GetPolicy()
+	if (m != nil && m.State().GetMayCut()) || !oversized(policy, j.Bytes()) || !j.Table.NewestWins() || !planned(j.Table) {
+		return
+	}
+	t := d.table(j.Table)
+	c := t.findCell(j.Inputs()[0].Cell)
+	c.rarePurges().needsCutsUntilMs = d.ageMs() + purgePeriodMs(policy)
+	d.setTimer(t, c)
 }
 
 // nextPurge returns the oldest free runs if a tombstone in them must go. Younger ones go with it, or they would bring
@@ -120,7 +140,7 @@ func (p *picker) nextPurge() []seenRun {
 			return free
 		}
 	}
-	oldest := oldestTombstoneMs(free)
+	oldest := oldestTombstoneMs(p.table.Table, free)
 	switch {
 	case len(rest) == 0:
 		c.tombstoneMs, c.purgeBlocked = oldest, false

@@ -109,19 +109,61 @@ func TestAWorkerThatHonoursNoCutsPurgesAFullRun(t *testing.T) {
 	}
 }
 
-func TestKnownBugAPurgeThatIsLargerThanAnyJobNeedsAWorkerThatCuts(t *testing.T) {
-	e := newEngine(newRig(t, &tampv1.Policy{TargetFileBytes: 500, FullRunBytes: 500, PurgeMs: 1000}, "t"))
+func newOversizedPurge(t *testing.T) *engine {
+	e := newEngine(newRig(t, &tampv1.Policy{TargetFileBytes: 500, FullRunBytes: 500, PurgeMs: 60_000}, "t"))
 	e.cuts = false
 	e.put(keysFrom(0, 1000, 1), false)
 	e.put([]int{3, 900}, true)
-	e.pass(time.Minute)
+	if e.pass(time.Minute); e.finishAll() > 0 {
+		t.Fatal("cutters had no chance")
+	}
+	return e
+}
+
+func TestAnOversizedPurgeGoesToACutterOrElseToAnyWorker(t *testing.T) {
+	for _, cuts := range []bool{true, false} {
+		e := newOversizedPurge(t)
+		e.explains("only on a worker that honours cut keys")
+		if e.cuts = cuts; !cuts {
+			e.pass(cutterPatience)
+		}
+		e.finishAll()
+		if e.mustHold(1); e.leftTombstone() != nil {
+			t.Fatalf("with cuts %v: %v", cuts, e.leftTombstone())
+		}
+	}
+}
+
+func TestAnOversizedPurgeThatFailsIsTriedOnceInAPeriod(t *testing.T) {
+	e := newOversizedPurge(t)
+	e.pass(cutterPatience)
+	tried := map[uint64]bool{}
+	for range 100 {
+		for job := e.start(); job != nil; job = e.start() {
+			if len(inputs(job)) == 1 {
+				e.finish(job)
+				continue
+			}
+			tried[job.GetLease().GetJob().GetId()] = true
+			e.fail(job, failed, "")
+		}
+		e.pass(time.Second)
+	}
+	if len(tried) != 2 {
+		t.Fatalf("it was tried %d times in two periods", len(tried))
+	}
+}
+
+func TestKnownBugAPurgeWithMoreMetadataThanAnyJobNeedsAWorkerThatCuts(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{PurgeMs: 1000}, "t"))
+	e.cuts = false
+	e.putLargeRuns(1, 150)
+	e.commitFiles(e.apply(beginIngest("t")), []*tampv1.File{{Bytes: 20, Rows: 2, MinKey: []byte("z"), MaxKey: []byte("zz"), Tombstones: new(uint64(2))}}, nil)
+	e.pass(time.Hour)
 	e.finishAll()
 	known.Bug(t, e.leftTombstone())
-	e.explains("only on a worker that honours cut keys")
-	e.cuts = true
-	e.finishAll()
-	if e.mustHold(1); e.leftTombstone() != nil {
-		t.Fatal("a cutter has not purged it either")
+	if e.cuts = true; e.start() == nil {
+		t.Fatal("a cutter gets no job either")
 	}
 }
 

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 )
 
 // The leader keeps nothing for a cell that is at rest: no rule of the picker will choose any of its runs until it changes.
@@ -37,8 +36,9 @@ func restlessBytes(t *catalog.Table, runs []seenRun, forced bool) uint64 {
 }
 
 // oldestTombstoneMs returns the age of the oldest tombstone that needs a purge, among the oldest runs of a cell.
-func oldestTombstoneMs(runs []seenRun) int64 {
-	oldest := int64(runstore.Never)
+// Rows that shrink count as such.
+func oldestTombstoneMs(t *catalog.Table, runs []seenRun) int64 {
+	oldest := shrinkingSinceMs(t, runs)
 	for i := range runs {
 		if runs[i].Tombstones.NeedPurge(i == 0) {
 			oldest = min(oldest, runs[i].TombstoneMs)

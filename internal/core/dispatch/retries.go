@@ -50,6 +50,7 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 		d.failures.noteLoss(d.now, j.Worker())
 	}
 	if n := d.narrowing(j); n != nil {
+		d.noteFailedPurge(j)
 		d.narrow(n)
 		return
 	}

@@ -153,7 +153,7 @@ func (d *Dispatcher) scanRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 	}
 	beginsCell := s.lastBytes == 0 || s.lastCell != runs[0].Cell
 	if beginsCell && endsCell && settled(s.table, runs) {
-		oldest := oldestTombstoneMs(runs)
+		oldest := oldestTombstoneMs(s.table, runs)
 		if oldest == runstore.Never {
 			return 0
 		}

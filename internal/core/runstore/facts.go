@@ -131,6 +131,12 @@ func (old Weight) Outweighs(newer Weight, times uint64, newestWins bool) bool {
 	return old.Bytes > times*newer.Bytes && (old.Rows > times*newer.Rows || !newestWins)
 }
 
+// Dwarfs reports whether an old run's rows are on average over four times the size of a newer one's. Sizes then differ so much
+// that a few of the new rows may hide most of its bytes.
+func (old Weight) Dwarfs(newer Weight) bool {
+	return old.Rows > 0 && newer.Rows > 0 && old.Bytes/old.Rows/4 > newer.Bytes/newer.Rows
+}
+
 // A PairCounter counts a backlog, as the pairs of adjacent runs in which neither is full and the older is not over
 // twice the newer. Merging leaves no such pair in a quiet cell, so the backlog of a table at rest is 0.
 type PairCounter struct {

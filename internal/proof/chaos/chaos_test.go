@@ -87,6 +87,23 @@ func TestPromisesHoldWhileMembersComeAndGo(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldOnAnUnevenFleet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	r, err := runChaos(t, "--seed 1 --duration 8s --rate 30 --fan-in 4 --tables 4 --shards 2 --lease 2s --delete-delay 1s --uneven --only kill,kill-worker --safety-only --dir "+dir)
+	must(t, err)
+	releases := map[tampv1.ReleaseCause]int{}
+	must(t, readHistory(filepath.Join(dir, historyFile), func(e *check.Event) {
+		releases[e.GetExchange().GetCall().GetRelease().GetCause()]++
+	}))
+	if r.Checked["jobs"] == 0 || r.Checked["settled cells"] == 0 || releases[tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM] == 0 {
+		t.Errorf("it checked %v, with the releases %v", r.Checked, releases)
+	}
+}
+
 func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")

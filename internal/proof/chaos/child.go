@@ -161,6 +161,9 @@ func (c *child) work(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if c.Plan.Uneven {
+		return c.workUnevenly(ctx, config)
+	}
 	return worker.Run(ctx, c.client, config)
 }
 

@@ -27,9 +27,9 @@ type config struct {
 	json       bool
 	safetyOnly bool
 	// These add loads, or narrow the faults.
-	minority, crowd, tls bool
-	noise                []string
-	python, linesMerger  string
+	minority, crowd, tls, uneven bool
+	noise                        []string
+	python, linesMerger          string
 	// login is the root one of a secured cluster.
 	login local.Login
 	// kinds are the faults to inject.
@@ -66,6 +66,7 @@ func (c *config) bind(f *flag.FlagSet) {
 		return nil
 	})
 	f.BoolVar(&c.minority, "minority", false, "hit only a minority of the nodes at once, so that the time bounds hold throughout")
+	f.BoolVar(&c.uneven, "uneven", false, "have small, slow and preempted workers among the others")
 	f.BoolVar(&c.crowd, "crowd", false, "declare files without storing them, one for each ingest, for rates that no local store takes")
 	f.Func("noisy", "add a client that makes these `kinds` of trouble in tables of its own, separated by commas: "+strings.Join(noiseKinds, ", "), func(list string) error {
 		c.noise = strings.Split(list, ",")

@@ -56,6 +56,7 @@ type plan struct {
 
 	Rate                     float64
 	Tables, Producers, FanIn int
+	Uneven                   bool
 	// A crowd has no files. LinesMerger is the program for the table of lines, if there is one.
 	Crowd       bool
 	LinesMerger string
@@ -66,7 +67,7 @@ func newPlan(c config) plan {
 	p := plan{
 		Name: "chaos-" + strings.ToLower(crand.Text()[:8]), Dir: c.dir, Seed: c.seed, Epoch: monotonic(),
 		Tables: c.tables, Producers: int(math.Ceil(c.rate * stepEvery.Seconds())), FanIn: c.fanIn,
-		Rate: c.rate, Crowd: c.crowd, LinesMerger: c.linesMerger, Noise: c.noise,
+		Rate: c.rate, Uneven: c.uneven, Crowd: c.crowd, LinesMerger: c.linesMerger, Noise: c.noise,
 	}
 	if p.Crowd {
 		p.Producers *= p.FanIn - 1
