@@ -46,6 +46,8 @@ Each new merge starts at the policy's size, and finds out afresh. Remembering a 
 Estimating a job's memory from the catalog was rejected: it depends on row groups, dictionaries and the largest row, which only a reader of the files knows. So the first worker finds out, and a job costs each size of worker at most one refusal.
 The figure is in the job's record, and so outlives a leader. It is in the offer too, so that small workers do not ask in vain.
 
+**A wrong guess:** that a job could wait 5 s for an unknown larger worker. It holds its runs meanwhile, and in 3 of the simulator's 60 seeds a job of its neighbours started late. It now waits half a second, in which any idle worker asks.
+
 ## Stragglers
 
 Two attempts at once, of which the first to commit wins, would never waste the slow one's work. But promise 7 says that a job is not reassigned before its lease ends, and taking the lease away breaks it too.
@@ -54,4 +56,4 @@ The gain on real processes was not measured. A trial that cancelled by hand ende
 
 ## Tests
 
-`TestAnUnevenFleet` in the simulator, `fleet_test.go` and `failures_test.go` in the planner, and `TestAMergeThatOutlastsItsWorkersMakesProgress` on a real node.
+`TestAnUnevenFleet` in the simulator, `tamp-lab chaos --uneven`, `fleet_test.go` and `failures_test.go` in the planner, and `TestAMergeThatOutlastsItsWorkersMakesProgress` on a real node.

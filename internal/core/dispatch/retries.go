@@ -61,6 +61,7 @@ func (d *Dispatcher) JobWaits(j *catalog.Job) {
 	d.retries.due[j.ID] = due
 	d.retries.timers.Set(timer{due, j.ID})
 	d.seekWitness(j)
+	d.waitForRoom(j)
 	d.wakeRetries()
 }
 
@@ -176,7 +177,7 @@ func (d *Dispatcher) newWaitingJob(j *catalog.Job) *waitingJob {
 func (d *Dispatcher) addWaiting(j *catalog.Job) {
 	t, w := d.table(j.Table), d.newWaitingJob(j)
 	if w.needsMemory != 0 {
-		d.waitForRoom(t.format, w)
+		t.format.needRoom.add(w)
 		return
 	}
 	t.waiting[w.kind].set(w)

@@ -14,8 +14,8 @@ import (
 // of none, it makes the job smaller. What cannot be made smaller is set apart until one comes.
 
 const (
-	// A job waits this long for a worker that the leader has yet to hear of.
-	roomPatience = 5 * time.Second
+	// A job waits this long for an idle worker that the leader has yet to hear of. It holds up its cell's other jobs meanwhile.
+	roomPatience = 500 * time.Millisecond
 	// A worker may be busy for this long between two claims.
 	roomMemory = 10 * time.Minute
 )
@@ -41,10 +41,9 @@ func (r *room) noteRoom(now time.Duration, memoryBytes uint64) {
 	}
 }
 
-func (d *Dispatcher) waitForRoom(f *format, w *waitingJob) {
-	f.needRoom.add(w)
-	if !w.Trouble.GetQuarantined() {
-		d.roomWaits = append(d.roomWaits, roomWait{w, f, d.now + roomPatience})
+func (d *Dispatcher) waitForRoom(j *catalog.Job) {
+	if j.Trouble.GetNeedsMemoryBytes() != 0 && !j.Trouble.GetQuarantined() {
+		d.roomWaits = append(d.roomWaits, roomWait{d.newWaitingJob(j), d.formatOf(j.Table), d.now + roomPatience})
 	}
 }
 

@@ -128,7 +128,7 @@ func (c *Checker) endingParts(m *merge) map[uint64]time.Duration {
 	return ending
 }
 
-// quarantineFrom is when the end of an attempt may first have had one of its inputs quarantined, or never.
+// quarantineFrom is when the end of an attempt may first have had one of its inputs quarantined or suspected, or never.
 func (c *Checker) quarantineFrom(l *lease) time.Duration {
 	retried := func(other *lease) bool { return other.job == l.job && other.follows(l) }
 	if l.certain || l.replacement || slices.ContainsFunc(l.inputs[0].takers, retried) {
@@ -139,6 +139,10 @@ func (c *Checker) quarantineFrom(l *lease) time.Duration {
 		if u.release {
 			ended = min(ended, u.sent)
 		}
+	}
+	// A job that no worker has room for is set apart at once, unless it can be halved.
+	if (len(l.inputRuns) <= 2 || l.isPart()) && slices.ContainsFunc(l.uses, func(u use) bool { return u.noRoom }) {
+		return ended
 	}
 	strikes := 0
 	for _, input := range l.inputs {

@@ -36,6 +36,11 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.record(true, &Event_Admin{&Admin{Request: &Admin_Cancel{&tampv1.CancelJobRequest{Table: "t", Job: 99}}, Merge: pick[uint64](excused, 1, 0)}})
 			s.renew(l, late)
 		}},
+		{"only a part that fits no worker ends its merge at the first try", "lease ended early", func(s *script, excused bool) {
+			l := s.part(false, s.ingest())
+			s.fail("w", 1, pick(excused, tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, failed), s.ingest())
+			s.renew(l, late)
+		}},
 		{"a job that loses leases waits only once it may be quarantined", "late reassignment", func(s *script, excused bool) {
 			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: pick[uint32](excused, 5, 3), Inputs: []*tampv1.Run{s.ingest()}})
 			s.idle(leaseTime + time.Minute)

@@ -101,6 +101,7 @@ type use struct {
 	release, failed bool
 	// badPath is the input that a release blames.
 	badPath  string
+	noRoom   bool
 	progress uint64
 	verdict  tampv1.VerdictKind
 	version  uint64

@@ -139,6 +139,7 @@ func (c *Checker) addExchange(at stamp, client string, call *tampv1.Call, answer
 		use.progress = request.Renew.GetProgress()
 		c.lease(request.Renew.GetToken()).add(use)
 	case *tampv1.Call_Release:
+		use.noRoom = request.Release.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM
 		use.release, use.failed = true, request.Release.GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK
 		use.badPath = request.Release.GetBadPath()
 		c.lease(request.Release.GetToken()).add(use)

@@ -203,6 +203,10 @@ func (w *world) unrested() string {
 	}
 	for _, spec := range w.plan.tables {
 		policy := spec.GetPolicy()
+		// A test may give a longer quiet time. The last inventory must not fall in the merges that follow it.
+		if quiet := time.Duration(policy.GetQuietMs()) * ms; quiet < resumeWithin && w.now < w.weather.changedAt+quiet+time.Second {
+			return "a table has not been quiet for long"
+		}
 		if policy.GetPurgeMs() == 0 {
 			continue
 		}
