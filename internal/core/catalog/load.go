@@ -134,7 +134,7 @@ func (c *Catalog) indexTable(t *Table) {
 	}
 	c.setRetention(t, t.retention)
 	if name := t.spec.GetName(); t.dropped {
-		c.droppedIDs[name] = max(c.droppedIDs[name], t.table)
+		c.droppedIDs.add(name, t.table)
 	} else {
 		c.name(t)
 	}

@@ -14,7 +14,7 @@ const maxEarlyCells = 256
 func (d *Dispatcher) noteRuns(s *scan, runs []seenRun, endsCell bool) (work int) {
 	t, beginsCell := s.table, !s.inCell
 	if beginsCell && endsCell && settled(t.Table, runs) {
-		oldest := oldestTombstoneMs(runs)
+		oldest := oldestTombstoneMs(t.Table, runs)
 		if oldest == runstore.Never {
 			return 0
 		}

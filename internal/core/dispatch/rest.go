@@ -35,8 +35,9 @@ func restlessBytes(t *catalog.Table, runs []seenRun, forced bool) uint64 {
 }
 
 // oldestTombstoneMs returns the age of the oldest tombstone that needs a purge, among the oldest runs of a cell.
-func oldestTombstoneMs(runs []seenRun) int64 {
-	oldest := int64(runstore.Never)
+// Rows that shrink count as such.
+func oldestTombstoneMs(t *catalog.Table, runs []seenRun) int64 {
+	oldest := shrinkingSinceMs(t, runs)
 	for i := range runs {
 		if runs[i].Tombstones.NeedPurge(i == 0) {
 			oldest = min(oldest, runs[i].TombstoneMs)

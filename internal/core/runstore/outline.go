@@ -19,12 +19,16 @@ type outline struct {
 	room Weight
 	// The smallest full run in the first cell, and in the last.
 	headFullBytes, tailFullBytes uint64
+	// Of the first cell's runs, the least size of a row and the first arrival. Later rows of the last cell are dwarfed below the last size.
+	headRowBytes   uint64
+	firstArrivedMs int64
+	dwarfedBelow   uint64
 	// The first run, or the last, is not full.
 	startsSmall, endsSmall bool
 }
 
 func outlineOf(packed string, newestWins bool) outline {
-	o, counter, begun := outline{headFullBytes: math.MaxUint64}, NewUnrestCounter(newestWins), false
+	o, counter, begun := outline{headFullBytes: math.MaxUint64, headRowBytes: math.MaxUint64, firstArrivedMs: Never}, NewUnrestCounter(newestWins), false
 	var run Run
 	for packed != "" {
 		packed = run.Cut(packed)
@@ -39,12 +43,13 @@ func outlineOf(packed string, newestWins bool) outline {
 		}
 		if run.Cell == o.first {
 			o.head, o.arrivedMs, o.headFullBytes = o.head.plus(weight), facts.ArrivedMs, min(o.headFullBytes, fullBytes)
+			o.headRowBytes, o.firstArrivedMs = min(o.headRowBytes, weight.rowBytes()), min(o.firstArrivedMs, facts.ArrivedMs)
 		}
 		room := weight.half()
 		if begun && run.Cell == o.last.Cell {
 			room, fullBytes = room.least(o.room.minus(weight)), min(fullBytes, o.tailFullBytes)
 		} else if newestWins {
-			room = room.half()
+			room, o.dwarfedBelow = room.half(), weight.dwarfedBelow()
 		}
 		o.last, o.room, o.tailFullBytes, o.endsSmall, begun = run.Place, room, fullBytes, !facts.Full, true
 	}
@@ -71,6 +76,9 @@ func (o *outline) seam(next *outline, newestWins bool) Unrest {
 		return u
 	}
 	u.Forcible, u.TombstoneMs = o.last.Position+1, next.tombstoneMs
+	if next.headRowBytes < o.dwarfedBelow {
+		u.TombstoneMs = min(u.TombstoneMs, next.firstArrivedMs)
+	}
 	if next.head.Bytes >= o.room.Bytes || newestWins && next.head.Rows >= o.room.Rows {
 		if u.FullBytes = min(o.tailFullBytes, next.headFullBytes); u.FullBytes != math.MaxUint64 {
 			u.FullMs = next.arrivedMs
@@ -87,10 +95,13 @@ func (o *outline) extend(next *outline, newestWins bool) {
 	o.unrest = o.unrest.Join(next.unrest).Join(o.seam(next, newestWins))
 	if next.first == o.first {
 		o.head, o.arrivedMs, o.headFullBytes = o.head.plus(next.head), next.arrivedMs, min(o.headFullBytes, next.headFullBytes)
+		o.headRowBytes, o.firstArrivedMs = min(o.headRowBytes, next.headRowBytes), min(o.firstArrivedMs, next.firstArrivedMs)
 	}
 	room, fullBytes := next.room, next.tailFullBytes
 	if next.last.Cell == o.last.Cell {
 		room, fullBytes = room.least(o.room.minus(next.head)), min(fullBytes, o.tailFullBytes)
+	} else {
+		o.dwarfedBelow = next.dwarfedBelow
 	}
 	o.last, o.room, o.tailFullBytes, o.endsSmall = next.last, room, fullBytes, next.endsSmall
 }
@@ -114,7 +125,10 @@ func (o *outline) append(b []byte) []byte {
 		b = binary.AppendVarint(b, o.tombstoneMs)
 	}
 	b = binary.AppendVarint(b, o.last.Window-o.first.Window)
-	for _, n := range [...]uint64{o.head.Bytes, o.head.Rows, o.room.Bytes, o.room.Rows, uint64(o.arrivedMs), o.headFullBytes + 1, o.tailFullBytes + 1} {
+	for _, n := range [...]uint64{
+		o.head.Bytes, o.head.Rows, o.room.Bytes, o.room.Rows, uint64(o.arrivedMs), o.headFullBytes + 1, o.tailFullBytes + 1,
+		o.headRowBytes + 1, uint64(o.arrivedMs - o.firstArrivedMs), o.dwarfedBelow,
+	} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return AppendUnrest(b, o.unrest)
@@ -131,6 +145,7 @@ func readOutline(r *Reader, last Place) outline {
 	}
 	o.first.Window -= r.Varint()
 	o.head, o.room, o.arrivedMs = Weight{r.Uvarint(), r.Uvarint()}, Weight{r.Uvarint(), r.Uvarint()}, int64(r.Uvarint())
-	o.headFullBytes, o.tailFullBytes, o.unrest = r.Uvarint()-1, r.Uvarint()-1, r.Unrest()
+	o.headFullBytes, o.tailFullBytes = r.Uvarint()-1, r.Uvarint()-1
+	o.headRowBytes, o.firstArrivedMs, o.dwarfedBelow, o.unrest = r.Uvarint()-1, o.arrivedMs-int64(r.Uvarint()), r.Uvarint(), r.Unrest()
 	return o
 }

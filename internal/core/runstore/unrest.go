@@ -11,7 +11,7 @@ type Unrest struct {
 	// The last ingest, on the age clock, of a cell that may merge by the time that it is quiet, or Never.
 	// The first is for merges without a full run, which any worker can do, and the second for the cells that have one.
 	SmallMs, FullMs int64
-	// The time of the oldest tombstone that needs a purge, or Never.
+	// The time of the oldest tombstone that needs a purge, or Never. A run that its cell's oldest Dwarfs counts as one.
 	TombstoneMs int64
 	// The smallest full run in the cells of FullMs. A later policy may not call it full.
 	FullBytes uint64
@@ -103,6 +103,7 @@ type UnrestCounter struct {
 	begun bool
 	// All the cell's runs, and those since its last full one.
 	all, small stack
+	oldest     Weight
 	fullBytes  uint64
 	arrivedMs  int64
 }
@@ -119,9 +120,11 @@ func (c *UnrestCounter) See(run *Run, facts *Facts) {
 	if oldest {
 		c.sure = c.Unrest()
 		c.cell, c.begun, c.all, c.small, c.fullBytes = run.Cell, true, emptyStack, emptyStack, math.MaxUint64
-		if c.newestWins {
+		if c.oldest = weight; c.newestWins {
 			times = 4
 		}
+	} else if c.newestWins && c.oldest.Dwarfs(weight) {
+		c.sure.TombstoneMs = min(c.sure.TombstoneMs, facts.ArrivedMs)
 	}
 	c.all.add(weight, times, c.newestWins)
 	if facts.Full {

@@ -52,7 +52,7 @@ func TestPromisesHoldUnderFaultsOnRealProcesses(t *testing.T) {
 	dir := t.TempDir()
 	r, err := runChaos(t, "--seed 1 --duration 15s --rate 30 --fan-in 4 --tables 6 --shards 2 --lease 2s --delete-delay 1s --safety-only --tls --dir "+dir)
 	must(t, err)
-	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 {
+	if !r.Verified || r.Faults == 0 || r.Acknowledged == 0 || r.RestoredTables == 0 || r.DamagedOutputs == 0 {
 		t.Fatalf("the report is %+v", r)
 	}
 	for _, kind := range []string{"jobs", "rows", "deletes", "listings", "producer steps", "stored objects", "linearized calls", "parts of merges", "settled cells"} {
@@ -87,6 +87,23 @@ func TestPromisesHoldWhileMembersComeAndGo(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldOnAnUnevenFleet(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	r, err := runChaos(t, "--seed 1 --duration 8s --rate 30 --fan-in 4 --tables 4 --shards 2 --lease 2s --delete-delay 1s --uneven --only kill,kill-worker --safety-only --dir "+dir)
+	must(t, err)
+	releases := map[tampv1.ReleaseCause]int{}
+	must(t, readHistory(filepath.Join(dir, historyFile), func(e *check.Event) {
+		releases[e.GetExchange().GetCall().GetRelease().GetCause()]++
+	}))
+	if r.Checked["jobs"] == 0 || r.Checked["settled cells"] == 0 || releases[tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM] == 0 {
+		t.Errorf("it checked %v, with the releases %v", r.Checked, releases)
+	}
+}
+
 func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")
@@ -94,7 +111,7 @@ func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	t.Parallel()
 	r, err := runChaos(t, "--seed 1 --duration 8s --rate 20 --fan-in 4 --tables 4 --shards 2 --lease 2s --delete-delay 1s --move-store --only kill,kill-worker --safety-only --dir "+t.TempDir())
 	must(t, err)
-	if r.Checked["moves of the store"] == 0 || r.Checked["deletes"] == 0 || r.RestoredTables == 0 {
+	if r.Checked["moves of the store"] == 0 || r.Checked["deletes"] == 0 || r.RestoredTables == 0 || r.DamagedOutputs == 0 {
 		t.Errorf("the report is %+v", r)
 	}
 }

@@ -18,7 +18,7 @@ func TestDisasters(t *testing.T) {
 		"phase: CHAIN_PHASE_LOST", "phase: CHAIN_PHASE_HALTED", "phase: CHAIN_PHASE_COPY", "phase: CHAIN_PHASE_SEALED",
 		"restored", "restored to an earlier time", "store moved", "move refused", "files given up", "ingests salvaged", "uploads of earlier epochs removed",
 		"revocation acknowledged", "export confirmed", "epoch's backup complete", "a clone deletes",
-		"checked: seals", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
+		"checked: seals", "checked: looks before deletes", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
 	}
 	for _, d := range disasters() {
 		states = append(states, "disaster: "+d.name)
@@ -40,6 +40,13 @@ func TestNarrowDisasters(t *testing.T) {
 		{"rollbacks under an eager collector", []string{"a rollback"}, func(p *plan) { p.collectGap = 20 * ms }},
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
 			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
+		}},
+		{"restores beside condemned files that cannot be deleted", []string{"a restore"}, func(p *plan) {
+			lock := faultKind{name: "refused deletes", inject: func(w *world, _ *node) func() { return raise(&w.store.locked) }}
+			p.faults, p.faultGap, p.collectGap, p.genesis.Settings.ShipEveryMs = []faultKind{lock}, 100*ms, 20*ms, 5000
+			for _, table := range p.tables {
+				table.Policy.FanIn = 2
+			}
 		}},
 		{"links that are named and never written", []string{"an image starts at once", "a takeover"}, func(p *plan) {
 			p.faults, p.faultGap = slices.Concat(only("lost and late"), only("isolation"), only("process crash")), 300*ms

@@ -69,6 +69,9 @@ func (w *world) settle() {
 	w.runUntil(w.now + w.plan.calmFor)
 	w.weather.drained = true
 	w.awaitMerging(w.unfinished)
+	// A history that has only just restarted passes for recovered, and may have needed a takeover since.
+	w.awaitSalvage()
+	w.awaitMerging(w.unfinished)
 	w.removeEarlierUploads()
 
 	var final *client
@@ -200,6 +203,10 @@ func (w *world) unrested() string {
 	}
 	for _, spec := range w.plan.tables {
 		policy := spec.GetPolicy()
+		// A test may give a longer quiet time. The last inventory must not fall in the merges that follow it.
+		if quiet := time.Duration(policy.GetQuietMs()) * ms; quiet < resumeWithin && w.now < w.weather.changedAt+quiet+time.Second {
+			return "a table has not been quiet for long"
+		}
 		if policy.GetPurgeMs() == 0 {
 			continue
 		}

@@ -68,7 +68,7 @@ func TestSeeds(t *testing.T) {
 		"checked: heads", "checked: settled links", "checked: replays equal to a replica", "checked: deletes against the head", "checked: trims beside a backup",
 		"cold start", "epoch's backup complete", "takeover after an override", "uploads of earlier epochs removed",
 		"a failed request lands late", "a full store refuses a put", "a listing takes several pages",
-		"export confirmed",
+		"export confirmed", "checked: readings by workers", "a worker finds an output damaged", "a check ends after its lease",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
@@ -133,6 +133,11 @@ func TestNarrowConditions(t *testing.T) {
 		}},
 		{"members that come and go, and no fault to excuse a delay", "seat handed over", func(p *plan) {
 			p.faults, p.moving, p.ingestGap = nil, true, 100*ms
+		}},
+		{"links and checkpoints that rot, while leaders come and go", "an object of a chain rots", func(p *plan) {
+			rot := faultKind{name: "rot", inject: func(w *world, _ *node) func() { return raise(&w.store.rotting) }}
+			p.faults, p.faultGap, p.faultsFor, p.calmFor, p.archiving = append(only("process crash"), rot, rot), 500*ms, 5*time.Second, 0, false
+			p.shipping.CheckpointLinks = 800
 		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
