@@ -196,6 +196,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)
+	status.ColdReads, status.StalledReads = s.catalog.Pager().Counts()
 	if status.Chain != nil {
 		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
 	}

@@ -14,6 +14,9 @@ import (
 // Memory and disk free up slowly, so a writer that is refused for them need not hurry back.
 const shortageRetryMs = 1000
 
+// A disk that has fallen behind catches up sooner.
+const congestionRetryMs = 100
+
 // shortage says why a table with this many files must not grow, or returns "". Replicas hold the same catalog, so they
 // would run out together. One that is short by itself stops nothing while a majority is up and has room.
 func (l *leader) shortage(files uint64) string {
@@ -60,6 +63,9 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 }
 
 func (l *leader) refuseGrowth(table string) *wire.Outcome {
+	if l.store.Congested() {
+		return wire.Throttle(congestionRetryMs, "%s is behind in writing the catalog to its disk", l.cfg.Placement.Name(l.cfg.Replica.ID))
+	}
 	var files uint64
 	if t := l.catalog.Table(table); t != nil {
 		files = t.Files()

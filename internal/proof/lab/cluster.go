@@ -159,7 +159,7 @@ func (c *cluster) connect(ctx context.Context, s scenario, clients int) error {
 	switch hasStore := c.settings.GetStore().GetEndpoint() != ""; {
 	case s.realFiles && !hasStore:
 		return fmt.Errorf("%s needs real files, but the cluster has no store; give it one, or run cycle", s.name)
-	case !s.realFiles && hasStore:
+	case !s.realFiles && hasStore && c.distant == nil:
 		return fmt.Errorf("%s lists files that do not exist, which the collector would report; use a cluster without a store", s.name)
 	}
 	return nil

@@ -142,7 +142,7 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 	if err != nil {
 		return c, err
 	}
-	if s.realFiles {
+	if s.realFiles || c.store.madeUp {
 		if err := c.store.check(given); err != nil {
 			return c, err
 		}

@@ -39,7 +39,7 @@ func (b *bench) connectFleet(ctx context.Context, resultRate float64, fail func(
 	spec := workerSpec{
 		Workers: b.workers(), Addresses: b.cluster.addresses, Login: b.cluster.workerLogin, Format: b.name, Seed: b.seed, Overwrite: b.overwrites(),
 		JobDuration: b.jobDuration, LongJobs: b.longJobs, LongJobDuration: b.longJobDuration(), ResultRate: resultRate,
-		standIns: b.standIns,
+		standIns: b.standIns, pretender: b.cluster.distant,
 	}
 	if b.scenario.realFiles {
 		spec.Store, spec.Credentials = b.cluster.settings.GetStore(), b.cluster.workerCredentials

@@ -45,9 +45,15 @@ var scale = scenario{
 		f.IntVar(&c.bigFiles, "big-files", c.bigFiles, "those of them in the first table, which is also the hottest")
 		f.Float64Var(&c.cold, "cold", 0, "share of the jobs and listings that go to old cells, chosen evenly among all the tables'")
 		f.Float64Var(&c.scale, "scale", 1, "multiplies the tables, files, slots, rate and listings")
+		c.store.bindMadeUp(f)
 	},
-	check: needsFiles,
-	run:   runScale,
+	check: func(c *config) error {
+		if c.store.kind == distantStore && c.workerProcesses > 0 {
+			return errors.New("--store distant needs the workers in the lab's own process")
+		}
+		return needsFiles(c)
+	},
+	run: runScale,
 }
 
 func needsFiles(c *config) error {
@@ -66,6 +72,9 @@ type scaleReport struct {
 	LiveFiles    uint64  `json:"live_files"`
 	BytesPerFile float64 `json:"bytes_per_file"`
 	LiveHeapMiB  uint64  `json:"live_heap_mib"`
+	// Those of the node with the most, since it started.
+	ColdReads    uint64 `json:"cold_reads"`
+	StalledReads uint64 `json:"stalled_reads"`
 	// These need a cluster of the lab's own.
 	CatchUpS       float64 `json:"catch_up_s,omitempty"`
 	CatchUpStallMs float64 `json:"catch_up_stall_ms,omitempty"`
@@ -137,6 +146,10 @@ func runScale(ctx context.Context, b *bench) error {
 		return err
 	}
 	r.LiveHeapMiB = most(loaded, liveHeap) >> 20
+	for _, status := range loaded {
+		r.ColdReads = max(r.ColdReads, ofNode(status, (*tampv1.ShardStatus).GetColdReads))
+		r.StalledReads = max(r.StalledReads, ofNode(status, (*tampv1.ShardStatus).GetStalledReads))
+	}
 	if b.cluster.local == nil {
 		return nil
 	}

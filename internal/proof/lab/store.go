@@ -2,7 +2,6 @@ package lab
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"fmt"
 
@@ -13,12 +12,14 @@ import (
 const (
 	localStore   = "local"
 	distantStore = "distant"
+	noStore      = "none"
 )
 
-// storeFlags choose the store of a scenario that has real files.
+// storeFlags choose the store of a scenario that has one.
 type storeFlags struct {
-	kind  string
-	model distant.Model
+	kind   string
+	model  distant.Model
+	madeUp bool
 	// modelFlags are the names of those that only the distant store has.
 	modelFlags []string
 }
@@ -29,11 +30,24 @@ func (s *storeFlags) bind(f *flag.FlagSet) {
 	s.modelFlags = s.model.Bind(f)
 }
 
+// bindMadeUp is for a scenario whose files do not exist. Only the distant store can pretend that they do.
+func (s *storeFlags) bindMadeUp(f *flag.FlagSet) {
+	s.madeUp = true
+	f.StringVar(&s.kind, "store", noStore, "none, or distant: a model of S3 in memory that has the chain, and zeros for each job's output")
+	s.model = distant.S3()
+	s.model.Limits = distant.Unlimited
+	s.modelFlags = s.model.Bind(f)
+}
+
 func (s *storeFlags) check(given map[string]bool) error {
+	other := localStore
+	if s.madeUp {
+		other = noStore
+	}
 	switch s.kind {
 	case distantStore:
 		return s.model.Check()
-	case localStore:
+	case other:
 		for _, name := range s.modelFlags {
 			if given[name] {
 				return fmt.Errorf("--%s needs --store distant", name)
@@ -41,7 +55,7 @@ func (s *storeFlags) check(given map[string]bool) error {
 		}
 		return nil
 	}
-	return errors.New("--store must be local or distant")
+	return fmt.Errorf("--store must be %s or distant", other)
 }
 
 // billedTo returns the keys by which the distant store knows a kind of caller.
@@ -58,7 +72,7 @@ type storeReport struct {
 // reportStore closes the bill, unless a scenario has done so before its checks.
 func (b *bench) reportStore() {
 	switch store := b.cluster.distant; {
-	case b.report.storeReport != nil || !b.scenario.realFiles:
+	case b.report.storeReport != nil || !b.scenario.realFiles && store == nil:
 	case store != nil:
 		b.report.storeReport = &storeReport{b.store.model.String(), store.Partitions(), store.Bill()}
 	case b.cluster.local != nil:

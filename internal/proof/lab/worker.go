@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/lab/distant"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -39,6 +40,8 @@ type workerSpec struct {
 
 	// standIns, if set, replace the merger and the store of a worker in the lab's own process.
 	standIns *standIns
+	// If this is set, it is told of made-up outputs.
+	pretender *distant.Store
 }
 
 // An attempt is what a worker saw of one. It has a fixed size, so that it crosses a pipe as it is.
@@ -84,7 +87,11 @@ func connectWorker(ctx context.Context, spec workerSpec, report func(attempt)) (
 		Name: fmt.Sprintf("%s-w%d", spec.Format, spec.Index),
 	}
 	w.merger = worker.MergerFunc(func(_ context.Context, task *worker.Task) (worker.Result, error) {
-		return mergeMetadata(task.Job, task.Path(fileName(task.Job.GetId())), spec.Overwrite), nil
+		result := mergeMetadata(task.Job, task.Path(fileName(task.Job.GetId())), spec.Overwrite)
+		if out := result.Files[0]; spec.pretender != nil {
+			spec.pretender.Pretend(out.GetPath(), out.GetBytes())
+		}
+		return result, nil
 	})
 	var err error
 	var options []grpc.DialOption

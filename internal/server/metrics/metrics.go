@@ -108,6 +108,8 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 	s.gauge("loop_wait_seconds", "The time since this replica's loop last ran.", float64(shard.AgeMs)/1000)
 	s.counter("syncs", "Synced writes to the log.", shard.Syncs)
 	s.counter("snapshots", "Snapshots saved.", shard.Snapshots)
+	s.counter("cold_reads", "Reads of the disk that commands and planning waited for.", shard.ColdReads)
+	s.counter("stalled_reads", "Reads of the disk that held up the whole shard.", shard.StalledReads)
 	s.counter("throttled_calls", "Requests for a lease that this node turned away for now.", shard.ThrottledCalls)
 	if shard.Replaying || recovering {
 		return // Its totals start again from a snapshot, which would look like a reset.

@@ -828,6 +828,10 @@ type ShardStatus struct {
 	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	// Some of this replica's state cannot be read from its disk. That lasts until it has copied another's.
 	Damaged bool `protobuf:"varint,320,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Since this replica's state was loaded: the reads of its disk that commands and planning have waited for, and those
+	// that held up the whole shard, which should be none.
+	ColdReads    uint64 `protobuf:"varint,321,opt,name=cold_reads,json=coldReads,proto3" json:"cold_reads,omitempty"`
+	StalledReads uint64 `protobuf:"varint,322,opt,name=stalled_reads,json=stalledReads,proto3" json:"stalled_reads,omitempty"`
 	// The level in force, which says what the shard may log and store. 0 while the replica loads.
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// The replica's seat, and the latest epoch in which it knows the seat to have been held.
@@ -1306,6 +1310,20 @@ func (x *ShardStatus) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *ShardStatus) GetColdReads() uint64 {
+	if x != nil {
+		return x.ColdReads
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetStalledReads() uint64 {
+	if x != nil {
+		return x.StalledReads
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetLevel() uint32 {
@@ -2642,7 +2660,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xc9\x12\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x8f\x13\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2715,7 +2733,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0egarbage_lag_ms\x18\x90\x03 \x01(\x04R\fgarbageLagMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12\x1a\n" +
 	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x19\n" +
-	"\adamaged\x18\xc0\x02 \x01(\bR\adamaged\x12\x15\n" +
+	"\adamaged\x18\xc0\x02 \x01(\bR\adamaged\x12\x1e\n" +
+	"\n" +
+	"cold_reads\x18\xc1\x02 \x01(\x04R\tcoldReads\x12$\n" +
+	"\rstalled_reads\x18\xc2\x02 \x01(\x04R\fstalledReads\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
 	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
 	"\n" +

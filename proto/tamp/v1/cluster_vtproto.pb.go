@@ -559,6 +559,20 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.StalledReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledReads))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ColdReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdReads))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Damaged {
 		i--
 		if m.Damaged {
@@ -2729,6 +2743,12 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.Damaged {
 		n += 3
+	}
+	if m.ColdReads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColdReads))
+	}
+	if m.StalledReads != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledReads))
 	}
 	if m.GarbageLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
@@ -5997,6 +6017,44 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdReads", wireType)
+			}
+			m.ColdReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColdReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledReads", wireType)
+			}
+			m.StalledReads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledReads |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GarbageLagMs", wireType)

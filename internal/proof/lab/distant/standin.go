@@ -18,6 +18,16 @@ type StandIn struct {
 // StandIn returns one whose requests are billed to this caller.
 func (s *Store) StandIn(caller string) StandIn { return StandIn{s, caller} }
 
+// Pretend stores so many zeros, with no request and no checksum. All such objects share their bytes.
+func (s *Store) Pretend(key string, bytes uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if uint64(len(s.zeros)) < bytes {
+		s.zeros = make([]byte, 2*bytes)
+	}
+	s.objects.Set(key, &object{data: s.zeros[:bytes], at: time.Now()})
+}
+
 // request returns once the store has admitted it. It backs off as Tamp's client does.
 func (s StandIn) request(ctx context.Context, kind kind, key string, bytes int) error {
 	for pause := 50 * time.Millisecond; !s.store.limiter.admit(time.Now(), kind.writes(), key); pause = min(2*pause, 3200*time.Millisecond) {

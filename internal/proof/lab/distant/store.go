@@ -35,6 +35,7 @@ type Store struct {
 
 	mu      sync.RWMutex
 	objects btree.Map[string, *object]
+	zeros   []byte // See Pretend.
 	uploads map[string]*upload
 }
 
