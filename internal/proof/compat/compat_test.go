@@ -261,7 +261,11 @@ func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	const mostProbed = 100
 	apply := func(timeMs int64, cmd *wire.Command) *wire.Outcome {
-		return c.Apply(&wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}})[0]
+		entry := &wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}}
+		if tidy := c.NextTidy(); tidy != nil { // Earlier releases took this step after every entry.
+			entry.Commands = append(entry.Commands, tidy)
+		}
+		return c.Apply(entry)[0]
 	}
 	later := c.TimeMs() + 2*leaseMs
 	out += line("open leases", c.Overdue(later))
