@@ -107,7 +107,7 @@ func TestWritersWaitForNoCellThatTheLeaderHasForgotten(t *testing.T) {
 func (r *rig) missedMerge() error {
 	for of := range r.catalog.TablesAfter(0) {
 		var cells []*cell
-		t := &table{Table: of, format: &format{}, cells: newCells()}
+		t := &table{Table: of, format: r.formatOf(of), cells: newCells()}
 		for run := range of.Runs {
 			if len(cells) == 0 || cells[len(cells)-1].Cell != run.Cell {
 				cells = append(cells, &cell{Cell: run.Cell, table: t, spaceUntried: true, quietUntried: true, tombstoneMs: runstore.LongAgo})
@@ -139,6 +139,9 @@ func TestALeaderWithTinyBoundsMissesNoMerge(t *testing.T) {
 		}
 		r := newRig(t, policy(), names...)
 		r.bounds = Bounds{Cells: random.IntN(6), Tables: random.IntN(4)}
+		if seed%4 != 0 {
+			r.useDisk(random)
+		}
 		var running []*wire.Outcome
 		for step := range 300 {
 			switch n := random.IntN(100); {
@@ -151,6 +154,10 @@ func TestALeaderWithTinyBoundsMissesNoMerge(t *testing.T) {
 				}
 			case n < 85:
 				r.pass(time.Duration(random.IntN(20_000)) * time.Millisecond)
+			case n < 86:
+				end := r.forbidStalls()
+				r.Explain(r.catalog.Table("t"))
+				end()
 			case n < 88:
 				r.reload()
 			case n < 91:
@@ -180,7 +187,7 @@ func (r *rig) ingestAtRandom(random *rand.Rand, table string) {
 		size := uint64(1) << random.IntN(10)
 		f := &tampv1.File{
 			Path:  fmt.Sprint(rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()), i),
-			Bytes: size, Rows: size, Tombstones: new(oneOf[uint64](random, 0, 0, 0, 0, 1)),
+			Bytes: size, Rows: oneOf(random, size, size, 1+size/20), Blob: make([]byte, 200), Tombstones: new(oneOf[uint64](random, 0, 0, 0, 0, 1)),
 		}
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: partition, Window: window, Files: []*tampv1.File{f}})
 	}

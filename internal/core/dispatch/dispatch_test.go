@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,6 +24,8 @@ type rig struct {
 	everyStep   func() // Called by work, if it is set.
 	cuts        bool   // Its workers honour cut keys.
 	memoryBytes uint64 // What they declare.
+	disk        *segment.Memory
+	shedder     *rand.Rand
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
@@ -37,7 +40,10 @@ func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
 
 func (r *rig) apply(cmd *wire.Command) *wire.Outcome {
 	entry := &wire.Entry{Commands: []*wire.Command{cmd}}
+	defer r.forbidStalls()()
 	r.StampAge(entry)
+	r.shedAtRandom(3)
+	r.loadFor(entry)
 	o := r.catalog.Apply(entry)[0]
 	if o.GetRefusal() != nil || o.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
 		r.Fatalf("%v: %v", cmd, o)
@@ -82,10 +88,13 @@ func (r *rig) ingest(table string, window int64, sizes ...uint64) {
 func (r *rig) plan(worker string) *wire.Grant {
 	r.calls++
 	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker, HonoursCuts: r.cuts, MemoryBytes: r.memoryBytes}}
+	defer r.forbidStalls()()
+	r.shedAtRandom(3)
+	r.endReads()
 	for {
 		r.SetTime(r.now)
 		g := r.Plan(claim, 1)
-		more := len(r.decisions) > 0 || r.looking() || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters)+r.formats[0].aside.Len() > 0)
+		more := r.endReads() || len(r.coldCells)+len(r.reading)+len(r.decisions) > 0 || r.looking() || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters)+r.formats[0].aside.Len() > 0)
 		if r.decide(); g != nil || !more {
 			return g
 		}
@@ -106,12 +115,13 @@ func inputs(job *wire.Outcome) []*tampv1.Run {
 }
 
 func (r *rig) merge(job *wire.Outcome) {
-	var size uint64
+	output := &tampv1.File{Tombstones: new(uint64)}
 	for _, run := range inputs(job) {
-		size += run.GetFiles()[0].GetBytes()
+		f := run.GetFiles()[0]
+		output.Bytes, output.Rows, output.Blob = output.GetBytes()+f.GetBytes(), output.GetRows()+f.GetRows(), f.GetBlob()
 	}
-	r.rewritten += size
-	r.commit(job, 0, size)
+	r.rewritten += output.GetBytes()
+	r.commitFiles(job, []*tampv1.File{output}, nil)
 }
 
 func (r *rig) drain() (jobs int) {

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"math"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -50,6 +48,9 @@ func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.Int
 
 func newModelRun(t *testing.T, seed uint64) *modelRun {
 	random, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, nil)
+	if seed%2 == 1 {
+		r.useDisk(rand.New(rand.NewPCG(seed, 1)))
+	}
 	policy := &tampv1.Policy{
 		FanIn: oneOf[uint32](random, 2, 3, 4, 10, 2+random.Uint32N(99)), QuietMs: 2000, PurgeMs: 20_000,
 		TargetFileBytes: oneOf[uint64](random, 3, 8) * rowBytes, FullRunBytes: oneOf[uint64](random, 10, 30, 100) * rowBytes,
@@ -108,21 +109,6 @@ func (m *modelRun) end(job *wire.Outcome) {
 		}
 	}
 	m.finish(job)
-}
-
-// reload replaces the catalog by its snapshot, under a new leader.
-func (r *rig) reload() {
-	var saved bytes.Buffer
-	_, err := r.catalog.Freeze().WriteTo(&saved)
-	loaded, loadErr := catalog.Load(&saved)
-	if err != nil || loadErr != nil || loaded.Digest() != r.catalog.Digest() {
-		r.Fatalf("the snapshot differs, or fails: %v, %v", err, loadErr)
-	}
-	now, bounds := r.now, r.bounds
-	r.Dispatcher = New(loaded)
-	r.bounds = bounds
-	r.SetTime(now)
-	r.Lead()
 }
 
 func (m *modelRun) mustBeSound() {

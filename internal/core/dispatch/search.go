@@ -83,7 +83,7 @@ func (d *Dispatcher) searchAtLength(t *table) {
 
 // searchIfInDoubt precedes a claim's look at a table.
 func (d *Dispatcher) searchIfInDoubt(t *table) {
-	if (len(d.searches) > 0 || d.now < d.doubtUntil) && t.foundIn != d.overruns && t.turns.len > 0 {
+	if (len(d.searches) > 0 || d.now < d.doubtUntil) && t.foundIn != d.overruns && t.turns.len > 0 && t.coldCells < maxColdCells {
 		d.startSearch(t)
 	}
 }

@@ -11,6 +11,7 @@ import (
 // claimOnce plans for one claim in one step of the loop.
 func (r *rig) claimOnce() *wire.Outcome {
 	r.calls++
+	r.endReads()
 	r.SetTime(r.now)
 	return r.grant(r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}}}, 1))
 }
@@ -139,6 +140,7 @@ func TestALeaderThatHasJustLoadedASnapshotFindsAQuietCellAtOnce(t *testing.T) {
 	const cells = 20_000
 	r := newStockedRig(t, 1, cells)
 	r.ingest("t", cells, 1, 1)
+	r.useDisk(nil)
 	r.reload()
 	r.SetTime(r.now + time.Minute)
 	if turns := r.turnsUntilAJob(); turns > 20 {

@@ -32,7 +32,7 @@ func (p *picker) noteShrinking() {
 
 // shrinking returns the cell's oldest runs if it is time for them to merge, or nil.
 func (p *picker) shrinking() []seenRun {
-	if !p.purgeDue(p.table, p.cell) {
+	if !p.purgeDue(p.table, p.cell) || !p.quiet(p.table, p.cell) {
 		return nil
 	}
 	free, _ := p.oldestFree()
