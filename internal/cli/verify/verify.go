@@ -6,11 +6,13 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -24,6 +26,7 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -33,6 +36,9 @@ import (
 const (
 	parallelTables = 16
 	parallelFiles  = 32
+	readAtOnce     = 4096
+	// The cluster may read through a table to judge some paths. It takes a page more than this.
+	judgedAtOnce, usualPathBytes = 9000, 128
 )
 
 // The kinds of Finding.
@@ -116,22 +122,29 @@ func (v *verifier) report(findings ...Finding) {
 func (v *verifier) table(ctx context.Context, name string) error {
 	askCtx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
-	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name, Unfinished: true})
+	// This is for the pin, and lists next to nothing.
+	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name, Unfinished: true, Partition: new(""), MinWindow: new(int64(math.MaxInt64))})
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	files := filesOf(snapshot.Runs)
-	sized, err := v.searchFolders(ctx, name, files)
+	files := &spool{}
+	defer files.close()
+	table, err := v.list(ctx, name, files, func(f *tampv1.File) bool {
+		if len(v.Formats) == 0 {
+			f.MinKey, f.MaxKey, f.Blob = nil, nil, nil
+		}
+		return true
+	})
 	if err != nil {
 		return err
 	}
-	var f format.Format
-	if i := slices.IndexFunc(v.Formats, func(f format.Format) bool { return f.Name() == snapshot.Table.GetSpec().GetFormat() }); i >= 0 {
-		f = v.Formats[i]
+	suspects, err := v.checkSizes(ctx, name, files)
+	read := slices.IndexFunc(v.Formats, func(f format.Format) bool { return f.Name() == table.GetSpec().GetFormat() })
+	if err == nil && read >= 0 {
+		err = v.checkContents(ctx, table.GetSpec(), v.Formats[read], files, suspects)
 	}
-	suspects, err := v.checkFiles(ctx, snapshot.Table.GetSpec(), f, files, sized)
-	if err != nil {
+	if err = cmp.Or(err, files.err); err != nil {
 		return err
 	}
 	if err := v.reportIfLive(ctx, name, suspects); err != nil {
@@ -140,41 +153,51 @@ func (v *verifier) table(ctx context.Context, name string) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.totals.Tables++
-	v.totals.Files += snapshot.Table.GetFiles()
-	v.totals.Bytes += snapshot.Table.GetBytes()
-	if f != nil {
-		v.totals.Read += snapshot.Table.GetFiles()
+	v.totals.Files += table.GetFiles()
+	v.totals.Bytes += table.GetBytes()
+	if read >= 0 {
+		v.totals.Read += table.GetFiles()
 	}
 	return nil
 }
 
-func filesOf(runs []*tampv1.Run) map[string]*tampv1.File {
-	files := make(map[string]*tampv1.File, len(runs))
-	for _, run := range runs {
-		for _, f := range run.GetFiles() {
-			files[f.GetPath()] = f
-		}
+// list fills a spool with the wanted files of one version of a table. The timeout bounds the wait for each part.
+func (v *verifier) list(ctx context.Context, name string, files *spool, wanted func(*tampv1.File) bool) (table *tampv1.Table, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(v.Timeout, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	for err = client.ErrListingBroken; errors.Is(err, client.ErrListingBroken); {
+		files.close()
+		*files = spool{}
+		err = v.Client.ListParts(ctx, &tampv1.ListFilesRequest{Table: name, Unfinished: true}, func(part *tampv1.Listing) error {
+			silence.Reset(v.Timeout)
+			table = cmp.Or(part.GetTable(), table)
+			for _, run := range part.GetRuns() {
+				for _, f := range run.GetFiles() {
+					if wanted(f) {
+						files.add(f)
+					}
+				}
+			}
+			return files.err
+		})
 	}
-	return files
+	return table, cmp.Or(context.Cause(ctx), err)
 }
 
-// searchFolders lists the folders of a table's own files. It returns the files that it saw at their sizes,
+// searchFolders lists the folders of a table's own files. It ticks the files that it sees at their sizes,
 // which spares a request for each.
-func (v *verifier) searchFolders(ctx context.Context, table string, files map[string]*tampv1.File) (sized map[string]bool, err error) {
-	folders := map[string]bool{}
-	for p := range files {
-		if strings.HasPrefix(p, v.Root+"/") {
+func (v *verifier) searchFolders(ctx context.Context, table string, files *spool) (*fileset.Set, error) {
+	folders, live := map[string]bool{}, &fileset.Set{}
+	for p, bytes := range files.sizes {
+		if live.Add(p, bytes); strings.HasPrefix(p, v.Root+"/") {
 			folders[folderOf(p)] = true
 		}
 	}
-	sized = make(map[string]bool, len(files))
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
 		err := v.search(ctx, table, folder, func(e s3store.Entry) (known bool, skipTo string) {
-			f := files[e.Path]
-			if f != nil && uint64(e.Bytes) == f.GetBytes() {
-				sized[f.GetPath()] = true
-			}
-			return f != nil, ""
+			return live.Tick(e.Path, uint64(e.Bytes)), ""
 		})
 		if err != nil {
 			return nil, err
@@ -183,7 +206,7 @@ func (v *verifier) searchFolders(ctx context.Context, table string, files map[st
 		v.searched[folder] = true
 		v.mu.Unlock()
 	}
-	return sized, nil
+	return live, nil
 }
 
 func folderOf(p string) string {
@@ -208,12 +231,12 @@ func (v *verifier) restOfRoot(ctx context.Context) error {
 
 // search reports the unknown objects under a prefix. sift may vouch for one, and for all up to a later path.
 func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s3store.Entry) (known bool, skipTo string)) error {
+	others, weight := map[uint64][]string{}, 0
 	for after := ""; ; {
 		page, err := v.Store.List(ctx, prefix, after)
 		if err != nil {
 			return err
 		}
-		others := map[uint64][]string{}
 		for _, e := range page {
 			known, skipTo := sift(e)
 			// Some stores list a folder as an empty object.
@@ -221,7 +244,11 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 			if !known && !strings.HasSuffix(e.Path, "/") {
 				name, _ := rules.ParsePath(v.Root, e.Path)
 				others[uint64(name.Table)] = append(others[uint64(name.Table)], e.Path)
+				weight += 1 + len(e.Path)/usualPathBytes
 			}
+		}
+		if weight < judgedAtOnce && len(page) == s3store.PageSize {
+			continue
 		}
 		for _, id := range slices.Sorted(maps.Keys(others)) {
 			if err := v.reportIfUnknown(ctx, table, id, others[id]); err != nil {
@@ -231,6 +258,7 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 		if len(page) < s3store.PageSize {
 			return nil
 		}
+		others, weight = map[uint64][]string{}, 0
 	}
 }
 
@@ -255,40 +283,64 @@ func (v *verifier) reportIfUnknown(ctx context.Context, table string, id uint64,
 	return err
 }
 
-// checkFiles reads the files if it has a format.
-func (v *verifier) checkFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File, sized map[string]bool) ([]Finding, error) {
-	// Those that no listing has shown yet were imported, or are amiss.
-	unseen := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(p string) bool { return sized[p] })
-	stored, err := collector.Sizes(ctx, chores.Machine{}, v.Store, unseen)
+// checkSizes returns, by path, the files that the store lacks or has at another size.
+func (v *verifier) checkSizes(ctx context.Context, table string, files *spool) (map[string]Finding, error) {
+	live, err := v.searchFolders(ctx, table, files)
+	if err == nil {
+		// Those that no listing has shown yet were imported, or are amiss.
+		live, err = collector.RollCall(ctx, chores.Machine{}, v.Store, live.Unticked(files.sizes))
+	}
+	findings := map[string]Finding{}
+	if err != nil || live.AllTicked() {
+		return findings, err
+	}
+	amiss := maps.Collect(live.Unticked(files.sizes))
+	stored, err := collector.Sizes(ctx, chores.Machine{}, v.Store, slices.Collect(maps.Keys(amiss)))
 	if err != nil {
 		return nil, err
 	}
-	var findings []Finding
-	for _, p := range unseen {
+	for f := range files.files {
+		p := f.GetPath()
+		_, suspect := amiss[p]
 		switch size, found := stored[p]; {
+		case !suspect:
 		case !found:
-			findings = append(findings, Finding{Missing, spec.GetName(), p, fmt.Sprintf("rows: %d", files[p].GetRows())})
-		case uint64(size) != files[p].GetBytes():
-			findings = append(findings, Finding{Damaged, spec.GetName(), p, fmt.Sprintf("it has %d bytes, not %d", size, files[p].GetBytes())})
-		default:
-			sized[p] = true
+			findings[p] = Finding{Missing, table, p, fmt.Sprintf("rows: %d", f.GetRows())}
+		case uint64(size) != f.GetBytes():
+			findings[p] = Finding{Damaged, table, p, fmt.Sprintf("it has %d bytes, not %d", size, f.GetBytes())}
 		}
 	}
-	if f != nil {
-		damaged, err := v.readFiles(ctx, spec, f, files, slices.Collect(maps.Keys(sized)))
-		if err != nil {
-			return nil, err
-		}
-		findings = append(findings, damaged...)
-	}
-	slices.SortFunc(findings, byPath)
 	return findings, nil
+}
+
+// checkContents reads the files that are not yet suspect, and adds those that are damaged.
+func (v *verifier) checkContents(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files *spool, suspects map[string]Finding) error {
+	batch := map[string]*tampv1.File{}
+	read := func() error {
+		damaged, err := v.readFiles(ctx, spec, f, batch)
+		for _, finding := range damaged {
+			suspects[finding.Path] = finding
+		}
+		clear(batch)
+		return err
+	}
+	for file := range files.files {
+		if _, suspect := suspects[file.GetPath()]; !suspect {
+			batch[file.GetPath()] = file
+		}
+		if len(batch) == readAtOnce {
+			if err := read(); err != nil {
+				return err
+			}
+		}
+	}
+	return read()
 }
 
 func byPath(a, b Finding) int { return strings.Compare(a.Path, b.Path) }
 
-func (v *verifier) readFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File, paths []string) ([]Finding, error) {
-	return v.each(ctx, paths, func(ctx context.Context, p string) (*Finding, error) {
+func (v *verifier) readFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File) ([]Finding, error) {
+	return v.each(ctx, slices.Collect(maps.Keys(files)), func(ctx context.Context, p string) (*Finding, error) {
 		err := Contents(ctx, v.Store, f, spec, files[p])
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return &Finding{Damaged, spec.GetName(), p, bad.Err.Error()}, nil
@@ -328,14 +380,20 @@ func (v *verifier) each(ctx context.Context, paths []string, check func(context.
 }
 
 // reportIfLive does not rely on the pin, which a long check may outlast.
-func (v *verifier) reportIfLive(ctx context.Context, table string, suspects []Finding) error {
+func (v *verifier) reportIfLive(ctx context.Context, table string, suspects map[string]Finding) error {
 	if len(suspects) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, v.Timeout)
-	defer cancel()
-	listing, err := v.Client.List(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true})
-	live := filesOf(listing.GetRuns())
-	v.report(slices.DeleteFunc(suspects, func(f Finding) bool { return live[f.Path] == nil })...)
-	return err
+	live := &spool{}
+	defer live.close()
+	if _, err := v.list(ctx, table, live, func(f *tampv1.File) bool { return suspects[f.GetPath()].Kind != "" }); err != nil {
+		return err
+	}
+	var findings []Finding
+	for p := range live.sizes {
+		findings = append(findings, suspects[p])
+	}
+	slices.SortFunc(findings, byPath)
+	v.report(findings...)
+	return live.err
 }

@@ -62,12 +62,14 @@ func (s *Set) find(path string, bytes uint64) *uint64 {
 // Has reports whether a file was added.
 func (s *Set) Has(path string, bytes uint64) bool { return s.find(path, bytes) != nil }
 
-// Tick marks a file as found. It ignores a stranger.
-func (s *Set) Tick(path string, bytes uint64) {
-	if entry := s.find(path, bytes); entry != nil && *entry&ticked == 0 {
+// Tick marks a file as found. It reports false for a stranger.
+func (s *Set) Tick(path string, bytes uint64) bool {
+	entry := s.find(path, bytes)
+	if entry != nil && *entry&ticked == 0 {
 		*entry |= ticked
 		s.ticks++
 	}
+	return entry != nil
 }
 
 // Len counts the files.
