@@ -6,6 +6,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -157,6 +158,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 		totals:         &wire.Totals{},
 		pager:          p,
 		verdicts:       verdictMemory{pager: p},
+		ledger:         ledger{entries: hashtrie.New(p)},
 		shelves:        shelves{shard: shard},
 		ranking:        newTimedSet(),
 		parts:          newParts(),

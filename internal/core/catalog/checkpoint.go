@@ -43,7 +43,7 @@ func (c *Catalog) PrepareRoot() (done bool) {
 			work--
 		}
 	}
-	work = c.shelves.save(c.pager, c.verdicts.save(work))
+	work = c.shelves.save(c.pager, c.saveRest(work))
 	if c.makeImages(max(0, min(work, len(c.stale)))); work <= 0 || len(c.stale)+len(c.shedding.discarded) > 0 {
 		return false
 	}
@@ -145,6 +145,8 @@ func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item str
 		switch {
 		case lane == segment.Queues:
 			c.moveQueued(owner, at, item)
+		case owner == ledgerOwner:
+			c.ledger.entries.Move(at, item)
 		case owner == shelfOwner:
 			c.shelves.move(at, item)
 		default:
@@ -165,4 +167,5 @@ func (c *Catalog) EachRef(visit func(segment.Ref)) {
 	}
 	c.shelves.eachRef(visit)
 	c.eachQueuedRef(visit)
+	c.ledger.entries.EachRef(visit)
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -24,7 +24,7 @@ const (
 // A ledger remembers imported paths for ever, by their hashes. If two tables could hold one object,
 // releasing it from one would delete it under the other. A collision can only refuse a path.
 type ledger struct {
-	entries btree.Map[uint64, ledgerEntry]
+	entries hashtrie.Trie
 	sum     uint64 // See digest.go.
 }
 
@@ -37,40 +37,60 @@ type ledgerEntry struct {
 func init() {
 	register[*wire.Command_ReservePaths]((*wire.Command).GetReservePaths, command[*wire.ReservePaths]{
 		gate:  (*Catalog).RefuseWrite,
-		check: unchecked[*wire.ReservePaths], apply: (*Catalog).reservePaths,
+		check: unchecked[*wire.ReservePaths], needs: (*Catalog).needsOfReservation, apply: (*Catalog).reservePaths,
 	})
+}
+
+func (l *ledger) find(hash uint64) (ledgerEntry, bool) {
+	v := l.entries.Get(hash)
+	return ledgerEntry{TableID(v[0]), v[1]}, v != hashtrie.Value{}
 }
 
 // get finds no path of a table whose import was undone.
 func (l *ledger) get(path string) (ledgerEntry, bool) {
-	e, ok := l.entries.Get(xxhash.Sum64String(path))
+	e, ok := l.find(xxhash.Sum64String(path))
 	if !ok || l.undone(e.table) {
 		return ledgerEntry{}, false
 	}
 	return e, true
 }
 
-func (e ledgerEntry) digest(hash uint64) uint64 { return mix(hash, uint64(e.table), e.fingerprint) }
+func (l *ledger) set(path string, e ledgerEntry) { l.put(xxhash.Sum64String(path), e) }
 
-func (l *ledger) set(path string, e ledgerEntry) {
-	hash := xxhash.Sum64String(path)
-	if old, had := l.entries.Set(hash, e); had {
-		l.sum -= old.digest(hash)
+// put removes a hash if the entry is zero.
+func (l *ledger) put(hash uint64, e ledgerEntry) {
+	digest := func(v hashtrie.Value) uint64 { return flagBits(v != hashtrie.Value{}) * mix(hash, v[0], v[1]) }
+	v := hashtrie.Value{uint64(e.table), e.fingerprint}
+	l.sum += digest(v) - digest(l.entries.Set(hash, v))
+}
+
+func (c *Catalog) needsOfReservation(req *wire.ReservePaths) {
+	warm := c.pager.Try(func() {
+		c.ledger.entries.Need(xxhash.Sum64String(undoMark(TableID(req.GetTable()))))
+		for _, path := range req.GetPaths() {
+			c.ledger.entries.Need(xxhash.Sum64String(path))
+		}
+	})
+	if warm {
+		for _, path := range req.GetPaths() {
+			c.ledger.get(path) // For the marks of the tables that have them.
+		}
 	}
-	l.sum += e.digest(hash)
 }
 
-func (l *ledger) copy() ledger { return ledger{*l.entries.Copy(), l.sum} }
+func (l *ledger) frozen() ledger { return ledger{l.entries.Frozen(), l.sum} }
 
-func (l *ledger) pages() uint64 {
-	return uint64((l.entries.Len() + ledgerPageEntries - 1) / ledgerPageEntries)
-}
+func (l *ledger) pages() uint64 { return (l.entries.Len() + ledgerPageEntries - 1) / ledgerPageEntries }
 
-func (l *ledger) write(w *snapshotWriter) {
+func (l *ledger) write(w *snapshotWriter, isRoot bool) {
+	if isRoot {
+		w.string(string(l.entries.AppendRoot(binary.LittleEndian.AppendUint64(nil, l.sum))))
+		return
+	}
 	var page []byte
 	left := l.entries.Len()
-	l.entries.Scan(func(hash uint64, e ledgerEntry) bool {
-		for _, word := range [...]uint64{hash, uint64(e.table), e.fingerprint} {
+	l.entries.All(func(hash uint64, v hashtrie.Value) bool {
+		for _, word := range [...]uint64{hash, v[0], v[1]} {
 			page = binary.LittleEndian.AppendUint64(page, word)
 		}
 		left--
@@ -82,16 +102,25 @@ func (l *ledger) write(w *snapshotWriter) {
 	})
 }
 
-func (l *ledger) loadPage(from *snapshotReader) error {
+func (c *Catalog) loadLedger(from *snapshotReader, pages uint64) {
+	if !from.isRoot {
+		from.repeat(pages, c.loadLedgerPage)
+		return
+	}
+	r := runstore.NewReader(string(from.item()))
+	c.ledger.sum = r.Fixed64()
+	from.fail(c.ledger.entries.Open(r.Rest()))
+}
+
+func (c *Catalog) loadLedgerPage(from *snapshotReader) error {
 	r := runstore.NewReader(string(from.item()))
 	if len(r.Rest())%ledgerEntryBytes != 0 {
 		return errors.New("a page of imported paths is cut short")
 	}
 	for r.More() {
-		hash, e := r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()}
-		l.entries.Load(hash, e)
-		l.sum += e.digest(hash)
+		c.ledger.put(r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()})
 	}
+	c.ShedAtOnce(loadingBytes)
 	return nil
 }
 

@@ -71,7 +71,7 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	r.repeat(h.GetJobs(), c.loadJob)
 	r.repeat(h.GetLeases(), c.loadLease)
 	r.repeat(h.GetVerdictPages(), c.loadVerdicts)
-	r.repeat(h.GetLedgerPages(), c.ledger.loadPage)
+	c.loadLedger(r, h.GetLedgerPages())
 	r.fail(c.loadBlocks(h.GetBlocks()))
 	r.fail(c.loadParts(r))
 	r.fail(c.loadPieces(r))

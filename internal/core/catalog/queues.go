@@ -14,7 +14,7 @@ import (
 // What has left a table waits in queues: garbage, unneeded objects, and files that backups keep. A snapshot has their
 // records, and a stored header only their roots and totals. Verdicts share their segments, since they last about as long.
 
-// The owners of the items in that lane which are no table's. A table's id is greater.
+// The owners of items that are no table's. A table's id is greater.
 const (
 	verdictOwner = iota
 	ledgerOwner

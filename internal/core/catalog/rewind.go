@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/quarrystone/tamp/internal/core/fileset"
@@ -37,7 +38,7 @@ func (c *Catalog) Rewind(past *Catalog) error {
 			c.revive(old)
 		}
 	}
-	c.ledger.spoilSince(&past.ledger)
+	c.spoilImportsSince(past.ledger.frozen())
 	return nil
 }
 
@@ -140,12 +141,19 @@ func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set) {
 	})
 }
 
-// spoilSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.
-func (l *ledger) spoilSince(past *ledger) {
-	l.entries.Copy().Scan(func(hash uint64, e ledgerEntry) bool {
-		if _, had := past.entries.Get(hash); !had && e.fingerprint != 0 {
-			l.entries.Set(hash, ledgerEntry{e.table, mix(e.fingerprint, hash) | 1})
+// spoilImportsSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.
+func (c *Catalog) spoilImportsSince(past ledger) {
+	now := c.ledger.frozen()
+	nextPast, stop := iter.Pull2(past.entries.All)
+	defer stop()
+	had, _, more := nextPast()
+	for hash, v := range now.entries.All {
+		for more && had < hash {
+			had, _, more = nextPast()
 		}
-		return true
-	})
+		if (!more || had != hash) && v[1] != 0 {
+			c.ledger.put(hash, ledgerEntry{TableID(v[0]), mix(v[1], hash) | 1})
+			c.ShedAtOnce(loadingBytes)
+		}
+	}
 }

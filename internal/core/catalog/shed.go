@@ -86,7 +86,7 @@ func (c *Catalog) Shed() (more bool) {
 		})
 		if t != nil {
 			work = c.shedTable(t, work)
-		} else if work = c.verdicts.save(work); work > 0 {
+		} else if work = c.saveRest(work); work > 0 {
 			c.endSweep()
 			return false
 		}
@@ -147,6 +147,11 @@ func (c *Catalog) save(t *Table, work int) int {
 		work = t.runs.Save(uint64(t.table), t.NewestWins(), work)
 	}
 	return c.saveQueues(t, work)
+}
+
+// saveRest is save for what belongs to no table.
+func (c *Catalog) saveRest(work int) int {
+	return c.ledger.entries.Save(ledgerOwner, c.verdicts.save(work))
 }
 
 // discardList takes a list that no table has any more. Freeing a large one takes many reads, so no apply does that.

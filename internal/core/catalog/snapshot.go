@@ -64,7 +64,7 @@ func (c *Catalog) Freeze() io.WriterTo { return c.freeze() }
 func (c *Catalog) freeze() *frozen {
 	c.makeImages(len(c.stale))
 	c.staleGoal = 0
-	f := &frozen{images: c.images.Copy(), ledger: c.ledger.copy(), parts: c.saveParts(), pieces: c.pieces}
+	f := &frozen{images: c.images.Copy(), ledger: c.ledger.frozen(), parts: c.saveParts(), pieces: c.pieces}
 	f.shelves, f.common, f.view = c.shelves.frozen(), c.common(), c.pager.View()
 	for _, j := range c.waiting {
 		f.jobs = append(f.jobs, *j)
@@ -134,7 +134,7 @@ func (f *frozen) WriteTo(to io.Writer) (_ int64, err error) {
 		w.message(l)
 	}
 	w.verdicts(f.pages, f.view, f.isRoot)
-	f.ledger.write(w)
+	f.ledger.write(w, f.isRoot)
 	w.parts(f.parts)
 	for _, piece := range f.pieces {
 		w.string(piece)

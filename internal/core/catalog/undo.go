@@ -244,7 +244,7 @@ func (c *Catalog) undo(e *wire.EpochUndo) error {
 		}
 	}
 	for _, hash := range e.Imports {
-		c.ledger.entries.Delete(hash)
+		c.ledger.put(hash, ledgerEntry{})
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func describeTables(c *Catalog) string {
 			fmt.Fprintf(&text, "%q\n", run.Record)
 		}
 	}
-	fmt.Fprintln(&text, len(c.byName), c.ledger.entries.Keys())
+	fmt.Fprintln(&text, len(c.byName), maps.Collect(c.ledger.entries.All))
 	return text.String()
 }
 

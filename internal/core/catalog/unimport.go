@@ -20,14 +20,18 @@ import (
 func undoMark(table TableID) string { return "\x00undone " + strconv.FormatUint(uint64(table), 10) }
 
 func (l *ledger) undone(table TableID) bool {
-	e, ok := l.entries.Get(xxhash.Sum64String(undoMark(table)))
+	e, ok := l.find(xxhash.Sum64String(undoMark(table)))
 	return ok && e.table == table
+}
+
+func (c *Catalog) idToUndo(req *tampv1.ImportRequest) TableID {
+	return cmp.Or(TableID(req.GetId()), c.droppedIDs.last(req.GetTable()))
 }
 
 // judgeUndo returns a refusal, or the table as it is.
 func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	name := req.GetTable()
-	id := cmp.Or(TableID(req.GetId()), c.droppedIDs.last(name))
+	id := c.idToUndo(req)
 	if c.ledger.undone(id) {
 		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}

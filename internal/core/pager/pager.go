@@ -108,8 +108,7 @@ func (p *Pager) Get(r segment.Ref) string {
 		return item
 	}
 	if p.trying {
-		p.ask(r)
-		p.misses++
+		p.Miss(r)
 		panic(cold{})
 	}
 	p.stalls++
@@ -126,6 +125,12 @@ func (p *Pager) Expect(r segment.Ref) {
 	if _, found := p.Peek(r); !found {
 		p.ask(r)
 	}
+}
+
+// Miss asks for an item that Peek has not found. The Try that it is within goes on, but will fail.
+func (p *Pager) Miss(r segment.Ref) {
+	p.ask(r)
+	p.misses++
 }
 
 func (p *Pager) ask(r segment.Ref) {

@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -74,13 +76,12 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 		method: tampv1.Tamp_Import_FullMethodName, request: req,
 		local: func(uint32) error {
 			var outcome *wire.Outcome
-			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
-				if shard == home {
-					outcome = c.JudgeImport(req)
-				} else {
-					outcome = c.JudgeReservation(catalog.Reservation(req))
-				}
-			})
+			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) { outcome = c.JudgeImport(req) }
+			if shard != home {
+				cmd.Op = &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}
+				judge = func(c *catalog.Catalog) { outcome = c.JudgeReservation(cmd.GetReservePaths()) }
+			}
+			err := s.readWhenReady(ctx, shard, cmd, judge)
 			if refusal := outcome.GetRefusal(); refusal != nil {
 				return statusOfRefusal(refusal)
 			}
@@ -90,6 +91,24 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 		send: func(r *tampv1.ImportResponse) error { resp = r; return nil },
 	}.ofShard(ctx, s, shard)
 	return resp, err
+}
+
+// readWhenReady is readShard once all that a command needs is in memory, so that the shard's loop waits for no read.
+func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Command, f func(*catalog.Catalog)) error {
+	const longestRest = 50 * time.Millisecond
+	for rest, ready := time.Millisecond, false; ; rest = min(2*rest, longestRest) {
+		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+			if ready = c.ReadyFor(cmd.Step()); ready {
+				f(c)
+			}
+		})
+		if err != nil || ready {
+			return err
+		}
+		if !(chores.Machine{}).Sleep(ctx, rest) {
+			return ctx.Err()
+		}
+	}
 }
 
 // ListUnneeded implements tampv1.TampServer.
