@@ -103,6 +103,8 @@ type Command struct {
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// With alter_table: the new format options only add to those of this table at this revision, so its files still fit them.
 	Extends *TableRevision `protobuf:"bytes,161,opt,name=extends,proto3" json:"extends,omitempty"`
+	// With a removal of a file: what the door has found in the table's garbage, so that no replica's loop need read that.
+	FoundInputs *FoundInputs `protobuf:"bytes,162,opt,name=found_inputs,json=foundInputs,proto3" json:"found_inputs,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Result
@@ -197,6 +199,13 @@ func (x *Command) GetLevel() uint32 {
 func (x *Command) GetExtends() *TableRevision {
 	if x != nil {
 		return x.Extends
+	}
+	return nil
+}
+
+func (x *Command) GetFoundInputs() *FoundInputs {
+	if x != nil {
+		return x.FoundInputs
 	}
 	return nil
 }
@@ -1120,6 +1129,59 @@ func (x *TableRevision) GetRevision() uint64 {
 	return 0
 }
 
+// The files that a file was merged from, and that are not yet deleted: how many, and the first few.
+type FoundInputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundInputs) Reset() {
+	*x = FoundInputs{}
+	mi := &file_internal_wire_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundInputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundInputs) ProtoMessage() {}
+
+func (x *FoundInputs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundInputs.ProtoReflect.Descriptor instead.
+func (*FoundInputs) Descriptor() ([]byte, []int) {
+	return file_internal_wire_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FoundInputs) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *FoundInputs) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
@@ -1129,11 +1191,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x82\x12\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xbe\x12\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
-	"\aextends\x18\xa1\x01 \x01(\v2\x18.tamp.wire.TableRevisionR\aextends\x12\x18\n" +
+	"\aextends\x18\xa1\x01 \x01(\v2\x18.tamp.wire.TableRevisionR\aextends\x12:\n" +
+	"\ffound_inputs\x18\xa2\x01 \x01(\v2\x16.tamp.wire.FoundInputsR\vfoundInputs\x12\x18\n" +
 	"\x06result\x18\x0e \x01(\tH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
@@ -1201,7 +1264,10 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\"A\n" +
 	"\rTableRevision\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevisionB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\brevision\x18\x02 \x01(\x04R\brevision\"9\n" +
+	"\vFoundInputs\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once
@@ -1215,7 +1281,7 @@ func file_internal_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_wire_log_proto_rawDescData
 }
 
-var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_log_proto_goTypes = []any{
 	(*Entry)(nil),                      // 0: tamp.wire.Entry
 	(*Command)(nil),                    // 1: tamp.wire.Command
@@ -1224,85 +1290,87 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Divergence)(nil),                 // 4: tamp.wire.Divergence
 	(*RecordLives)(nil),                // 5: tamp.wire.RecordLives
 	(*TableRevision)(nil),              // 6: tamp.wire.TableRevision
-	(*v1.RenewRequest)(nil),            // 7: tamp.v1.RenewRequest
-	(*v1.ReleaseRequest)(nil),          // 8: tamp.v1.ReleaseRequest
-	(*v1.BeginIngestRequest)(nil),      // 9: tamp.v1.BeginIngestRequest
-	(*v1.PinRequest)(nil),              // 10: tamp.v1.PinRequest
-	(*v1.DeclineRequest)(nil),          // 11: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 12: tamp.v1.TakeBlockRequest
-	(*Claim)(nil),                      // 13: tamp.wire.Claim
-	(*Grant)(nil),                      // 14: tamp.wire.Grant
-	(*Expire)(nil),                     // 15: tamp.wire.Expire
-	(*Narrow)(nil),                     // 16: tamp.wire.Narrow
-	(*MergeStep)(nil),                  // 17: tamp.wire.MergeStep
-	(*Condemn)(nil),                    // 18: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 19: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 20: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 21: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 22: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 23: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 24: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 25: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 26: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 27: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 28: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 29: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 30: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 31: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 32: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 33: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 34: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 35: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 36: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 37: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 38: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 39: tamp.v1.SubmitJobRequest
+	(*FoundInputs)(nil),                // 7: tamp.wire.FoundInputs
+	(*v1.RenewRequest)(nil),            // 8: tamp.v1.RenewRequest
+	(*v1.ReleaseRequest)(nil),          // 9: tamp.v1.ReleaseRequest
+	(*v1.BeginIngestRequest)(nil),      // 10: tamp.v1.BeginIngestRequest
+	(*v1.PinRequest)(nil),              // 11: tamp.v1.PinRequest
+	(*v1.DeclineRequest)(nil),          // 12: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 13: tamp.v1.TakeBlockRequest
+	(*Claim)(nil),                      // 14: tamp.wire.Claim
+	(*Grant)(nil),                      // 15: tamp.wire.Grant
+	(*Expire)(nil),                     // 16: tamp.wire.Expire
+	(*Narrow)(nil),                     // 17: tamp.wire.Narrow
+	(*MergeStep)(nil),                  // 18: tamp.wire.MergeStep
+	(*Condemn)(nil),                    // 19: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 20: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 21: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 22: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 23: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 24: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 25: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 26: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 27: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 28: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 29: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 30: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 31: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 32: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 33: tamp.v1.CancelJobRequest
+	(*v1.ConfigureRequest)(nil),        // 34: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 35: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 36: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 37: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 38: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 39: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 40: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
 	6,  // 1: tamp.wire.Command.extends:type_name -> tamp.wire.TableRevision
-	7,  // 2: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
-	8,  // 3: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
-	9,  // 4: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	10, // 5: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
-	11, // 6: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	12, // 7: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	13, // 8: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	14, // 9: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	15, // 10: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	16, // 11: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	5,  // 12: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	17, // 13: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	18, // 14: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
-	2,  // 15: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 16: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	19, // 17: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	20, // 18: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	21, // 19: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	22, // 20: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 21: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	23, // 22: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	24, // 23: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	25, // 24: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	26, // 25: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	27, // 26: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	28, // 27: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	29, // 28: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	30, // 29: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	31, // 30: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	32, // 31: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	33, // 32: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	34, // 33: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	35, // 34: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	36, // 35: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	37, // 36: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	38, // 37: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	39, // 38: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 2: tamp.wire.Command.found_inputs:type_name -> tamp.wire.FoundInputs
+	8,  // 3: tamp.wire.Command.renew:type_name -> tamp.v1.RenewRequest
+	9,  // 4: tamp.wire.Command.release:type_name -> tamp.v1.ReleaseRequest
+	10, // 5: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	11, // 6: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
+	12, // 7: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	13, // 8: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	14, // 9: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	15, // 10: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	16, // 11: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	17, // 12: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	5,  // 13: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	18, // 14: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	19, // 15: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	2,  // 16: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 17: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	20, // 18: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	21, // 19: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	22, // 20: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	23, // 21: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 22: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	24, // 23: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	25, // 24: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	26, // 25: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	27, // 26: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	28, // 27: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	29, // 28: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	30, // 29: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	31, // 30: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	32, // 31: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	33, // 32: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	34, // 33: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	35, // 34: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	36, // 35: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	37, // 36: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	38, // 37: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	39, // 38: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	40, // 39: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1368,7 +1436,7 @@ func file_internal_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_log_proto_rawDesc), len(file_internal_wire_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

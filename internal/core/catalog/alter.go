@@ -21,15 +21,15 @@ const (
 func init() {
 	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
 		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
+		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
-			return c.alterTable(req, cmd.GetExtends())
+			return c.alterTable(req, cmd.GetExtends(), cmd.GetFoundInputs())
 		},
 	})
 }
 
 // alterTable carries out all of a request or none.
-func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision) *wire.Outcome {
+func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision, inputs *wire.FoundInputs) *wire.Outcome {
 	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
@@ -67,7 +67,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	extended := TableID(extends.GetTable()) == t.table && extends.GetRevision() == t.revision
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
-		if answer := c.removeFile(t, req.GetRemove()); answer != nil {
+		if answer := c.removeFile(t, req.GetRemove(), inputs); answer != nil {
 			return answer
 		}
 	}

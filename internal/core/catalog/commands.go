@@ -29,6 +29,8 @@ type command[R any] struct {
 	grows bool
 	// needs reads all that applying it may, apart from the runs that jobs hold: see needs.go.
 	needs func(*Catalog, R)
+	// needsAs is needs for a kind that is applied by applyAs.
+	needsAs func(*Catalog, *wire.Command)
 	// work estimates what applying it now would cost beyond its size: see work.go.
 	work func(*Catalog, R) int
 
@@ -48,7 +50,7 @@ func register[O, R any](get func(*wire.Command) R, k command[R]) {
 	}
 	entry := &command[*wire.Command]{
 		check: after(get, k.check), table: after(get, k.table), tableID: after(get, k.tableID), shard: after(get, k.shard),
-		frequent: k.frequent, grows: k.grows, gate: k.gate,
+		frequent: k.frequent, grows: k.grows, gate: k.gate, needs: k.needsAs,
 	}
 	if k.needs != nil {
 		entry.needs = func(c *Catalog, cmd *wire.Command) { k.needs(c, get(cmd)) }

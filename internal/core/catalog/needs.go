@@ -132,7 +132,8 @@ func (c *Catalog) needsOfSalvage(step *wire.SalvageStep) {
 	}
 }
 
-func (c *Catalog) needsOfAlter(req *tampv1.AlterTableRequest) {
+func (c *Catalog) needsOfAlter(cmd *wire.Command) {
+	req := cmd.GetAlterTable()
 	t := c.Table(req.GetTable())
 	if t == nil {
 		return
@@ -142,7 +143,9 @@ func (c *Catalog) needsOfAlter(req *tampv1.AlterTableRequest) {
 		t.scanCells(cells, math.MaxInt, math.MaxInt)
 		if run := t.liveRunWith(removal.GetPath(), cells); run.Record != "" {
 			t.runs.Touch(Span{Cell: run.Cell, Last: math.MaxUint64})
-			t.needsOfHazards(removal)
+			if !removal.GetForce() && cmd.GetFoundInputs() == nil {
+				t.needsOfInputs()
+			}
 		}
 	}
 	if req.GetDrop() != nil {

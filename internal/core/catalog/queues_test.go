@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
@@ -172,5 +174,37 @@ func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
 		if !errors.Is(err, segment.ErrDamaged) || len(orphans) > 0 || len(paths) != 600 {
 			t.Fatalf("with item %d damaged, %d of %d files are orphans: %v", damaged, len(orphans), len(paths), err)
 		}
+	}
+}
+
+func TestARemovalThatADoorHasLocatedReadsNoGarbageOnTheLoop(t *testing.T) {
+	t.Parallel()
+	var reads [2]uint64
+	for located := range reads {
+		c := newBackedUp()
+		r := onDisk(t, c.Catalog)
+		c.do(c.beginIngest(1))
+		path := slices.Collect(c.Table("t").Known)[0]
+		for range 100 {
+			names := garbage.AppendFile(nil, imported, "input")
+			c.addGarbage(c.Table("t"), names, 1, 1, Successor{From: Origin{Incarnation: 1, Counter: 1}, At: Place{Position: 1}})
+			r.sweep()
+		}
+		r.restart()
+		removal := &tampv1.FileRemoval{Path: path}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").revision, Remove: removal}
+		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
+		if located == 1 {
+			removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
+		}
+		r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+		reason := r.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0].GetRefusal().GetReason()
+		var stalls uint64
+		if reads[located], stalls = r.pager.Counts(); stalls > 0 || !strings.Contains(reason, "100 files that it was merged from") {
+			t.Errorf("after %d stalls: %q", stalls, reason)
+		}
+	}
+	if reads[0] < 100 || reads[1] > 2 {
+		t.Errorf("it took %d reads unlocated, and %d located", reads[0], reads[1])
 	}
 }

@@ -62,7 +62,7 @@ func (s size) minus(less size) size {
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
-func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
+func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.FoundInputs) *wire.Outcome {
 	run := t.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
 	if run.Record == "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
@@ -72,7 +72,10 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval) *wire.Outcome {
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
 	var hazards []string
 	if !req.GetForce() {
-		hazards = t.hazardsOfRemoving(&run, files[i], kept[i].Origin, hasVersionColumn(t.spec))
+		if inputs == nil {
+			inputs = t.inputsOf(kept[i].Origin)
+		}
+		hazards = t.hazardsOfRemoving(&run, files[i], inputs, hasVersionColumn(t.spec))
 	}
 	if len(hazards) > 0 {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
@@ -123,11 +126,19 @@ func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) (found Run) {
 	return found
 }
 
-// Locate returns the one cell in which a removal need look for a path, whether or not the path is live.
-// It reads every run, so it must not be called on the shard's loop.
-func (im *Image) Locate(path string) *tampv1.Cells {
-	cell := im.liveRunWith(path, &tampv1.Cells{}).Detached()
-	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
+// Locate returns the one cell in which a removal need look for its path, whether or not that is live, and the file's
+// inputs if they matter. It may read all that the table has, so it must not be called on the shard's loop.
+func (im *Image) Locate(req *tampv1.FileRemoval) (in *tampv1.Cells, inputs *wire.FoundInputs) {
+	run := im.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	if run.Record != "" && !req.GetForce() {
+		for f := range run.EachFile() {
+			if im.path(f.Origin, f.Name) == req.GetPath() {
+				inputs = im.inputsOf(f.Origin)
+			}
+		}
+	}
+	cell := run.Detached()
+	return cmp.Or(req.GetIn(), &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}), inputs
 }
 
 // hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.
@@ -137,7 +148,7 @@ func hasVersionColumn(spec *tampv1.TableSpec) bool {
 }
 
 // hazardsOfRemoving names what a file's removal may cost beyond its own rows. With anyOrder, later runs too may hold older values.
-func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin, anyOrder bool) (hazards []string) {
+func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, inputs *wire.FoundInputs, anyOrder bool) (hazards []string) {
 	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
 		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
 		for older := range t.RunsIn(run.Cell) {
@@ -159,27 +170,28 @@ func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, from Origin, an
 			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
 		}
 	}
-	if inputs := t.inputsOf(from); len(inputs) > 0 {
+	if inputs.GetFiles() > 0 {
 		hazards = append(hazards, fmt.Sprintf("%d files that it was merged from would then be deleted, and may be the last copy of its rows (they start with %q)",
-			len(inputs), inputs[:min(len(inputs), namedPaths)]))
+			inputs.GetFiles(), inputs.GetPaths()))
 	}
 	return hazards
 }
 
-func (t *Table) needsOfHazards(req *tampv1.FileRemoval) {
+func (t *Table) needsOfInputs() {
 	for _, q := range t.queues() {
-		if !req.GetForce() {
-			q.Need(0, q.Last())
-		}
+		q.Need(0, q.Last())
 	}
 }
 
 // inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
-func (t *tableState) inputsOf(token Origin) (paths []string) {
+func (t *tableState) inputsOf(token Origin) *wire.FoundInputs {
+	found := &wire.FoundInputs{}
 	add := func(by Successor, files iter.Seq2[Origin, string]) {
 		if by.Exists() && by.From == token {
 			for from, name := range files {
-				paths = append(paths, t.path(from, name))
+				if found.Files++; found.Files <= namedPaths {
+					found.Paths = append(found.Paths, t.path(from, name))
+				}
 			}
 		}
 	}
@@ -190,7 +202,7 @@ func (t *tableState) inputsOf(token Origin) (paths []string) {
 		by, _ := k.parse()
 		add(by, k.files)
 	}
-	return paths
+	return found
 }
 
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of

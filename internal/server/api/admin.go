@@ -54,7 +54,7 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
-	s.locateRemoval(ctx, req)
+	s.locateRemoval(ctx, req, cmd)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {
 		err = s.promise(ctx, rules.ShardOfTableID(catalog.TableID(outcome.GetTable().GetId())), "the change of the export's mark")
@@ -68,17 +68,17 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	return outcome.GetTable(), err
 }
 
-// locateRemoval searches for a file to remove, so that every replica's loop need not. If this node cannot read
+// locateRemoval searches for a file to remove and for its inputs, so that every replica's loop need not. If this node cannot read
 // the table, they do.
-func (s *Service) locateRemoval(ctx context.Context, req *tampv1.AlterTableRequest) {
+func (s *Service) locateRemoval(ctx context.Context, req *tampv1.AlterTableRequest, cmd *wire.Command) {
 	genesis := s.node.Genesis()
-	if req.Remove == nil || req.Remove.In != nil || genesis == nil {
+	if req.Remove == nil || genesis == nil {
 		return
 	}
 	var image *catalog.Image
 	err := s.withTable(ctx, rules.ShardOf(req.Table, genesis.Shards), req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
 	if err == nil {
-		req.Remove.In = image.Locate(req.Remove.Path)
+		req.Remove.In, cmd.FoundInputs = image.Locate(req.Remove)
 	}
 }
 
