@@ -6,14 +6,18 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/segstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -21,8 +25,19 @@ import (
 // A largeBucket lists millions of objects of 100 bytes quickly. It only notes what it is told to delete.
 type largeBucket struct {
 	bucket
-	sorted, deleted []string
+	// Each prefix has each name, but for those lost.
+	prefixes, names []string
+	lost            map[string]bool
+	deleted         []string
 	onRequest       func()
+}
+
+func (b *largeBucket) len() int { return len(b.prefixes) * len(b.names) }
+
+func (b *largeBucket) path(i int) string { return b.prefixes[i/len(b.names)] + b.names[i%len(b.names)] }
+
+func (b *largeBucket) search(path string) int {
+	return sort.Search(b.len(), func(i int) bool { return b.path(i) >= path })
 }
 
 func (b *largeBucket) count() {
@@ -35,7 +50,7 @@ func (b *largeBucket) count() {
 
 func (b *largeBucket) Stat(_ context.Context, path string) (int64, error) {
 	b.count()
-	if _, found := slices.BinarySearch(b.sorted, path); !found {
+	if i := b.search(path); i == b.len() || b.path(i) != path || b.lost[path] {
 		return 0, fs.ErrNotExist
 	}
 	return 100, nil
@@ -43,9 +58,8 @@ func (b *largeBucket) Stat(_ context.Context, path string) (int64, error) {
 
 func (b *largeBucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, _ error) {
 	b.count()
-	first, _ := slices.BinarySearch(b.sorted, max(prefix, after+"\x00"))
-	for _, path := range b.sorted[first:min(first+s3store.PageSize, len(b.sorted))] {
-		if strings.HasPrefix(path, prefix) {
+	for i := b.search(max(prefix, after+"\x00")); i < b.len() && len(page) < s3store.PageSize; i++ {
+		if path := b.path(i); strings.HasPrefix(path, prefix) && !b.lost[path] {
 			page = append(page, s3store.Entry{Path: path, Bytes: 100})
 		}
 	}
@@ -69,18 +83,23 @@ type largeTable struct {
 // newLargeTable has so many orphans beside each thousand files.
 func newLargeTable(files, orphans int) *largeTable {
 	settings := &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}}
-	l := &largeTable{world: &world{start: time.Now(), bucket: &bucket{}, catalog: catalog.New(0, 0xa1, settings)}, store: &largeBucket{}}
+	l := &largeTable{world: &world{start: time.Now(), bucket: &bucket{}, catalog: catalog.New(0, 0xa1, settings)}, store: &largeBucket{lost: map[string]bool{}}}
+	l.catalog.UseDisk(segment.NewWriter(segstore.NewScratch("", rand.NewPCG(1, 1))))
 	l.create("t")
+	for i := range 1000 + orphans {
+		l.store.names = append(l.store.names, fmt.Sprintf("%032d", i))
+	}
 	for range files / 1000 {
 		lease := l.beginIngest("t")
 		paths := make([]string, 1000+orphans)
 		for i := range paths {
-			paths[i] = fmt.Sprintf("%s%032d", lease.prefix, i)
+			paths[i] = lease.prefix + l.store.names[i]
 		}
 		l.commit(lease, 1, paths[orphans:]...)
-		l.store.sorted, l.orphans = append(l.store.sorted, paths...), append(l.orphans, paths[:orphans]...)
+		l.catalog.ShedAtOnce(1 << 20)
+		l.store.prefixes, l.orphans = append(l.store.prefixes, lease.prefix), append(l.orphans, paths[:orphans]...)
 	}
-	slices.Sort(l.store.sorted)
+	slices.Sort(l.store.prefixes)
 	slices.Sort(l.orphans)
 	return l
 }
@@ -112,9 +131,8 @@ func (c counting) Read(ctx context.Context, f func(*catalog.Catalog)) error {
 }
 
 func (l *largeTable) lose(i int) string {
-	lost := l.store.sorted[i]
-	l.store.sorted = slices.Delete(l.store.sorted, i, i+1)
-	return lost
+	l.store.lost[l.store.path(i)] = true
+	return l.store.path(i)
 }
 
 func TestASweepReadsALargeTableOnlyAFewTimes(t *testing.T) {
@@ -123,14 +141,14 @@ func TestASweepReadsALargeTableOnlyAFewTimes(t *testing.T) {
 	if l.sweep(t); l.reads > 3 {
 		t.Errorf("it asked for the catalog %d times", l.reads)
 	}
-	if pages := len(l.store.sorted) / s3store.PageSize; l.store.requests > 3*pages {
+	if pages := l.store.len() / s3store.PageSize; l.store.requests > 3*pages {
 		t.Errorf("it took %d requests for %d pages", l.store.requests, pages)
 	}
 }
 
 func TestOneMissingFileKeepsAllOfALargeTablesOrphans(t *testing.T) {
 	l := newLargeTable(3*sweepPaths, 1)
-	l.lose(len(l.store.sorted) - 7)
+	l.lose(l.store.len() - 7)
 	l.orphans = nil
 	l.sweep(t)
 }
@@ -138,10 +156,13 @@ func TestOneMissingFileKeepsAllOfALargeTablesOrphans(t *testing.T) {
 func TestWhatCommitsDuringTheSweepOfALargeTableStays(t *testing.T) {
 	l := newLargeTable(3*sweepPaths, 500)
 	lease := l.beginIngest("t")
-	l.store.sorted = slices.Sorted(slices.Values(append(l.store.sorted, lease.prefix+"slow")))
+	l.store.prefixes = slices.Sorted(slices.Values(append(l.store.prefixes, lease.prefix)))
+	for _, name := range l.store.names[1:] {
+		l.store.lost[lease.prefix+name] = true
+	}
 	l.store.onRequest = func() {
 		if l.store.requests == sweepPaths/s3store.PageSize+2 {
-			l.commit(lease, 1, lease.prefix+"slow")
+			l.commit(lease, 1, lease.prefix+l.store.names[0])
 		}
 	}
 	l.sweep(t)
@@ -149,10 +170,10 @@ func TestWhatCommitsDuringTheSweepOfALargeTableStays(t *testing.T) {
 
 func TestARollCallFindsEachMissingFileOfACrowd(t *testing.T) {
 	l := newLargeTable(3*rollCallBatch, 0)
-	want := map[string]uint64{l.lose(len(l.store.sorted) - 1): 100, l.lose(77_777): 100, l.lose(0): 100, "elsewhere/a": 1, l.store.sorted[5]: 99}
+	want := map[string]uint64{l.lose(l.store.len() - 1): 100, l.lose(77_777): 100, l.lose(0): 100, "elsewhere/a": 1, l.store.path(5): 99}
 	files := func(yield func(string, uint64) bool) {
 		l.catalog.LiveSizes(yield)
-		_ = yield("elsewhere/a", 1) && yield(l.store.sorted[5], 99)
+		_ = yield("elsewhere/a", 1) && yield(l.store.path(5), 99)
 	}
 	found, err := RollCall(t.Context(), chores.Machine{}, l.store, files)
 	if got := maps.Collect(found.Unticked(files)); err != nil || !maps.Equal(got, want) || l.store.requests > 170 {
@@ -162,7 +183,7 @@ func TestARollCallFindsEachMissingFileOfACrowd(t *testing.T) {
 
 // atTwoSizes reports what some work costs for each file, and then runs it again to find the most memory that it holds.
 func atTwoSizes(b *testing.B, orphans int, work func(*testing.B, *largeTable)) {
-	for _, files := range []int{500_000, 5_000_000} {
+	for _, files := range []int{5_000_000, 50_000_000} {
 		b.Run(fmt.Sprint(files), func(b *testing.B) {
 			l := newLargeTable(files, orphans)
 			for b.Loop() {

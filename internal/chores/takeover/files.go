@@ -23,16 +23,9 @@ const namedMissing = 10
 
 func firstFew[T any](all []T) []T { return all[:min(len(all), namedMissing)] }
 
-func imagesOf(c *catalog.Catalog) (images []*catalog.Image) {
-	for t := range c.TablesAfter(0) {
-		images = append(images, t.Image())
-	}
-	return images
-}
-
-func neededBy(images []*catalog.Image) iter.Seq2[string, uint64] {
+func neededBy(images iter.Seq[*catalog.Image]) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
-		for _, image := range images {
+		for image := range images {
 			for path, bytes := range image.NeededFiles {
 				if !yield(path, bytes) {
 					return
@@ -49,12 +42,12 @@ func noteMissing(check *tampv1.StoreCheck, path string) {
 }
 
 // checkFiles looks for every file that some tables and their backups need.
-func (p place) checkFiles(ctx context.Context, images []*catalog.Image) (*tampv1.StoreCheck, error) {
+func (p place) checkFiles(ctx context.Context, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, error) {
 	check, _, err := p.rollCall(ctx, images)
 	return check, err
 }
 
-func (p place) rollCall(ctx context.Context, images []*catalog.Image) (*tampv1.StoreCheck, *fileset.Set, error) {
+func (p place) rollCall(ctx context.Context, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
 	check := &tampv1.StoreCheck{}
 	files, err := collector.RollCall(ctx, p.Env, p.store, func(yield func(string, uint64) bool) {
 		neededBy(images)(func(path string, bytes uint64) bool { check.Files++; return yield(path, bytes) })
@@ -74,9 +67,9 @@ func (p place) lack(check *tampv1.StoreCheck) string {
 
 // CheckShard looks in a store for the files that a shard needs, as one of its replicas has it.
 func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
-	var images []*catalog.Image
+	var images iter.Seq[*catalog.Image]
 	var h here
-	take := func(c *catalog.Catalog) { h.take(c); images = imagesOf(c) }
+	take := func(c *catalog.Catalog) { h.take(c); images = c.Images() }
 	if err := shard.Read(ctx, take); err != nil {
 		return nil, err
 	}
@@ -85,13 +78,14 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		return nil, err
 	}
 	versions := map[uint64]uint64{}
-	images = slices.DeleteFunc(images, func(image *catalog.Image) bool {
-		id, version := uint64(image.ID()), image.Info().GetVersion()
-		versions[id] = version
-		checked, was := req.GetChecked()[id]
-		return was && checked == version
+	check, files, err := at.rollCall(ctx, func(yield func(*catalog.Image) bool) {
+		images(func(image *catalog.Image) bool {
+			id, version := uint64(image.ID()), image.Info().GetVersion()
+			versions[id] = version
+			checked, was := req.GetChecked()[id]
+			return was && checked == version || yield(image)
+		})
 	})
-	check, files, err := at.rollCall(ctx, images)
 	if err != nil {
 		return nil, err
 	}

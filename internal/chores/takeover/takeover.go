@@ -118,7 +118,7 @@ func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
 		case state == nil:
 			s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location})
 		default:
-			if s.report.Files, err = p.target.checkFiles(ctx, imagesOf(state)); visit != nil {
+			if s.report.Files, err = p.target.checkFiles(ctx, state.Images()); visit != nil {
 				visit(state)
 			}
 		}

@@ -12,6 +12,8 @@ const (
 	sketchBands = 256
 	sketchCells = 32
 	sketchRuns  = 100
+	// A dashboard asks again and again, and most of a larger table would come from the disk.
+	sketchedRuns = 1_000_000
 )
 
 // A JobImage is an Image that also knows which runs its jobs held. It never changes.
@@ -40,12 +42,16 @@ func (t *Table) JobImage() *JobImage {
 	return &JobImage{t.Image(), holds}
 }
 
-// Sketch details the cells from firstCell on, or the deepest if that is nil. It reads every run, so
+// Sketch details the cells from firstCell on, or the deepest if that is nil. It reads many runs, so
 // it must not be called on the shard's loop.
 func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
+	return im.sketch(firstCell, sketchedRuns)
+}
+
+func (im *JobImage) sketch(firstCell *uint64, runs int) *tampv1.Sketch {
 	s := &tampv1.Sketch{CellsPerBand: 1}
 	var chosen []runstore.CellSize
-	im.image.runs.EachCell(func(cell runstore.CellSize) {
+	s.Partial = im.image.runs.EachCell(runs, func(cell runstore.CellSize) {
 		if firstCell == nil {
 			chosen = keepDeepest(chosen, cell)
 		} else if s.CellCount >= *firstCell && len(chosen) < sketchCells {

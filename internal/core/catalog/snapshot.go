@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -199,15 +200,10 @@ func (t *tableState) wholeHeader() *wire.TableHeader {
 	return header
 }
 
-func (f *frozen) writeTables(w *snapshotWriter) {
-	if f.isRoot {
-		f.images.Scan(func(_ TableID, im *Image) bool {
-			w.message(im.storedHeader())
-			return w.err == nil
-		})
-		w.shelves(f.shelves)
-		return
-	}
+// Images returns every table as it is now, dropped ones too, by rising id. Any goroutine may range over it, and more than once.
+func (c *Catalog) Images() iter.Seq[*Image] { return c.freeze().tables }
+
+func (f *frozen) tables(yield func(*Image) bool) {
 	for id := range idsAfter(0, f.images, f.shelves, (*shelf).all) {
 		im, awake := f.images.Get(id)
 		if !awake {
@@ -217,6 +213,22 @@ func (f *frozen) writeTables(w *snapshotWriter) {
 			im.runs = runstore.OpenFrozen(f.view, im.loadStored(h))
 			im.freezeQueues(f.view)
 		}
+		if !yield(im) {
+			return
+		}
+	}
+}
+
+func (f *frozen) writeTables(w *snapshotWriter) {
+	if f.isRoot {
+		f.images.Scan(func(_ TableID, im *Image) bool {
+			w.message(im.storedHeader())
+			return w.err == nil
+		})
+		w.shelves(f.shelves)
+		return
+	}
+	for im := range f.tables {
 		w.message(im.wholeHeader())
 		w.runs(&im.runs)
 		w.string("")

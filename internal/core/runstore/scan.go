@@ -53,15 +53,19 @@ type CellSize struct {
 	Depth, Bytes uint64
 }
 
-// EachCell visits the cells in order. It compares packed cells, since decoding every run takes about twice as long.
-func (l *List) EachCell(visit func(CellSize)) {
+// EachCell visits the cells of the first so many runs, and reports whether there are more.
+// It compares packed cells, since decoding every run takes about twice as long.
+func (l *List) EachCell(runs int, visit func(CellSize)) (more bool) {
 	var (
 		cell CellSize
 		key  []byte
 	)
 	l.PackedIn(&tampv1.Cells{}, func(packed string) bool {
 		Prefetch(packed)
-		for rest := packed; rest != ""; {
+		for rest := packed; rest != ""; runs-- {
+			if more = runs == 0; more {
+				return false
+			}
 			r := firstRecord(rest)
 			rest = rest[len(r.s):]
 			if cell.Depth == 0 || !r.skip(key) {
@@ -80,6 +84,7 @@ func (l *List) EachCell(visit func(CellSize)) {
 	if cell.Depth > 0 {
 		visit(cell)
 	}
+	return more
 }
 
 // FullPages yields all that is in the tree as full pages, so that they do not depend on how this replica's happen

@@ -1095,7 +1095,9 @@ type Sketch struct {
 	BandDepths   []uint64 `protobuf:"varint,2,rep,packed,name=band_depths,json=bandDepths,proto3" json:"band_depths,omitempty"`
 	CellsPerBand uint64   `protobuf:"varint,3,opt,name=cells_per_band,json=cellsPerBand,proto3" json:"cells_per_band,omitempty"`
 	// Up to 32: the deepest, deepest first, or else those asked for, in order.
-	Cells         []*CellSketch `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	Cells []*CellSketch `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	// The table has over a million runs, and all of this is about only the first million, in a listing's order.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1158,13 @@ func (x *Sketch) GetCells() []*CellSketch {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *Sketch) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type CellSketch struct {
@@ -1412,14 +1421,15 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x03(\v2\r.tamp.v1.FileR\x05files\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05build\x18\x05 \x01(\tR\x05build\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x04R\awritten\"\x99\x01\n" +
+	"\awritten\x18\x06 \x01(\x04R\awritten\"\xb3\x01\n" +
 	"\x06Sketch\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +
 	"\vband_depths\x18\x02 \x03(\x04R\n" +
 	"bandDepths\x12$\n" +
 	"\x0ecells_per_band\x18\x03 \x01(\x04R\fcellsPerBand\x12)\n" +
-	"\x05cells\x18\x04 \x03(\v2\x13.tamp.v1.CellSketchR\x05cells\"\x96\x01\n" +
+	"\x05cells\x18\x04 \x03(\v2\x13.tamp.v1.CellSketchR\x05cells\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\"\x96\x01\n" +
 	"\n" +
 	"CellSketch\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +

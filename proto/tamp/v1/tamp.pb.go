@@ -905,7 +905,7 @@ type GetTableRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// Also return this producer's last committed sequence.
 	Producer string `protobuf:"bytes,2,opt,name=producer,proto3" json:"producer,omitempty"`
-	// Also return a sketch. It costs one pass over the table's runs.
+	// Also return a sketch. It costs one pass over the table's runs, up to a million.
 	Sketch bool `protobuf:"varint,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// With sketch: detail the cells from this one on, counted from 0 in a listing's order, and not the deepest.
 	FirstCell     *uint64 `protobuf:"varint,4,opt,name=first_cell,json=firstCell,proto3,oneof" json:"first_cell,omitempty"`

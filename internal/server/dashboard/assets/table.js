@@ -79,7 +79,7 @@ function picture(place, sketch) {
   if (sketch.band_depths.length === 0) return h("p", { class: "dim" }, "The table has no files.");
   const widthOf = widthsFor(sketch.cells);
   return [
-    heading(plural(sketch.cell_count, "cell"), "by partition, then window; a taller bar has more runs; click one to go there"),
+    heading(plural(sketch.cell_count, "cell") + (sketch.partial ? " of the first million runs" : ""), "by partition, then window; a taller bar has more runs; click one to go there"),
     bands(place, sketch),
     h("div", { class: "heading" },
       dim("Showing ", pager(place, sketch)),
