@@ -192,7 +192,7 @@ func (b bucket) page(_ context.Context, prefix, after string, size int) (page []
 			page = append(page, s3store.Entry{Path: path, Bytes: size})
 		}
 	})
-	b.noteListing(prefix)
+	b.noteListing(page)
 	return page, err
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -43,6 +44,7 @@ func (s *story) cloneAny(parent *world) bool {
 		}
 		genesis := proto.CloneOf(s.plan.genesis)
 		genesis.ClusterId, genesis.Incarnation, genesis.Settings, genesis.ClonedFrom = id, s.Uint32()|1, plan.GetSettings(), plan.GetParent()
+		genesis.Level = max(genesis.Level, wire.BaseLevel)
 		s.startClone(parent.branch(genesis), in, backup.IDOf(made))
 		return nil
 	})

@@ -196,12 +196,15 @@ func (s *story) overrideFromOneDisk(w *world) bool {
 	return true
 }
 
-func (s *story) restoreAny(w *world) bool {
+func (s *story) restoreAny(w *world) bool { return s.restoreGoingBack(w, 3) }
+
+// restoreGoingBack asks for an earlier time in one restore of so many.
+func (s *story) restoreGoingBack(w *world, oneIn int) bool {
 	if !s.hasRoom() || s.restoring.underWay() {
 		return false
 	}
 	req, back := &tampv1.CheckRestoreRequest{From: "latest"}, rewind{}
-	if s.oneIn(3) && !s.over {
+	if s.oneIn(oneIn) && !s.over {
 		back.to = max(0, s.now-s.between(0, 1500*ms))
 		req.AtUnixMs = s.storeClockAt(back.to).UnixMilli()
 	}
@@ -256,7 +259,10 @@ func (s *story) salvageAny(w *world) bool {
 }
 
 func (w *world) needsTakeover() bool {
-	return w.inPhase(chainstate.Lost, chainstate.Copy, chainstate.AwaitingTakeover)
+	return w.inPhase(chainstate.Lost, chainstate.Copy, chainstate.AwaitingTakeover) || slices.ContainsFunc(w.groups, func(g *group) bool {
+		h := w.leaderOf(g)
+		return h != nil && h.chain.GetHeldUp() != ""
+	})
 }
 
 func (s *story) copyBucket(from *store) {

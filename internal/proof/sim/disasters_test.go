@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 func TestDisasters(t *testing.T) {
@@ -26,6 +29,27 @@ func TestDisasters(t *testing.T) {
 	demandStates(t, summary, states)
 }
 
+// The cluster's log begins at the third release's level, and it cannot read that release's records until disasters have begun.
+func TestDisastersDuringTheMigration(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, "1-30", func(seed uint64, trace io.Writer) Result {
+		w := newWorld(seed, trace)
+		w.planDisasters()
+		w.plan.genesis.Level = wire.BaseLevel - 1
+		w.after(w.between(0, 4*time.Second), raise(&w.cutOffs))
+		if w.oneIn(2) {
+			w.later(w.between(0, 3*time.Second), func() {
+				// A copy that was never upgraded stamps.
+				w.stores[0].own[fmt.Sprintf("%s/stamps/%016x/%d/%020d-%016x", root, w.chainID(), pick(w, w.groups...).id, 7, w.Uint64())] = []byte{}
+			})
+		}
+		return w.result(seed, t.Name())
+	})
+	if summary != nil {
+		demandStates(t, summary, []string{"a migration waits for an operator", "phase: CHAIN_PHASE_LOST", "takeover adopts the head", "takeover keeps its log"})
+	}
+}
+
 // Some of the chain's rules can be broken only narrowly. Each of these has one or two kinds of disaster, and few links.
 func TestNarrowDisasters(t *testing.T) {
 	t.Parallel()
@@ -41,7 +65,9 @@ func TestNarrowDisasters(t *testing.T) {
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
 			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
 		}},
-		{"restores beside condemned files that cannot be deleted", []string{"a restore"}, func(p *plan) {
+		{"restores beside condemned files that cannot be deleted", nil, func(p *plan) {
+			rewind := func(s *story, w *world) bool { return s.loseEveryDisk(w) && s.restoreGoingBack(w, 1) }
+			p.disasters, p.ingestGap, p.choreSpeed, p.mischief = []disaster{{"a restore to an earlier time", rewind}}, 50*ms, 20, 1000
 			lock := faultKind{name: "refused deletes", inject: func(w *world, _ *node) func() { return raise(&w.store.locked) }}
 			p.faults, p.faultGap, p.collectGap, p.genesis.Settings.ShipEveryMs = []faultKind{lock}, 100*ms, 20*ms, 5000
 			for _, table := range p.tables {

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -161,6 +162,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		genesis := proto.CloneOf(w.plan.genesis)
 		genesis.ClusterId, genesis.Incarnation, genesis.Settings.Store = w.Uint64(), w.Uint32()|1, req.GetSettings().GetStore()
 		genesis.RestoredFrom, genesis.AcceptDataLoss, genesis.KeepCredentials = plan.GetRestoredFrom(), true, true
+		genesis.Level = max(genesis.Level, wire.BaseLevel)
 		restored := w.branch(genesis)
 		restored.store, restored.takenOver = w.storeAt(genesis.GetSettings().GetStore()), true
 		w.forked = w.forked || restored.store.isCopyOfAnUnsealedStore()

@@ -17,8 +17,8 @@ type routine struct {
 	stopped, ended bool
 	// wokeAt is when it last ended a rest.
 	wokeAt time.Duration
-	// looked says that it has listed a chain since it last deleted.
-	looked bool
+	// lastSeen is the last link or claim that it has listed since it last deleted.
+	lastSeen *link
 }
 
 // spawn starts a routine in the process's next step.

@@ -5,25 +5,30 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // Breaking some of the chain's rules loses data only in races that few seeds draw. This file checks those rules themselves.
 
+const claimSuffix = "-00000000"
+
 // noteListing follows a routine's listing.
-func (b bucket) noteListing(prefix string) {
-	if r := b.w.running; r != nil && strings.HasPrefix(prefix, b.w.root()+"/chain/") {
-		r.looked = true
+func (b bucket) noteListing(page []s3store.Entry) {
+	for _, entry := range page {
+		if r, l := b.w.running, b.links[entry.Path]; r != nil && l != nil {
+			r.lastSeen = l
+		}
 	}
 }
 
-// checkLooked precedes each request that deletes a data file or a link.
+// checkLooked precedes each request that deletes a data file or a link. A turn that is only claimed has settled nothing.
 func (b bucket) checkLooked(path string) {
 	_, _, inChain := b.shardOfChainObject(path)
-	if r := b.w.running; r != nil && (inChain || b.uploaded[path] != nil) {
-		if b.reach("checked: looks before deletes"); !r.looked {
-			b.fail("File: history %d deletes %s with no look at the chain", b.w.id, path)
+	if r := b.w.running; r != nil && !b.w.isClone() && (inChain || b.uploaded[path] != nil) {
+		if b.reach("checked: looks before deletes"); r.lastSeen == nil || r.lastSeen.by != b.w || strings.HasSuffix(r.lastSeen.name, claimSuffix) {
+			b.fail("File: history %d deletes %s, though what it last saw of the chain ends with %v", b.w.id, path, r.lastSeen)
 		}
-		r.looked = false
+		r.lastSeen = nil
 	}
 }
 
@@ -44,7 +49,7 @@ func (s *store) checkHeadKnows(path string, by *world) {
 // checkClaim precedes the put of an object in a shard's folder. A claim must be above all that its log has named.
 func (b bucket) checkClaim(path string) {
 	shard, name, found := b.shardOfChainObject(path)
-	if r := b.w.running; r != nil && found && strings.HasSuffix(name, "-00000000") {
+	if r := b.w.running; r != nil && found && strings.HasSuffix(name, claimSuffix) {
 		for _, h := range b.w.hostsOf(b.w.groups[shard]) {
 			if named := h.chain.LastNamed(); h.process == r.process && h.leads() && named != "" && name[:16] <= named[:16] {
 				b.fail("Catalog: %v claims %s, having named %s", h, name, named)

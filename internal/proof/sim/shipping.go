@@ -66,6 +66,9 @@ func (h *host) inspectChain() {
 		h.logf("%v is in %v", h, phase)
 		h.reach("phase: " + phase.String())
 	}
+	if state.GetHeldUp() != "" {
+		h.reach("a migration waits for an operator")
+	}
 	if state.Phase() == chainstate.AwaitingTakeover && h.plan.disasters != nil {
 		h.judge()
 	}
