@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -87,10 +88,11 @@ type storeSnapshot struct {
 	own     map[string][]byte
 	written map[*link]bool
 	promises
+	at time.Duration
 }
 
 func (s *store) snapshot() storeSnapshot {
-	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.clone()}
+	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.clone(), s.now}
 }
 
 func (u *universe) anyRolledBack() bool {
@@ -118,6 +120,9 @@ func (s *store) rollBack(to storeSnapshot) {
 		if s.objects[path] == nil {
 			s.excused[path] = true
 		}
+	}
+	for _, row := range s.owed {
+		row.rolledBack = row.rolledBack || row.at > to.at
 	}
 	// The other shards may have heard of the end of a backup that comes back with shard 0's chain.
 	for id, tag := range s.tags {

@@ -11,6 +11,8 @@ import (
 type holder struct {
 	*client
 	lease *tampv1.Lease
+	// grantedBy is another history than its client's, once that has been sent to a twin.
+	grantedBy *world
 	// A silent holder does not renew, and a stuck one reports no progress.
 	silent, stuck bool
 	progress      uint64
@@ -21,7 +23,7 @@ type holder struct {
 }
 
 func (c *client) hold(lease *tampv1.Lease, done func()) *holder {
-	h := &holder{client: c, lease: lease, done: done}
+	h := &holder{client: c, lease: lease, grantedBy: c.world, done: done}
 	h.after(c.plan.lease()/3, h.renew)
 	return h
 }

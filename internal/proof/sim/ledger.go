@@ -91,9 +91,12 @@ type owedRow struct {
 	// sequenced says that it was part of a producer's sequence.
 	sequenced bool
 	upload    string
-	by        *world
+	// The history that acknowledged it, and the one that granted its lease.
+	by, leasedBy *world
 	// When it was acknowledged, and when it was first in a settled link, or 0.
 	at, settledAt time.Duration
+	// rolledBack says that a store has since gone back to before that.
+	rolledBack bool
 }
 
 // A rewind is a restore to an earlier time.
@@ -148,7 +151,7 @@ func (u *upload) noteSaved(sequenced bool) {
 	for i, path := range u.paths {
 		name, _ := rules.ParsePath(root, path)
 		for _, row := range u.objects[i].rows {
-			u.owed[row.GetValue()] = &owedRow{tables: []uint64{uint64(name.Table)}, sequenced: sequenced, upload: path, by: u.world, at: u.now}
+			u.owed[row.GetValue()] = &owedRow{tables: []uint64{uint64(name.Table)}, sequenced: sequenced, upload: path, by: u.world, leasedBy: u.grantedBy, at: u.now}
 		}
 	}
 }
@@ -313,6 +316,10 @@ func (s *store) checkNotNeeded(path string, by *world) {
 func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	owed := s.owed[row.GetValue()]
 	if owed == nil || s.uploadsGivenUp {
+		return
+	}
+	// A twin committed it under a lease of this history's, and a rollback has taken the only link that said so.
+	if owed.rolledBack && owed.by != by && owed.leasedBy == by && going == owed.upload {
 		return
 	}
 	onLoan := s.mayBeGone(owed)

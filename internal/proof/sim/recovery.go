@@ -61,6 +61,8 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	case advises("--moved-to") && req.GetMovedTo() == "" && w.followSeal(req, at):
 	case advises("--old-store-gone") && !req.GetOldStoreGone() && w.weather.healed:
 		req.OldStoreGone, w.forked = true, true
+	case advises("needs no takeover") && req.GetMovedTo() != "" && req.GetOldStoreGone():
+		req.MovedTo = "" // After a rollback each store's seal names the other, and the cluster is in the first.
 	default:
 		return false
 	}
