@@ -301,3 +301,19 @@ func TestFilesThatARollbackBringsBackWithTheirBackupOutlastTheirTable(t *testing
 		w.WantFiles(kept, inputs...)
 	})
 }
+
+func TestBackupsOutlastARestoreWhoseFirstShardIsDoneLongBeforeAnother(t *testing.T) {
+	inWorld(t, func(t *testing.T, w world) {
+		w.Ingest(2)
+		id := w.backUp()
+		w.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "GET" && strings.HasPrefix(r.Path, w.folder().OfShard(1).Prefix()) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		w = w.restoreLatest()
+		time.Sleep(time.Minute)
+		w.find(id)
+	})
+}

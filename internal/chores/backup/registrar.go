@@ -24,6 +24,8 @@ const (
 	maxReasonBytes = 1000
 )
 
+var errNewHistory = errors.New("its history may have changed while it was saved")
+
 // A registrar is the task of shard 0 that tells the shards of the register, and completes a backup once each has settled its tag.
 type registrar struct {
 	*keeper
@@ -108,7 +110,7 @@ func (r *registrar) settle(ctx context.Context, v view) error {
 			return err
 		}
 		if same, err := settle(ctx, r, r.id, tenure); !same {
-			return cmp.Or(err, errors.New("its history may have changed while it was saved"))
+			return cmp.Or(err, errNewHistory)
 		}
 		r.settled = catalog.FollowStep(v.Backups)
 	}
@@ -130,7 +132,7 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	// The first shard follows nobody, so it is only asked for its parts.
 	if shard != r.id {
 		outcome, err := r.Log(ctx, shard, commandOf(r.settled))
-		if err = cmp.Or(err, r.disown(ctx, outcome.GetTags())); err != nil {
+		if err = cmp.Or(err, r.disown(ctx, shard, outcome)); err != nil {
 			return err
 		}
 	}
@@ -152,15 +154,21 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	return err
 }
 
-// disown withdraws the complete backups among a shard's answer. Nothing holds their files there.
-func (r *registrar) disown(ctx context.Context, tags []*wire.BackupHold) (err error) {
-	for _, h := range tags {
-		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
-			step := stepOn(IDOf(h), wire.BackupStep_KIND_DISOWN)
-			step.Request = h.Request
-			_, logErr := Log(ctx, r, step)
-			err = cmp.Or(err, logErr)
-		}
+// disown withdraws the complete backups among a shard's answer, since nothing holds their files there. The answer counts
+// only once it is settled: a shard that is stale, or has yet to be restored, will get their tags from the store.
+func (r *registrar) disown(ctx context.Context, shard uint32, answer *wire.Outcome) (err error) {
+	unheld := catalog.BackupsIn(&wire.Backups{Holds: answer.GetTags()}, wire.BackupState_BACKUP_STATE_COMPLETE)
+	if len(unheld) == 0 {
+		return nil
+	}
+	if same, err := settle(ctx, r, shard, answer.GetChain().GetTenure()); !same {
+		return cmp.Or(err, errNewHistory)
+	}
+	for _, h := range unheld {
+		step := stepOn(IDOf(h), wire.BackupStep_KIND_DISOWN)
+		step.Request = h.Request
+		_, logErr := Log(ctx, r, step)
+		err = cmp.Or(err, logErr)
 	}
 	return err
 }

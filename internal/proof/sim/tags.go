@@ -58,6 +58,9 @@ func (s *store) reviewTags() {
 		if !known || tag.unheld {
 			tag = s.promise(hold)
 		}
+		if tag.whole && hold.GetParts()[0].GetLink() == "" && !s.forked {
+			s.fail("Export: the head in %v is %v, which has disowned the whole backup %v", s, head, id)
+		}
 		tag.firm = tag.firm || head == s.settled[catalog.BackupShard]
 		s.tags[id] = tag
 	}
