@@ -171,6 +171,9 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 		d.followAge()
 		return
 	}
+	if d.ageMs() > d.ageBaseMs+(now-d.ageBaseAt).Milliseconds() {
+		d.followAge() // Or the clock would stand still until it had caught up with the log.
+	}
 	fade := min(1, math.Exp(-float64(now-before)/float64(rateMemory)))
 	for _, f := range d.formats {
 		f.recent *= fade
