@@ -17,9 +17,11 @@ type archivist struct {
 	*client
 	making   *task
 	madeLast bool
+	// awaited has the calls that are making a backup, by request.
+	awaited map[uint64]*task
 }
 
-func startArchivist(c *client) { (&archivist{client: c}).rest() }
+func startArchivist(c *client) { (&archivist{client: c, awaited: map[uint64]*task{}}).rest() }
 
 func (a *archivist) rest() {
 	a.after(a.between(50*ms, 600*ms), func() {
@@ -43,6 +45,8 @@ func (a *archivist) rest() {
 			switch id := backup.IDOf(hold); {
 			// After a fork, one that is running may take its whole hour to fail.
 			case hold.GetState() != wire.BackupState_BACKUP_STATE_COMPLETE && (hold.GetEpoch() || !a.forked || !a.weather.tidying):
+			// Its call would begin another, for as long as each was deleted before it had been seen.
+			case a.weather.tidying && hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE && a.awaited[hold.GetRequest()].underWay():
 			case a.weather.tidying || a.oneIn(20):
 				a.delete(id)
 			case a.oneIn(10) && !a.weather.healed:
@@ -54,8 +58,10 @@ func (a *archivist) rest() {
 
 // create has the checker judge the backup's tables as answers to its call, so each must be a version from that time.
 func (a *archivist) create(ctx context.Context, by agent) error {
-	sent := a.now
-	hold, err := backup.Create(ctx, by, by, backup.Begin(a.chainID(), a.Uint64()|1, a.storeClock()))
+	sent, request := a.now, a.Uint64()|1
+	a.awaited[request] = &task{on: by.s}
+	hold, err := backup.Create(ctx, by, by, backup.Begin(a.chainID(), request, a.storeClock()))
+	delete(a.awaited, request)
 	if err != nil {
 		return err
 	}
