@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/core/timing"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -187,3 +188,19 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 
 // DeleteSnapshot implements replica.Env.
 func (h *host) DeleteSnapshot(file uint64) { delete(h.disk.files, file) }
+
+// bornDisk has had its first write. In a cluster of an earlier level it has a state that has run, so the shard must migrate.
+func (w *world) bornDisk(shard uint32) *disk {
+	d, write := newDisk(), replica.Birth()
+	if w.plan.genesis.GetLevel() < wire.BaseLevel {
+		const layout, timeMs, ageMs = 1, 1, 1
+		old := legacy.New(w.plan.genesis, shard)
+		if err := old.Replay([]byte{layout, timeMs, ageMs}); err != nil {
+			w.fail("an entry of the earlier level: %w", err)
+		}
+		d.files[1] = w.bytesOf(old.Freeze())
+		write = replica.BirthFrom(1, uint64(len(d.files[1])))
+	}
+	d.store(w, w.serialize(write))
+	return d
+}

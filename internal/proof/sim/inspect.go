@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -118,6 +119,9 @@ func (h *host) inspectElection() {
 
 // inspectDurable checks that an applied entry is on the disks of a majority of the seats, lost ones included. A copy made ahead of a handover does not count.
 func (h *host) inspectDurable(index uint64) {
+	if index == 1 && h.plan.genesis.GetLevel() < wire.BaseLevel {
+		return // Every disk was born with it.
+	}
 	copies := 0
 	holds := func(member uint64) bool {
 		d := h.world.node(member).disks[h.group.id]

@@ -118,9 +118,7 @@ func (w *world) layOutNodes() {
 		g := newGroup(id, w.placement.Holders(id))
 		w.groups = append(w.groups, g)
 		for _, member := range g.members {
-			d := newDisk()
-			d.store(w, w.serialize(replica.Birth()))
-			w.node(member).disks[id] = d
+			w.node(member).disks[id] = w.bornDisk(id)
 		}
 	}
 	w.net.cuts = map[[2]uint64]int{}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -189,7 +190,9 @@ func (w *world) leftovers(ofEarlierEpochs bool) []string {
 		}
 		c := w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog()
 		if ofEarlierEpochs {
-			return !slices.Contains(c.Incarnations(), name.Incarnation)
+			// An incarnation that ended before the migration is left alone, since no chain knows who else needs its files.
+			migrated := w.worlds[0].plan.genesis.GetLevel() < wire.BaseLevel
+			return !slices.Contains(c.Incarnations(), name.Incarnation) || migrated && name.Incarnation != c.Incarnation()
 		}
 		return name.Incarnation != c.Incarnation() || name.Counter < c.Chain().GetEpoch().GetFirstCounter() ||
 			name.Counter > c.LastCounter() && len(w.worlds) > 1
