@@ -134,6 +134,25 @@ func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testi
 	})
 }
 
+// The entry may have been on one disk when the image was taken, and the original may have dropped it since.
+func TestAnIngestAtTheEndOfAnEarlierEpochsLogIsAcknowledgedOnlyOnceSettled(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Store.Before(down)
+		c.Do(upload.Commit)
+		c.Stop()
+		c = c.Image().Start(c.T).Table("t")
+		if outcome := c.Ask(upload.Commit); outcome != nil {
+			t.Errorf("with the store down, it heard %v", outcome)
+		}
+		c.Store.Before(nil)
+		time.Sleep(20 * time.Second)
+		if outcome := c.Ask(upload.Commit); outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+			t.Errorf("with the store back, it heard %v", outcome)
+		}
+	})
+}
+
 func TestAnOriginalSweepsNothingThatItsWinningImageHasCommitted(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)

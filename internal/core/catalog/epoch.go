@@ -65,6 +65,10 @@ func (c *Catalog) beginEpoch(random uint64) {
 	c.skipTokens(leastSkip + random%skipChoices)
 	c.chain = c.chain.BeginEpoch(c.lastCounter+1, random)
 	c.tagsAtEpoch()
+	// The log may end with ingests that a twin never committed, and whose writers have yet to hear of them.
+	if u := unsettled.of(c); u.count > u.settled && c.HasStore() {
+		c.chain = c.chain.Inherit()
+	}
 }
 
 // skipTokens skips whole pages of verdicts, and closes the rest of the current one, so that every page can fill and be forgotten.
