@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -35,7 +36,12 @@ func wantRestorable(t *testing.T, present, past *Catalog) {
 	if err := head.Rewind(past); err != nil {
 		t.Fatal(err)
 	}
-	if got, _ := liveIn(reloaded(t, head)); !maps.Equal(got, want) {
+	// It is now fit only to be frozen, so what is checked is the state that a replica would adopt.
+	adopted, err := Load(bytes.NewReader(snapshotOf(t, head)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := liveIn(reloaded(t, adopted)); !maps.Equal(got, want) {
 		t.Fatalf("the restore has the files %v, not %v", got, want)
 	}
 }
