@@ -16,6 +16,9 @@
 
 **Tests.** `TestRowsThatAreNewerThanAQuarantinedRunArePurged`, `TestATombstoneSinksThroughMoreLargeRunsThanAMergeTakes`, `TestAWorkerThatHonoursNoCutsPurgesAFullRun`, and the property test `TestDeletedRowsLeaveDeepAndDividedCells`.
 
+**A second cause.** While a tombstone lay just above a quarantined run, the leader had no time to wait for, and forgot the cell. The next ingest made it known again as one without tombstones, so no purge followed the mending.
+A cell whose purge is blocked is now kept. `TestATombstoneGoesOnceTheRunUnderItIsMendedThoughMoreRowsHaveCome`.
+
 ## Still open
 
 **A row in a quarantined run: no fix is possible.** It leaves the files only if its file is dropped or rewritten. Dropping loses the file's other rows, and rewriting needs a worker that can read it, which each retry looks for.

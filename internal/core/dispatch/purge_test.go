@@ -76,6 +76,24 @@ func TestRowsThatAreNewerThanAQuarantinedRunArePurged(t *testing.T) {
 	}
 }
 
+// The leader once forgot the cell while nothing could be purged, and took the next ingest for all that it had.
+func TestATombstoneGoesOnceTheRunUnderItIsMendedThoughMoreRowsHaveCome(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000, QuietMs: 500}, "t"))
+	e.put(keysFrom(0, 5000, 1), false)
+	e.store(e.apply(beginIngest("t")), []row{{1, 0}, {2, 2}}, nil)
+	e.pass(time.Second)
+	e.quarantineInput(0)
+	e.pass(2 * time.Second)
+	e.finishAll()
+	e.pass(quarantineRetry)
+	e.put([]int{9000}, false)
+	e.finishAll()
+	e.pass(2 * time.Second)
+	if e.finishAll(); e.leftTombstone() != nil {
+		t.Fatal(e.leftTombstone())
+	}
+}
+
 func TestKnownBugADeletedRowInOrUnderAQuarantinedRunIsNotPurged(t *testing.T) {
 	for name, bad := range map[string]int{"in": 0, "under": 1} {
 		t.Run(name, func(t *testing.T) {

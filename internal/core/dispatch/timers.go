@@ -61,7 +61,7 @@ func newTableTimers() indexedHeap[*table] {
 	}
 }
 
-// setTimer has a cell wake when time alone may next give it a merge. If that is never, a cell that is not ready is forgotten.
+// setTimer has a cell wake when time alone may next give it a merge. If that is never, a cell that waits for nothing is forgotten.
 func (d *Dispatcher) setTimer(t *table, c *cell) {
 	policy := t.Spec().GetPolicy()
 	wakesMs := int64(runstore.Never)
@@ -79,7 +79,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 		wakesMs = min(wakesMs, d.ageMs()+spaceDelayMs)
 	}
 	switch {
-	case wakesMs == runstore.Never && !t.turns.has(c):
+	case wakesMs == runstore.Never && !t.turns.has(c) && !c.purgeBlocked:
 		d.forget(t, c)
 	case wakesMs == runstore.Never:
 		d.stopTimer(t, c)
