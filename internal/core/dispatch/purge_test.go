@@ -80,7 +80,7 @@ func TestRowsThatAreNewerThanAQuarantinedRunArePurged(t *testing.T) {
 func TestATombstoneGoesOnceTheRunUnderItIsMendedThoughMoreRowsHaveCome(t *testing.T) {
 	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 2, PurgeMs: 1000, QuietMs: 500}, "t"))
 	e.put(keysFrom(0, 5000, 1), false)
-	e.store(e.apply(beginIngest("t")), []row{{1, 0}, {2, 2}}, nil)
+	e.store(e.apply(beginIngest("t")), []row{{1, 0}, {2, 2}, {3, 2}, {4, 2}, {5, 2}}, nil)
 	e.pass(time.Second)
 	e.quarantineInput(0)
 	e.pass(2 * time.Second)
