@@ -24,9 +24,5 @@ The marker's own format is unchanged, since the last release must read it after 
 **Tests.** `TestWithMoreMembersThanReplicasTheRightDisksServeAfterTwoEmptyFolders` and `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard` were expected failures.
 `TestADiskIsOldOnlyForTheShardsThatRanWithoutIt` has the single cases, and `TestNoDiskCountsForAShardThatRanWithoutIt` swaps disks at random.
 
-**Still open.** A model that tried this fix on real members found that after a reboot, a second start on an old copy condemns the right disk again. The last release does not.
-At that boot `beginWait` raises the needed record to the copy's end. Raising it only for a shard that has run was not tried: it may have run from that disk on another machine, and then waited there.
-`TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk`.
-
-One start on a copy from the middle of a seat's move does the same for that shard, since a replica that arrives does not count as waiting. An override of the right disk brought every table back.
-The last release needs none. No fix was tried. `TestKnownBugAStartOnACopyFromTheMiddleOfAMoveCondemnsTheRightDisk`.
+**Two more ways**, which a model found on real members. After a reboot, a second start on an old copy raised the needed record to the copy's end, since the shard might have run from it elsewhere. It no longer does if no process has written since.
+And a replica that was arriving did not count as waiting. It now does, unless it is the only one. `TestASecondStartOnAnOldCopyAfterARebootSparesTheRightDisk`, `TestAStartOnACopyFromTheMiddleOfAMoveSparesTheRightDisk`.

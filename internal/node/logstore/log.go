@@ -235,7 +235,7 @@ func (l *Log) Write(writes ...Write) error {
 		}
 		for _, w := range writes {
 			l.syncs[w.Shard] = w.State.GetMarker()
-			if w.State.GetMarker() != nil || w.State.GetTenure() != wire.Tenure_TENURE_HOLDING {
+			if !l.onlyArrives(w.State) && (w.State.GetMarker() != nil || w.State.GetTenure() != wire.Tenure_TENURE_HOLDING) {
 				l.endWait(w.Shard)
 			}
 		}

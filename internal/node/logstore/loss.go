@@ -82,12 +82,15 @@ func (l *Log) findLoss() error {
 			l.syncs[shard] = marker
 		case state == nil:
 		case lacksRecords && !missedNothing && (l.cfg.Lone || state.Origin != wire.Origin_ORIGIN_INIT), // With peers, a birth is no proof by itself.
-			!includesMarked && marker != nil && state.Marker != nil:
+			!includesMarked && !missedNothing && marker != nil && state.Marker != nil:
 			l.shards[shard].state = recovery.Distrusted(proto.CloneOf(state))
 			l.distrusted = append(l.distrusted, &wire.ShardWrite{Shard: shard, State: l.shards[shard].state})
 		}
-		// No writer can stand in for what a short log shows, or a marker that a migration has carried over.
-		if !intact && !cutShort && (marker == nil || writer.GetId() != 0) {
+		switch {
+		case missedNothing && includesMarked && place == len(l.index.Writers)-1, intact && l.onlyArrives(state):
+			l.waiting[shard] = waiting[shard] // Nothing of it has been written since, so it cannot have run elsewhere.
+		case !intact && !cutShort && (marker == nil || writer.GetId() != 0):
+			// No writer can stand in for what a short log shows, or a marker that a migration has carried over.
 			l.beginWait(shard, cmp.Or(waiting[shard], writer, &wire.LogWriter{}))
 		}
 	}

@@ -37,7 +37,12 @@ func (l *Log) beginWait(shard uint32, needed *wire.LogWriter) {
 	l.waiting[shard] = &wire.LogWriter{Id: needed.Id, LastRecord: needed.LastRecord}
 }
 
-// endWait is for a shard that is about to run, or whose seat is moving or gone. Nobody may hear of that before storeWaiting.
+// onlyArrives reports whether a replica is still outside its group, and so waits too. A lone one's request may be all that is left of its seat.
+func (l *Log) onlyArrives(state *wire.DiskState) bool {
+	return !l.cfg.Lone && state.GetTenure() == wire.Tenure_TENURE_ARRIVING
+}
+
+// endWait is for a shard that is about to run, or whose seat is gone. Nobody may hear of that before storeWaiting.
 func (l *Log) endWait(shard uint32) {
 	if l.waiting[shard] != nil {
 		l.waiting[shard], l.waitingFor = nil, nil

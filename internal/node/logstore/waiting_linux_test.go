@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"errors"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -61,7 +59,8 @@ func (m *machine) start(disk *vfs.MemFS, plan string) (counted string) {
 			must(m.t, log.Forget(uint32(shard)))
 			continue
 		case arrives:
-			state.Tenure = wire.Tenure_TENURE_ARRIVING
+			m.terms++
+			state.Tenure, state.Origin, state.Marker = wire.Tenure_TENURE_ARRIVING, wire.Origin_ORIGIN_OLD, &wire.SyncMarker{Boot: m.terms, Syncs: 1}
 		case departs:
 			state.Tenure = wire.Tenure_TENURE_DEPARTED
 		case runs:
@@ -146,33 +145,33 @@ func TestAShardThatWaitsAfterARebootStillKnowsAnOldCopy(t *testing.T) {
 	}
 }
 
-func TestKnownBugASecondStartOnAnOldCopyAfterARebootCondemnsTheRightDisk(t *testing.T) {
+func TestASecondStartOnAnOldCopyAfterARebootSparesTheRightDisk(t *testing.T) {
 	m, right := newMachine(t), vfs.NewCrashableMem()
 	m.start(right, "rrrr")
 	old := copyOf(right)
 	m.start(right, "rrrr")
 	m.reboot()
+	latest := m.latest
 	m.latest = [testShards]uint64{1, 2, 3, 4} // After a reboot only a census can tell that a disk is old.
 	m.start(old, "rwww")
 	m.start(old, "rwww")
-	var wrong error
-	if got := m.start(right, "wwww"); got == "nnnn" {
-		wrong = errors.New("the right disk counts for none of the shards that only waited")
+	m.start(old, "rwww")
+	m.latest = latest
+	if got := m.start(right, "wwww"); got != "nyyy" {
+		t.Errorf("the right disk counts for the shards %s", got)
 	}
-	known.Bug(t, wrong)
 }
 
-func TestKnownBugAStartOnACopyFromTheMiddleOfAMoveCondemnsTheRightDisk(t *testing.T) {
+func TestAStartOnACopyFromTheMiddleOfAMoveSparesTheRightDisk(t *testing.T) {
 	m, right := newMachine(t), vfs.NewCrashableMem()
 	m.start(right, "rarr")
 	old := copyOf(right)
 	m.start(right, "rrrr")
 	m.start(old, "raww")
-	var wrong error
-	if got := m.start(right, "wwww"); got == "nnyy" {
-		wrong = errors.New("the right disk does not count for a shard that only waited to arrive")
+	m.start(old, "raww")
+	if got := m.start(right, "wwww"); got != "nyyy" {
+		t.Errorf("the right disk counts for the shards %s", got)
 	}
-	known.Bug(t, wrong)
 }
 
 func TestNoDiskCountsForAShardThatRanWithoutIt(t *testing.T) {
@@ -182,7 +181,7 @@ func TestNoDiskCountsForAShardThatRanWithoutIt(t *testing.T) {
 		for range 30 {
 			plan := make([]byte, testShards)
 			for i := range plan {
-				plan[i] = "rrwwww--dx"[random.IntN(10)]
+				plan[i] = "rrwwww--dxa"[random.IntN(11)]
 			}
 			switch i := random.IntN(len(disks)); random.IntN(12) {
 			case 0:
