@@ -40,7 +40,7 @@ var core = map[string][]string{
 	"internal/core/recovery":   {},
 	"internal/core/replica":    {"internal/core/intact", "internal/core/recovery"},
 	"internal/core/shard":      {"internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/legacy", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
-	"internal/core/door":       {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram"},
+	"internal/core/door":       {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram", "internal/core/recovery"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing"}

@@ -40,6 +40,7 @@ type call struct {
 	// A patient call waits out throttling, and a patient poll lasts until it gets a job.
 	patient bool
 	asked   time.Time // Set only for an observer.
+	isCopy  bool      // Of another session's call, on its detour.
 
 	// The rest is guarded by session.mu, and no longer changes once the call is over.
 	over bool

@@ -14,7 +14,7 @@ const (
 
 func transit(bytes int) time.Duration { return time.Duration(bytes) * transitPerByte }
 
-// On slow links between members, a door's pings wait behind a large call, so it says "elsewhere". A client that moved
+// On slow links between members, a door's pings wait behind a large call, so it says "elsewhere". A starved door falls behind likewise. A client that moved
 // each time would choke one door after another, and never hear an answer. So after a few it stays while its calls
 // may be in transit, and twice as long each time that this is too short.
 type choking struct {
@@ -31,7 +31,7 @@ func (c *choking) tick(age time.Duration, elsewhere bool, owedBytes int) (stay b
 	if c.served > chokesWithin {
 		c.doors = 0
 	}
-	return c.doors >= unluckyDoors && age < min(transit(owedBytes)<<min(c.doors-unluckyDoors, 3), maxChokeStay)
+	return c.doors >= unluckyDoors && age < min(max(transit(owedBytes), chokesWithin)<<min(c.doors-unluckyDoors, 3), maxChokeStay)
 }
 
 // left follows each stream. A door that never served, as in an outage, says nothing about the calls.

@@ -129,6 +129,9 @@ func (c *Client) Close() error {
 	c.blocks.close()
 	c.waits.close()
 	c.book.close()
+	if n := c.router.sides.second; n != nil {
+		n.close()
+	}
 	return nil
 }
 

@@ -20,12 +20,14 @@ const (
 
 // take numbers the calls for the next frame of st, and appends them to frame.
 func (s *session) take(st *stream, frame []sending) []sending {
+	var later errands
+	defer later.run()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stream != st {
 		return frame
 	}
-	news, emptied := s.client.blocks.news.Load(), s.queue[:0]
+	news, emptied, misses := s.client.blocks.news.Load(), s.queue[:0], st.reach().misses
 	for _, c := range s.queue[:min(len(s.queue), prefetchedCalls)] {
 		prefetch.Object(c)
 	}
@@ -34,13 +36,16 @@ func (s *session) take(st *stream, frame []sending) []sending {
 		if c.over {
 			continue
 		}
+		if c.resends == 0 {
+			c.news = news
+		}
+		if misses != 0 && !c.isCopy && s.divert(st, c, &later) {
+			continue
+		}
 		bytes += len(c.encoded)
 		prefetch.Slice(c.encoded[:min(len(c.encoded), flushPartBytes)])
 		s.lastID++
 		c.id = s.lastID
-		if c.resends == 0 {
-			c.news = news
-		}
 		sent := sending{call: c, id: c.id, lostAt: s.talked + c.allowance()}
 		if c.kind == renewKind {
 			s.renewing++

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,11 +66,13 @@ type session struct {
 	renewing int // The renewals in sent.
 	sent     map[uint64]sending
 	resting  restingCalls
+	detours  map[*call]*detour
+	pollTurn int
 	trouble  error // Why the last stream ended, until a node serves again.
 }
 
 func newSession(c *Client) *session {
-	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}}
+	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}, detours: map[*call]*detour{}}
 }
 
 // ask queues calls, which then leave in one frame unless they are large.
@@ -130,7 +133,6 @@ func (s *session) cancel(c *call, declined func(*tampv1.Answer)) bool {
 	cancelled := !c.over
 	c.over = true
 	if cancelled && c.id != 0 && c.kind == pollKind {
-		delete(s.sent, c.id)
 		s.push(newPatientCall(declineCall(s.stream.nonce, []uint64{c.id}), declined))
 		s.mu.Unlock()
 		return true
@@ -325,7 +327,7 @@ func (s *session) close() {
 // answerAll ends every call that is waiting.
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
-	all := slices.Concat(s.renewals, s.ahead, s.queue, s.resting.takeAll())
+	all := slices.AppendSeq(slices.Concat(s.renewals, s.ahead, s.queue, s.resting.takeAll()), maps.Keys(s.detours))
 	for _, sent := range s.sent {
 		all = append(all, sent.call)
 	}

@@ -30,6 +30,7 @@ type router struct {
 	busyUntil time.Duration
 	// ingests is set by the first commit of one. A worker's results take no shortcut, so it needs none.
 	ingests atomic.Bool
+	sides   sides
 
 	mu        sync.Mutex
 	shortcuts []*session // One for each node that has been in use.
@@ -81,8 +82,12 @@ func (r *router) sessionOf(shard uint32) *session {
 func (r *router) update(now time.Duration) {
 	c := r.client
 	nodes := c.nodes()
-	shortcuts := r.shortcutsFor(nodes)
 	door, inFlight := c.session.state()
+	split := r.sides.suspected(now, door)
+	if split {
+		nodes = r.sides.homes(c, nodes)
+	}
+	shortcuts := r.shortcutsFor(nodes)
 	for _, s := range shortcuts {
 		_, calls := s.state()
 		inFlight += calls
@@ -93,7 +98,7 @@ func (r *router) update(now time.Duration) {
 	var routes [maxShards]*session
 	for _, s := range shortcuts {
 		home := s.shortcut.home
-		wanted := now < r.busyUntil && door != nil && door.node != home && slices.Contains(nodes, home)
+		wanted := (now < r.busyUntil && door != nil && door.node != home || split) && slices.Contains(nodes, home)
 		s.shortcut.wanted.Store(wanted)
 		switch st, calls := s.state(); {
 		case st == nil && wanted:
@@ -113,6 +118,15 @@ func (r *router) update(now time.Duration) {
 		if r.routes[shard].Load() != s {
 			r.routes[shard].Store(s)
 		}
+	}
+	var all []*session
+	if split {
+		all = append([]*session{c.session}, shortcuts...)
+	}
+	r.sides.survey(now, all)
+	c.session.steer()
+	for _, s := range shortcuts {
+		s.steer()
 	}
 }
 

@@ -1,20 +1,17 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Every node is starved. The door that has the calls falls behind and says "elsewhere", and would answer a little later.
-func TestKnownBugAResultIsMovedFromOneStarvedDoorToTheNext(t *testing.T) {
-	var late error
+func TestAResultIsNotMovedFromOneStarvedDoorToTheNext(t *testing.T) {
 	script(t, 3, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
 		commit, copies := startCommit(timeout(t, 30*time.Second), c, bigRun(100)), 0
 		for frame, ok := cluster.Within(time.Second); ok; frame, ok = cluster.Within(20 * time.Second) {
@@ -35,8 +32,7 @@ func TestKnownBugAResultIsMovedFromOneStarvedDoorToTheNext(t *testing.T) {
 			t.Fatal("the commit was never sent")
 		}
 		if _, err := commit(); err != nil || copies > len(cluster.Nodes) {
-			late = fmt.Errorf("a commit that any door would answer in 1.5 s was sent %d times; unanswered: %t", copies, err != nil)
+			t.Errorf("a commit that any door would answer in 1.5 s was sent %d times; unanswered: %t", copies, err != nil)
 		}
 	})
-	known.Bug(t, late)
 }

@@ -58,7 +58,8 @@ type stream struct {
 	reached    atomic.Bool   // Ever.
 	elsewhere  atomic.Bool   // In the last response.
 	leads      atomic.Uint64 // Likewise.
-	stays      atomic.Bool   // In spite of "elsewhere". See choking.
+	stays      atomic.Bool   // In spite of "elsewhere". See choking and sides.
+	reaches    atomic.Pointer[reach]
 }
 
 // A route is what one stream teaches the next.
@@ -166,7 +167,7 @@ func (st *stream) watch(ctx context.Context, r *route, next *node) {
 		if next != st.node {
 			r.suspicion.tick(ctx, silent, owed.calls > 0, next)
 		}
-		st.stays.Store(st.reached.Load() && r.choking.tick(age, st.elsewhere.Load(), owed.bytes))
+		st.stays.Store(st.reached.Load() && r.choking.tick(age, st.elsewhere.Load(), owed.bytes) || c.router.sides.holds(st, owed))
 		if age%pingInterval == 0 {
 			signal(st.ping)
 		}
@@ -343,8 +344,10 @@ func (st *stream) receive(rpc sessionRPC) error {
 		if len(response.GetAnswers()) > 0 {
 			st.served.Store(true)
 		}
-		if epochs := response.GetEpochs(); len(epochs) > 0 && s.shortcut == nil {
-			s.client.blocks.hear(epochs)
+		if epochs := response.GetEpochs(); len(epochs) > 0 {
+			if st.reaches.Store(reachOf(epochs)); s.shortcut == nil {
+				s.client.blocks.hear(epochs)
+			}
 		}
 		arrivals = s.match(st, response.GetAnswers(), arrivals[:0])
 		for _, a := range arrivals {

@@ -26,11 +26,11 @@ Three nodes that shared one core with twelve busy loops held some commits for as
 | 500 | 1.1; 0.26 | 9.9 s | 11.5 s |
 
 So the same starvation keeps the bounds under a load that fits. At 500 jobs/s only about 16 a second finished, and there were some 35 elections among 24 shards.
-No attempt was redone, the backlog was gone 4 s after the loops ended, and the final check passed. But overload must not delay results, so this is [an open bug](bugs/starved-nodes-delay-results.md).
+No attempt was redone, the backlog was gone 4 s after the loops ended, and the final check passed. But overload must not delay results, so this was [a bug](bugs/starved-nodes-delay-results.md).
 
 ## Slow links
 
-This one was a bug: [a large commit choked one door after another](bugs/a-large-commit-choked-one-door-after-another.md). [Other tables still wait behind it](bugs/a-large-entry-holds-up-a-slow-link.md). The largest commit needs 3.4 s to cross two links of 10 Mbit/s, so no design keeps 3 s there.
+This one was a bug: [a large commit choked one door after another](bugs/a-large-commit-choked-one-door-after-another.md). [Other tables waited behind it](bugs/a-large-entry-holds-up-a-slow-link.md). The largest commit needs 3.4 s to cross two links of 10 Mbit/s, so no design keeps 3 s there.
 
 ## Half the usual rate, once
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -55,7 +54,7 @@ func unixMs() uint64 { return uint64(max(0, time.Now().UnixMilli())) }
 func (n *Node) claimPlace(m *member, address string) {
 	former, settled := m.addresses.Own(), false
 	for {
-		replies, err := n.askWhetherVacant(m.addresses, m.genesis, m.id, m.transport.Process(m.id))
+		replies, err := transport.AskWhetherVacant(n.ctx, m.addresses, &wire.Process{ClusterId: m.genesis.ClusterId, Member: m.id, Id: m.transport.Process(m.id)}, n.cfg.DialOptions)
 		if err == nil && n.ctx.Err() == nil {
 			m.addresses.Settle(address, unixMs())
 			settled = true
@@ -75,30 +74,6 @@ func (n *Node) claimPlace(m *member, address string) {
 		case <-time.After(joinEvery):
 		}
 	}
-}
-
-// askWhetherVacant asks all the other members, since a member may run though some cannot reach it. It returns
-// the replies of those that find no other process running as the member, or the refusal of any that does.
-func (n *Node) askWhetherVacant(book *transport.AddressBook, genesis *tampv1.Genesis, id, process uint64) ([]*wire.JoinResponse, error) {
-	request := &wire.JoinRequest{Name: book.Placement().Name(id), Process: process, ClusterId: genesis.GetClusterId()}
-	others := slices.DeleteFunc(book.Placement().Current(), func(other *tampv1.Member) bool { return other.Id == id })
-	replies := make([]*wire.JoinResponse, len(others))
-	asking, ctx := errgroup.WithContext(n.ctx)
-	for i, other := range others {
-		asking.Go(func() (err error) {
-			replies[i], err = transport.Join(ctx, book.Address(other.Id), request, n.cfg.DialOptions)
-			if status.Code(err) == codes.AlreadyExists {
-				return err
-			}
-			return nil
-		})
-	}
-	if err := asking.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(replies, func(r *wire.JoinResponse) bool {
-		return r.GetGenesis().GetClusterId() != genesis.GetClusterId() || r.GetId() != id
-	}), nil
 }
 
 // saveIdentity replaces the member file. The caller holds savingIdentity.

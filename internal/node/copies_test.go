@@ -15,7 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -206,7 +206,7 @@ func TestOnlyAnotherProcessOfTheSameClusterKeepsAPlaceTaken(t *testing.T) {
 		"another cluster's": {stranger, m.genesis.ClusterId + 1, 0, false},
 		"itself":            {asker.Node, m.genesis.ClusterId, m.transport.Process(m.id), false},
 	} {
-		_, err := ask.node.askWhetherVacant(m.addresses, &tampv1.Genesis{ClusterId: ask.cluster}, m.id, ask.process)
+		_, err := transport.AskWhetherVacant(t.Context(), m.addresses, &wire.Process{ClusterId: ask.cluster, Member: m.id, Id: ask.process}, ask.node.cfg.DialOptions)
 		if taken := err != nil; taken != ask.taken {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -317,29 +317,29 @@ func TestACopyThatStartedBeforeItsNetworkWithdrawsItsAddress(t *testing.T) {
 	c.eventually("the folder's move counts once the original has stopped", twin.announces)
 }
 
-func TestKnownBugACopyThatRestartsBeforeItHasANetworkKeepsItsAddress(t *testing.T) {
-	c := threeNodes(t)
+func TestACopyThatHasKeptAnAddressEvictsNobodyThroughOneDeadLink(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3)
+	first, original := c.nodes[0], c.nodes[1]
+	var cut atomic.Bool
+	first.cfg.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if cut.Load() && address == original.member.Address {
+			return nil, errors.New("the link is down")
+		}
+		return c.dial(ctx, address)
+	})}
+	c.found()
 	twin, connect := c.lateCopy()
 	c.crash(twin)
+	c.write(original, 5)
+	cut.Store(true)
 	connect()
+	log := &logText{}
+	twin.cfg.Logger = slog.New(slog.NewTextHandler(log, nil))
 	c.start(twin)
-	// Both peers refuse it, so this asks once, and goes on only if it has no address.
-	asked := make(chan struct{})
-	go func() {
-		defer close(asked)
-		twin.claimPlace(twin.Node.member.Load(), twin.cfg.Advertise)
-	}()
-	c.eventually("the copy has been refused", func() bool {
-		select {
-		case <-asked:
-			return true
-		default:
-			return !twin.announces()
+	c.eventually("the copy is told why", func() bool {
+		if first.Address(original.member.Id) != original.member.Address {
+			t.Fatal("the copy has evicted its original")
 		}
+		return log.has(`peer=n1 address=` + first.member.Address + ` cause="member n2 is already running at`)
 	})
-	var wrong error
-	if twin.announces() {
-		wrong = errors.New("the copy still announces its address, so one dead link would evict the original")
-	}
-	known.Bug(t, wrong)
 }

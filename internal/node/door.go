@@ -27,7 +27,7 @@ type doorHost struct {
 	// Published at each tick.
 	patient           atomic.Bool
 	ready, serving    atomic.Bool
-	reached           atomic.Uint64 // A bit for each shard.
+	reached, lost     atomic.Uint64 // A bit for each shard.
 	sessions, waiting atomic.Uint64
 	tickedAt          atomic.Int64
 	rationing         atomic.Bool
@@ -53,6 +53,7 @@ func (h *doorHost) tick(now time.Duration) {
 	h.ready.Store(h.door.Ready(now))
 	h.serving.Store(h.door.Serving(now))
 	h.reached.Store(h.door.Reached(now))
+	h.lost.Store(h.door.Lost(now))
 	h.sessions.Store(uint64(h.door.Sessions()))
 	h.waiting.Store(uint64(h.door.Waiting()))
 	rationing, held, delayed := h.door.Rationing()
@@ -137,6 +138,9 @@ func (n *Node) Serving() bool {
 func (n *Node) Reaches(shard uint32) bool {
 	return n.Serving() && n.member.Load().door.reached.Load()>>shard&1 != 0
 }
+
+// HasLost reports whether the door has long missed a shard, though it reaches others. The node must have a genesis.
+func (n *Node) HasLost(shard uint32) bool { return n.member.Load().door.lost.Load()>>shard&1 != 0 }
 
 // Session is one client's stream of calls. Its methods never block, and take effect in order.
 type Session struct {

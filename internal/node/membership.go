@@ -144,7 +144,7 @@ func (n *Node) join() {
 			known := transport.NewAddressBook(identity, n.cfg.PeerAddresses, nil)
 			// Only a node that announces an address can take the place of a member that runs.
 			if reply.GetFounded() && n.cfg.Advertise != "" {
-				_, err = n.askWhetherVacant(known, reply.Genesis, reply.Id, 0)
+				_, err = transport.AskWhetherVacant(n.ctx, known, &wire.Process{ClusterId: reply.Genesis.GetClusterId(), Member: reply.Id}, n.cfg.DialOptions)
 			}
 			if reply.GetFounded() && err == nil {
 				identity.Founding = reply.GetFounding()

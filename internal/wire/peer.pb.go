@@ -37,6 +37,8 @@ type Forward struct {
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// How many shards the door reaches.
 	Reach uint32 `protobuf:"varint,7,opt,name=reach,proto3" json:"reach,omitempty"`
+	// How long its slowest leader's echoes have lately taken.
+	EchoDelayMs uint32 `protobuf:"varint,8,opt,name=echo_delay_ms,json=echoDelayMs,proto3" json:"echo_delay_ms,omitempty"`
 	// Set while the door's member is using its reserve of memory or disk.
 	Shortage *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// For each format, the longest usual job among the door's offers. Only some Forwards repeat them.
@@ -120,6 +122,13 @@ func (x *Forward) GetNumber() uint64 {
 func (x *Forward) GetReach() uint32 {
 	if x != nil {
 		return x.Reach
+	}
+	return 0
+}
+
+func (x *Forward) GetEchoDelayMs() uint32 {
+	if x != nil {
+		return x.EchoDelayMs
 	}
 	return 0
 }
@@ -265,6 +274,8 @@ type Report struct {
 	LagMs uint32 `protobuf:"varint,9,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// An entry has waited so long for its sync that a job which is claimed here would start late.
 	Stalled bool `protobuf:"varint,10,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The least echo_delay_ms of the doors that the leader has lately heard.
+	BestEchoDelayMs uint32 `protobuf:"varint,15,opt,name=best_echo_delay_ms,json=bestEchoDelayMs,proto3" json:"best_echo_delay_ms,omitempty"`
 	// Changes whenever what writers remember of the shard's tables may have become wrong. Never 0.
 	Epoch         uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -369,6 +380,13 @@ func (x *Report) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *Report) GetBestEchoDelayMs() uint32 {
+	if x != nil {
+		return x.BestEchoDelayMs
+	}
+	return 0
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -736,7 +754,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xa1\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -744,7 +762,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05reach\x18\a \x01(\rR\x05reach\x12/\n" +
+	"\x05reach\x18\a \x01(\rR\x05reach\x12\"\n" +
+	"\recho_delay_ms\x18\b \x01(\rR\vechoDelayMs\x12/\n" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\x122\n" +
 	"\n" +
 	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\"D\n" +
@@ -753,7 +772,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xb7\x02\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xe4\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -766,7 +785,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"best_reach\x18\b \x01(\rR\tbestReach\x12\x15\n" +
 	"\x06lag_ms\x18\t \x01(\rR\x05lagMs\x12\x18\n" +
 	"\astalled\x18\n" +
-	" \x01(\bR\astalled\x12\x14\n" +
+	" \x01(\bR\astalled\x12+\n" +
+	"\x12best_echo_delay_ms\x18\x0f \x01(\rR\x0fbestEchoDelayMs\x12\x14\n" +
 	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\x8b\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +

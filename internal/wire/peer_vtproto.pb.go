@@ -77,6 +77,11 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.EchoDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoDelayMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Reach != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reach))
 		i--
@@ -265,6 +270,11 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd1
+	}
+	if m.BestEchoDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BestEchoDelayMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Stalled {
 		i--
@@ -815,6 +825,9 @@ func (m *Forward) SizeVT() (n int) {
 	if m.Reach != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reach))
 	}
+	if m.EchoDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoDelayMs))
+	}
 	if len(m.UsualJobs) > 0 {
 		for _, e := range m.UsualJobs {
 			l = e.SizeVT()
@@ -904,6 +917,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Stalled {
 		n += 2
+	}
+	if m.BestEchoDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BestEchoDelayMs))
 	}
 	if m.Epoch != 0 {
 		n += 10
@@ -1306,6 +1322,25 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reach |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoDelayMs", wireType)
+			}
+			m.EchoDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1847,6 +1882,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestEchoDelayMs", wireType)
+			}
+			m.BestEchoDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BestEchoDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -836,6 +836,11 @@ type ReplicaMessage struct {
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// The sender holds much that it has yet to apply, so it could not serve at once if it led.
 	Replaying bool `protobuf:"varint,10,opt,name=replaying,proto3" json:"replaying,omitempty"`
+	// The sender has lately missed several turns in a row.
+	Late bool `protobuf:"varint,15,opt,name=late,proto3" json:"late,omitempty"`
+	// The sender's tick, and the receiver's as far as the sender can tell. 0 if the message waited for a sync.
+	SentTick uint64 `protobuf:"varint,13,opt,name=sent_tick,json=sentTick,proto3" json:"sent_tick,omitempty"`
+	EchoTick uint64 `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
 	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
 	// The latest generation that the sender knows of each seat, by rising id.
@@ -1010,6 +1015,27 @@ func (x *ReplicaMessage) GetReplaying() bool {
 		return x.Replaying
 	}
 	return false
+}
+
+func (x *ReplicaMessage) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetSentTick() uint64 {
+	if x != nil {
+		return x.SentTick
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetEchoTick() uint64 {
+	if x != nil {
+		return x.EchoTick
+	}
+	return 0
 }
 
 func (x *ReplicaMessage) GetPunctual() bool {
@@ -1997,7 +2023,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb8\x06\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x86\a\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -2015,7 +2041,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05vouch\x18\xd2\x01 \x01(\v2\x10.tamp.wire.VouchH\x00R\x05vouch\x12/\n" +
 	"\avouched\x18\xd3\x01 \x01(\v2\x12.tamp.wire.VouchedH\x00R\avouched\x12\x1c\n" +
 	"\treplaying\x18\n" +
-	" \x01(\bR\treplaying\x12\x1a\n" +
+	" \x01(\bR\treplaying\x12\x12\n" +
+	"\x04late\x18\x0f \x01(\bR\x04late\x12\x1b\n" +
+	"\tsent_tick\x18\r \x01(\x04R\bsentTick\x12\x1b\n" +
+	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x1a\n" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
 	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12 \n" +
 	"\vballot_term\x18\xc9\x01 \x01(\x04R\n" +

@@ -655,6 +655,26 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.Late {
+		i--
+		if m.Late {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.EchoTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTick))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.SentTick != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentTick))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Generations) > 0 {
 		for iNdEx := len(m.Generations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Generations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2005,6 +2025,15 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SentTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentTick))
+	}
+	if m.EchoTick != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoTick))
+	}
+	if m.Late {
+		n += 2
 	}
 	if m.BallotTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BallotTerm))
@@ -4294,6 +4323,64 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTick", wireType)
+			}
+			m.SentTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTick", wireType)
+			}
+			m.EchoTick = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTick |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Late", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Late = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SeatRequest", wireType)

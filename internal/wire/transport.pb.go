@@ -282,8 +282,12 @@ type Parcel struct {
 	Reports       []*Report       `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`
 	Loads         []*Load         `protobuf:"bytes,150,rep,name=loads,proto3" json:"loads,omitempty"`
 	// A parcel that is too large for one message comes marshalled, as the pieces of several that hold nothing else.
-	Piece         []byte `protobuf:"bytes,151,opt,name=piece,proto3" json:"piece,omitempty"`
-	LastPiece     bool   `protobuf:"varint,152,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
+	Piece     []byte `protobuf:"bytes,151,opt,name=piece,proto3" json:"piece,omitempty"`
+	LastPiece bool   `protobuf:"varint,152,opt,name=last_piece,json=lastPiece,proto3" json:"last_piece,omitempty"`
+	// The pieces of two parcels may alternate. This is 0 or 1.
+	Track uint32 `protobuf:"varint,6,opt,name=track,proto3" json:"track,omitempty"`
+	// How much the stream has carried so far, by the sender's count.
+	Sent          uint64 `protobuf:"varint,7,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +378,20 @@ func (x *Parcel) GetLastPiece() bool {
 	return false
 }
 
+func (x *Parcel) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *Parcel) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 type ShardMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -431,8 +449,8 @@ type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The moves that the receiver knows of.
 	Moves []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
-	// How many whole parcels have followed the greeting.
-	Parcels       uint64 `protobuf:"varint,4,opt,name=parcels,proto3" json:"parcels,omitempty"`
+	// The latest parcel's sent.
+	Arrived       uint64 `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,9 +492,9 @@ func (x *Receipt) GetMoves() []*Move {
 	return nil
 }
 
-func (x *Receipt) GetParcels() uint64 {
+func (x *Receipt) GetArrived() uint64 {
 	if x != nil {
-		return x.Parcels
+		return x.Arrived
 	}
 	return 0
 }
@@ -1013,7 +1031,7 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x04R\x06member\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x06R\x02id\"\xda\x02\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"\x84\x03\n" +
 	"\x06Parcel\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12#\n" +
 	"\x04lane\x18\x02 \x01(\x0e2\x0f.tamp.wire.LaneR\x04lane\x12>\n" +
@@ -1023,13 +1041,15 @@ const file_internal_wire_transport_proto_rawDesc = "" +
 	"\x05loads\x18\x96\x01 \x03(\v2\x0f.tamp.wire.LoadR\x05loads\x12\x15\n" +
 	"\x05piece\x18\x97\x01 \x01(\fR\x05piece\x12\x1e\n" +
 	"\n" +
-	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\"Y\n" +
+	"last_piece\x18\x98\x01 \x01(\bR\tlastPiece\x12\x14\n" +
+	"\x05track\x18\x06 \x01(\rR\x05track\x12\x12\n" +
+	"\x04sent\x18\a \x01(\x04R\x04sent\"Y\n" +
 	"\fShardMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"V\n" +
+	"\amessage\x18\x02 \x01(\v2\x19.tamp.wire.ReplicaMessageR\amessage\"P\n" +
 	"\aReceipt\x12%\n" +
 	"\x05moves\x18\x01 \x03(\v2\x0f.tamp.wire.MoveR\x05moves\x12\x18\n" +
-	"\aparcels\x18\x04 \x01(\x04R\aparcelsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x91\x01\n" +
+	"\aarrived\x18\x05 \x01(\x04R\aarrivedJ\x04\b\x02\x10\x05\"\x91\x01\n" +
 	"\x13CopySnapshotRequest\x12/\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x13.tamp.wire.GreetingR\bgreeting\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

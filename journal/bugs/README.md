@@ -89,7 +89,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A key with nanoseconds selected another row](python-key-cut.md)
 - [A kill during an overwrite left a hidden copy](store-hidden-copy.md)
 - [A large commit choked one door after another](a-large-commit-choked-one-door-after-another.md)
-- [A large entry holds up a slow link (open)](a-large-entry-holds-up-a-slow-link.md)
+- [A large entry held up a slow link](a-large-entry-holds-up-a-slow-link.md)
 - [A large entry on a slow link silenced its leader](a-large-entry-on-a-slow-link-silenced-its-leader.md)
 - [A large imported run could not be restored](table-restore-large-run.md)
 - [A leader with stuck entries kept its place](a-leader-with-stuck-entries-kept-its-place.md)
@@ -108,7 +108,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A member that caught up filled its disk](catching-up-filled-the-disk.md)
 - [A member that missed a recovery counted the seat's old holder](a-member-that-missed-a-recovery-counted-the-old-holder.md)
 - [A member that ran with --advertise could not take its place back](member-cannot-take-its-place-back.md)
-- [A member without a replica lost a shard after a second override (partly open)](door-deaf-after-a-second-override.md)
+- [A member without a replica lost a shard after a second override](door-deaf-after-a-second-override.md)
 - [A member without shard 0 confirmed records in the wrong store](wrong-store-through-another-member.md)
 - [A merge added a Bloom filter that hid rows from DuckDB](parquet-bloom-filter-hides-rows.md)
 - [A merge changed a column's Arrow type (partly open)](merge-changed-arrow-types.md)
@@ -195,7 +195,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A shard with stalled disks kept idle slots from other shards' jobs](a-stalled-shard-holds-idle-slots.md)
 - [A slow link between members never delivered a large message](slow-link-never-delivers.md)
 - [A sound GeoParquet file was quarantined beside a column of type NULL](geometry-beside-nulls-was-quarantined.md)
-- [A split among the members strands healthy clients (open)](a-split-among-members-strands-clients.md)
+- [A split among the members stranded healthy clients](a-split-among-members-strands-clients.md)
 - [A store that is swapped under a request to delete loses the files](store-swapped-under-a-delete.md)
 - [A store that the cluster had left undid revocations](a-store-that-was-left-undid-revocations.md)
 - [A store's slow clock still stopped a lone member's retention](slow-store-clock-stopped-retention.md)
@@ -346,7 +346,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Some backups that an override forgot never expired](forgotten-backups-beyond-the-count.md)
 - [Sound files with the first layout of seal were called damaged](parquet-first-seal-refused.md)
 - [Spaces in CSV joined or dropped rows](csv-spaces.md)
-- [Starved nodes delay results (open)](starved-nodes-delay-results.md)
+- [Starved nodes delayed results](starved-nodes-delay-results.md)
 - [Status missed a dead link between followers](status-missed-a-dead-link-between-followers.md)
 - [Status said nothing of a wrong clock](status-silent-on-a-wrong-clock.md)
 - [The Go client dropped parts of listings](listings-that-dropped-parts.md)

@@ -15,5 +15,5 @@ Waiting for an answer before announcing was weighed and not tried. A survivor th
 
 **Test.** `TestACopyThatStartedBeforeItsNetworkWithdrawsItsAddress`.
 
-**Still open.** The folder does not record that nobody has answered, so a copy that restarts before its first answer keeps the address: `TestKnownBugACopyThatRestartsBeforeItHasANetworkKeepsItsAddress`. A fix needs that mark, and the former move, in the member file.
-From reading: if the copy's network comes up while a link to the original is down, its greeting can come before its question.
+**Later.** A copy that restarted before its first answer kept the address, and a greeting could come before the question. Both rested on the newcomer's asking.
+Now the member that would admit a new address asks all the others itself. That can add 3 s to a move beside a silent member. `TestACopyThatHasKeptAnAddressEvictsNobodyThroughOneDeadLink`.

@@ -1,4 +1,4 @@
-# A large entry holds up a slow link (open)
+# A large entry held up a slow link
 
 **Found by** a model, on real processes with narrowed links between members, as what remained after [the client's fix](a-large-commit-choked-one-door-after-another.md).
 
@@ -16,11 +16,12 @@ So it is not only the commit's own shard that waits, as the limits had said, and
 
 **Cause.** All shards share one ordered stream to each peer. Heartbeats have another, but go behind the entries once those have been late for 10 s, so that a leader with bad links loses its place to one with good links. It cannot tell that all links are as bad.
 
-**No fix was built.** These were weighed, from reading:
+**Fix.** A link has two tracks, which take turns piece by piece. A message of over 64 KiB takes the second, and its shard's later ones follow it there.
+A second connection would also pass what the kernel holds, but would reorder a shard's messages, which costs resends on fast links too.
+Heartbeats now go behind the entries only if the backlog has not shrunk by a quarter in those 10 s. Never holding them back would let a leader with bad links keep its shards.
 
-- Letting other shards pass between the pieces of a parcel needs a change to the peers' protocol. The commit's own shard would still wait, since its log is ordered. To spare that too, a large result would have to be copied before it is logged, which changes what a majority's sync means.
-- Never holding heartbeats back would end these elections. But one leader with bad links would then keep its shards for ever, which is the likelier fault.
+The gaps are now 0.15 s for the other shard's entries at 10 Mbit/s, and 0.15 s for heartbeats at 1 Mbit/s. The test's link has no buffer, and a real one adds the time of what its buffers hold.
 
-Only the commit's own time on the wire is [a physical limit](../../docs/limits.md#what-the-time-bounds-need).
+The commit's own shard still waits, since its log is ordered. That is [a stated limit](../../docs/limits.md#what-the-time-bounds-need).
 
-**Tests.** `TestKnownBugOtherEntriesWaitBehindALargeOneOnASlowLink` and `TestKnownBugALargeEntryOnAVerySlowLinkCausesAnElection`. `TestHeartbeatsPassALargeEntryAtTenMegabits` is their control.
+**Tests.** `TestALargeEntryHoldsUpNoOtherShardAndCausesNoElection`, `TestEachShardsMessagesArriveInOrderWhateverPassesThem`.

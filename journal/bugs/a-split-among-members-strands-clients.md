@@ -1,4 +1,4 @@
-# A split among the members strands healthy clients (open)
+# A split among the members stranded healthy clients
 
 **Found** by a model, in a fault test of real processes.
 
@@ -22,6 +22,23 @@ Five members cut into two and three show it too, and so does the second release.
 
 Neither was kept, since both act where there is no split. The first would send renewals twice whenever a shard is down or [the nodes are starved](starved-nodes-delay-results.md),
 and still loses the lease in the test below, whose first three addresses are in one half. The second fails `TestASlowClusterThatAnswersIsNotSentCopies`.
-A fix probably needs a door to say which shards it reaches, and a client to keep a session, with polls, in each half.
 
-**Tests.** `TestKnownBugASplitAmongTheMembersCostsABusyClientsLease`, `TestKnownBugASplitAmongTheMembersHidesJobsFromAnIdleWorker`.
+**Fix.** Doors that relayed for each other would mend only partial cuts. Between clean halves, only a client can join the sides. A door already said which shards it misses, by their epochs.
+While its door misses some, a Go client listens to every node. If none reaches all, it stays, and sends a copy of each such call through a session that reaches its shard. The call never changes sessions, so cancelling it is as before.
+
+Polls take the sides in turn, and wait on all after 100 ms. Waiting on all from the start would grant nearly every poll twice during a backfill, and never leaving home would let one side's backlog starve the other's.
+
+A plain call took a second or more at each node of the wrong side. A node now refuses it at once if it has missed that shard for a second. A batch could span both sides, and so never succeeded: it may now be answered in part.
+
+One run each of `tamp-lab chaos --seed 2 --nodes 6 --shards 12 --rate 30 --fan-in 4 --tables 24 --crowd --only split --duration 30s`, on four shared cores:
+
+| | Violations | Commit p99 |
+| --- | --- | --- |
+| Before | Of promises 7, 9 and 10 | 4.0 s on cold tables, in one window of 10 s |
+| After | None | 0.32 s |
+
+The first run with the fix had verdicts for tokens that were "never granted". A cancelled poll's grant was released without being shown to `Config.Observe`, which had been rare until then.
+
+**Cost.** While a shard is down everywhere, each client keeps an idle session at every node.
+
+**Tests.** `client/split_test.go`, and `TestEachHalfOfASplitClusterServesItsShardsAndNamesTheOthers`. The simulator's clients are its own, so it does not run this.

@@ -26,5 +26,8 @@ On real processes, the load that found it then had slowest results of 1.6, 4.4 a
 
 **Tests.** `TestALeaderIsElectedAndKeptOverRoundTripsLongerThanALease`, `TestVotesDoNotSplitTimeAfterTimeOverLongRoundTrips`, and the guard `TestANewLeaderThatHearsNoReplyOverLongRoundTripsResignsAndAnswersNoRead`.
 
-**Still open.** At 380 ms a failover can pass 3 s: `TestKnownBugAFailoverOverVeryLongRoundTripsTakesOverThreeSeconds`. The silence, pre-vote, vote, first entry and a commit need about 2 s there, and one split vote adds two more round trips.
-Spacing the successors by the measured round trip would avoid that, but followers do not measure it. [Connecting with TLS](tls-never-connected-over-long-round-trips.md) has its own limit. From reading, and not run: a door gives up a leader whose echo takes 750 ms.
+**Later.** At 380 ms a failover could still pass 3 s, since one split vote adds two round trips. Messages now carry ticks, so each replica knows its round trip, and spaces its campaign, waits for votes and spares leases by that.
+Forty simulated failovers then take under 3 s at 380 ms, and under 3.5 s at 500 ms, where the messages alone need 2.8 s.
+
+The estimate first rose by a tick for each sample. In chaos a sudden 500 ms, and then a crash, stalled a shard for 6.8 s. With the estimate doubling, the worst of 100 such simulated runs fell from 5.9 s to 3.8 s.
+A sudden rise of that size still causes one election, since at first it is silence.

@@ -1,4 +1,4 @@
-# Starved nodes delay results (open)
+# Starved nodes delayed results
 
 **Found by** a model, in `tamp-lab bench cycle --rate 500 --listings 0`, while three coordinators shared one core with twelve busy loops for 14 s.
 
@@ -23,8 +23,23 @@
 | That, the yield, and no handovers by the balancer | 4 | 200, 117 to 247 | 1.4 to 4.6 |
 | `GOMAXPROCS=6`, which got them half a core | 1 | 481 | 0.9 |
 
-None was kept. Never moving would strand a client at a door that is cut off, and more threads only take a larger share from the neighbours.
-The longer stay is a floor of `chokesWithin` under the transit in `client/choke.go`. It mends the first test below and passes the client's others, but showed no gain here, and would hold a client at a door that fails third in a row. It was not run under chaos.
-A fix probably needs a door to say whether it is slow or cut off, and timeouts that stretch while all members are late.
+Never moving would strand a client at a door that is cut off, and more threads only take a larger share from the neighbours.
 
-**Tests.** `TestKnownBugAResultIsMovedFromOneStarvedDoorToTheNext`, in which a commit is sent 30 times and never answered, and `TestKnownBugMembersThatAreAllStarvedDeposeEachOther`.
+**Fix.** Each rule acts only if the alternative is as slow.
+
+- Doors tell the leaders how late their echoes are, and leaders pass on the best. A door says "elsewhere" only well beyond that.
+- Two members that have both missed turns bear each other's silence for a second more. One that is on time gives no slack.
+- A client that two doors in a row have sent away stays for 2 s or more at the third.
+
+Three alternating runs each, of a later and quicker program than above, on a busy machine. The three rules were not timed apart.
+
+| Jobs/s offered | Slowest commit before, s | After |
+| --- | --- | --- |
+| 500 | 3.0, 4.0, 3.0 | 1.9, 1.8, 1.1 |
+| 2,000 | 3.0, 3.3, 3.2 | 2.4, 2.5, 4.1 |
+
+So there is no clear gain at the higher load. Either way some 300 jobs a second finish, and an ingest takes up to 16 s.
+
+**Cost.** A leader that hangs while all are starved is replaced a second later.
+
+**Tests.** `TestAResultIsNotMovedFromOneStarvedDoorToTheNext`, `TestMembersThatAreAllStarvedDoNotDeposeEachOther`, `TestLateEchoesSendClientsElsewhereOnlyIfAnotherDoorsAreEarlier`.

@@ -13,5 +13,5 @@ From reading, `Join` had a like fault. Its 3 s covered those round trips and the
 
 **Test.** `TestMembersConnectWithTLSOverLongRoundTrips`, `TestAJoinOverLongRoundTripsOutlastsTheSearchForASilentMember`.
 
-**Still open.** Above 400 ms the three handshakes alone pass 1.2 s: `TestKnownBugMembersDoNotConnectWithTLSOverVeryLongRoundTrips`.
-More patience for each attempt was weighed and not tried, since it slows the return from every silent partition. Counting each byte of a handshake as a reply would not, but the 2 s of a call back would then end at 500 ms.
+**Later.** Above 400 ms the three handshakes alone passed 1.2 s. They now have 2 s, and so have those of a call back, apart from its question.
+That was feared to slow the return from a silent partition, but TCP repeats its first packet after a second in either case. Members with TLS connect over 600 ms in the test, and over 500 ms in chaos.

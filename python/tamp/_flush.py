@@ -126,8 +126,16 @@ def _checked(append: Append) -> _Part:
 
 
 def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:
+    """While the members are split, a node answers only the calls for the shards on its side."""
     calls = [{kind: request} for request in requests]
-    answers: list[Message] = nodes.call("POST", "/v1/batch", {"calls": calls}, timeout)["answers"]
+    answers: list[Message] = nodes.call("POST", "/v1/batch", {"calls": calls, "partial": True}, timeout)["answers"]
+    if skipped := [i for i, answer in enumerate(answers) if not any(map(answer.get, ("lease", "verdict", "refusal")))]:
+        try:
+            others = _batch(nodes, kind, [requests[i] for i in skipped], timeout)
+        except RefusedError as error:
+            raise NoVerdictError(f"one node answered in part, and the next: {error}") from error
+        for i, answer in zip(skipped, others, strict=True):
+            answers[i] = answer
     return answers
 
 

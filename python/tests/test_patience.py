@@ -1,7 +1,10 @@
 """How long silent nodes hold a commit up, on a clock that only the test moves."""
 
+import json
+
 import pytest
 
+from tamp._flush import _batch
 from tamp._nodes import Message, Nodes, _TryAgainError
 
 
@@ -29,3 +32,23 @@ def test_a_commit_passes_a_silent_minority_within_three_seconds(members: int, mo
     first = now
     nodes.call("POST", "/v1/commit", {})
     assert now == first, "the next call went back to a silent node"
+
+
+def test_a_batch_gathers_its_answers_from_each_side_of_a_split(monkeypatch: pytest.MonkeyPatch) -> None:
+    addresses = [f"127.0.0.1:{port}" for port in range(1, 7)]
+    carried_out: list[int] = []
+
+    def ask(address: str, _method: str, _path: str, payload: bytes, _patience: float, _cluster: int) -> list[Message]:
+        batch = json.loads(payload)
+        numbers = [call["renew"]["progress"] for call in batch["calls"]]
+        near = [number for number in numbers if number % 3 == addresses.index(address) // 2]
+        if not near or (near != numbers and not batch.get("partial")):
+            raise _TryAgainError("this node cannot reach a leader")
+        carried_out.extend(near)
+        return [{"answers": [{"id": "0", "verdict": {"version": n} if n in near else None} for n in numbers]}]
+
+    nodes = Nodes(addresses, None, None, 10)
+    nodes._cluster, nodes._learn_at = 1, float("inf")
+    monkeypatch.setattr(nodes, "_ask", ask)
+    answers = _batch(nodes, "renew", [{"progress": number} for number in range(7)])
+    assert [answer["verdict"]["version"] for answer in answers] == sorted(carried_out) == list(range(7))

@@ -56,6 +56,7 @@ type Door struct {
 	pacer        pace.Pacer
 	crowded      bool
 	steering     steering
+	echoes       echoes
 
 	links     []*link   // One for each shard.
 	nextLink  int       // Shards take turns at free slots.
@@ -195,6 +196,7 @@ func (d *Door) Tick(now time.Duration) {
 		return
 	}
 	d.sweptAt = now
+	d.echoes.sweep()
 	d.expirePolls()
 	d.forgetWorkers()
 	d.ration()

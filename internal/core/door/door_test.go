@@ -1,14 +1,12 @@
 package door
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/core/timing"
-	knownbug "github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -123,18 +121,46 @@ func TestCallsAreReplayedToANewLeaderAndAnsweredOnce(t *testing.T) {
 }
 
 // A second override can give a lower term than a first that its disks never knew, if it reaches no door that did.
-func TestKnownBugADoorNeverFollowsALeaderOfALowerTerm(t *testing.T) {
-	r := newRig(t, 1)
-	r.report(0, recovery.OverrideTerm(1, 9), 0)
-	for range 60 {
-		r.wait(time.Second)
-		r.report(0, recovery.OverrideTerm(1, 3), 0)
+func TestADoorFollowsALowerTermOnlyOfAnOverrideThatHasLongBeenAlone(t *testing.T) {
+	first, second := recovery.OverrideTerm(1, 9)+1, recovery.OverrideTerm(1, 3)
+	for name, c := range map[string]struct {
+		heard []uint64
+		every time.Duration
+		want  uint64
+	}{
+		"alone":                    {[]uint64{second}, timing.Report, second},
+		"beside the higher":        {[]uint64{first, second}, timing.Report, first},
+		"now and then":             {[]uint64{second}, time.Second, first},
+		"of the same override":     {[]uint64{first - 1}, timing.Report, first},
+		"from before any override": {[]uint64{1}, timing.Report, first},
+	} {
+		r := newRig(t, 1)
+		r.report(0, first, 0)
+		for r.now < time.Minute {
+			r.wait(c.every)
+			for _, term := range c.heard {
+				r.report(0, term, 0)
+			}
+			if r.now < 10*time.Second && r.Term(0) != first {
+				t.Fatalf("%s: the door followed it after %v", name, r.now)
+			}
+		}
+		if r.Term(0) != c.want || r.Ready(r.now) != (c.heard[0] == c.want) {
+			t.Errorf("%s: the door is in term %d, want %d", name, r.Term(0), c.want)
+		}
 	}
-	var wrong error
-	if r.links[0].silent(r.now) {
-		wrong = errors.New("after a minute of its only leader's reports, the shard counts as silent")
+}
+
+func TestLateEchoesSendClientsElsewhereOnlyIfAnotherDoorsAreEarlier(t *testing.T) {
+	for _, best := range []uint32{0, 900} {
+		r := newRig(t, 1)
+		for r.wait(time.Second); r.now < 5*time.Second; r.wait(timing.Report) {
+			r.Report(r.now, 1, &wire.Report{Term: 1, Door: r.boot, EchoMs: (r.now - time.Second).Milliseconds(), BestEchoDelayMs: best})
+		}
+		if r.Ready(r.now) != (best > 0) || r.echoes.usual < 900*time.Millisecond {
+			t.Errorf("its echoes take %v, and the best door's %d ms; ready: %t", r.echoes.usual, best, r.Ready(r.now))
+		}
 	}
-	knownbug.Bug(t, wrong)
 }
 
 func TestASlowLeaderGetsNoCopiesUntilAMessageIsLost(t *testing.T) {

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// A starved leader is as slow for every door, and a client that moved would lose its place in the queue. Its
-	// echo waits for one round to end and another to run, the next echo takes a third, and rounds vary.
-	lagRounds = 6
 	// A command goes again only if a message was lost since it was sent, and no sooner than this. Copies for
 	// a leader that is merely slow would make it slower still.
 	firstResend, slowestResend = timing.Resend, 2 * timing.Resend
@@ -25,8 +22,10 @@ const (
 type link struct {
 	shard          uint32
 	leader, term   uint64
-	heardAt        time.Duration
+	claimant       claimant
+	heardAt, echo  time.Duration
 	reachableUntil time.Duration
+	missedFor      time.Duration
 	rationedUntil  time.Duration
 	lag            time.Duration // Of the leader's ticks.
 	stalled        bool          // See wire.Report.
@@ -112,10 +111,6 @@ func (l *link) remove(o *op) {
 
 func (l *link) silent(now time.Duration) bool { return now-l.heardAt > timing.ShardSilence }
 
-// Term returns the highest term that the door has heard from a shard. It follows no leader of a lower one,
-// however long it waits: that may be a member which an override has left behind.
-func (d *Door) Term(shard uint32) uint64 { return d.links[shard].term }
-
 // Report takes a report from a member that leads a shard, or did.
 func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	if int(r.GetShard()) >= len(d.links) {
@@ -134,7 +129,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 			d.settle(l, o, outcome)
 		}
 	}
-	if r.GetTerm() < l.term {
+	if !l.follows(now, r.GetTerm()) {
 		return
 	}
 	gap := r.GetNumber() != l.reports+1
@@ -142,7 +137,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	if gap {
 		l.gaps++
 	}
-	if r.GetTerm() > l.term || (gap && l.silent(now)) {
+	if r.GetTerm() != l.term || (gap && l.silent(now)) {
 		l.leader, l.term, l.mustPing = from, r.GetTerm(), true
 		for _, o := range l.ops {
 			if o != nil {
@@ -155,8 +150,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	// A ping that is nearly due goes now, while both nodes are awake.
 	l.mustPing = l.mustPing || now-l.sentAt >= timing.DoorPing*3/4
 	if mine {
-		echo := time.Duration(r.GetEchoMs()+lagRounds*int64(r.GetLagMs())) * time.Millisecond
-		l.reachableUntil = max(l.reachableUntil, echo+timing.Unreachable)
+		l.reachableUntil = max(l.reachableUntil, d.echoes.hear(now, l, r))
 	}
 }
 
@@ -196,7 +190,10 @@ func (d *Door) conclude(o *op, outcome *wire.Outcome) {
 // sweep resends what may be lost, and lets go of what nobody waits for.
 func (d *Door) sweep(l *link) {
 	if !l.reachable(d.now) && d.Serving(d.now) {
+		l.missedFor += sweepEvery
 		d.serveAround(l)
+	} else {
+		l.missedFor = 0
 	}
 	for _, o := range l.ops {
 		if o == nil {
@@ -236,7 +233,7 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
-			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)),
+			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
 		}
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {

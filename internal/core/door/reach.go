@@ -27,6 +27,16 @@ func (d *Door) Reached(now time.Duration) (shards uint64) {
 	return shards
 }
 
+// Lost returns a bit for each shard that the door has missed for a second while it served others. A call for one should not wait here.
+func (d *Door) Lost(now time.Duration) (shards uint64) {
+	for _, l := range d.links {
+		if l.missedFor >= stuckAfter && !l.reachable(now) {
+			shards |= 1 << l.shard
+		}
+	}
+	return shards
+}
+
 func (d *Door) reach(now time.Duration) uint32 { return uint32(bits.OnesCount64(d.Reached(now))) }
 
 // Ready reports whether the door is staying, and reaches every shard.

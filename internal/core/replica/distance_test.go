@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -55,7 +54,7 @@ func TestANewLeaderThatHearsNoReplyOverLongRoundTripsResignsAndAnswersNoRead(t *
 	}
 }
 
-// slowFailover returns the first crash of a leader after which nothing commits for 3 s.
+// slowFailover returns the first crash of a leader after which nothing commits for 3 s, or for seven round trips.
 func slowFailover(t *testing.T, seeds uint64, roundTrip time.Duration) error {
 	t.Helper()
 	for seed := range seeds {
@@ -63,19 +62,17 @@ func slowFailover(t *testing.T, seeds uint64, roundTrip time.Duration) error {
 		w.run(time.Second)
 		w.require(t, w.runUntil(20*time.Second, func() bool { return w.leader() != nil }), "nobody leads")
 		w.leader().crash()
-		if !w.progresses(3 * time.Second) {
-			return fmt.Errorf("seed %d: nothing committed for 3 s after the leader's crash", seed)
+		if limit := max(3*time.Second, 7*roundTrip); !w.progresses(limit) {
+			return fmt.Errorf("seed %d: nothing committed for %v after the leader's crash", seed, limit)
 		}
 	}
 	return nil
 }
 
 func TestVotesDoNotSplitTimeAfterTimeOverLongRoundTrips(t *testing.T) {
-	if err := slowFailover(t, 40, 200*ms); err != nil {
-		t.Error(err)
+	for _, roundTrip := range []time.Duration{200 * ms, 380 * ms, 500 * ms} {
+		if err := slowFailover(t, 40, roundTrip); err != nil {
+			t.Error(roundTrip, err)
+		}
 	}
-}
-
-func TestKnownBugAFailoverOverVeryLongRoundTripsTakesOverThreeSeconds(t *testing.T) {
-	known.Bug(t, slowFailover(t, 40, 380*ms))
 }

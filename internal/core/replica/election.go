@@ -19,8 +19,6 @@ const (
 	keepingUpTicks = 6
 	// A leader whose own disk is this far behind the commits hands over.
 	handOverTicks = 40
-	// Votes that took longer than this met a stall, and say nothing about the network.
-	maxRoundTripTicks = 40
 )
 
 // election is this member's place in the group, and the timer that changes it.
@@ -47,12 +45,12 @@ type pace struct {
 func (r *Replica) leads() bool { return r.election.state == raft.StateLeader }
 
 // restartElectionTimer has a leader's followers campaign in turn. With no leader there is no order that all agree on,
-// so the time is random. Both allow more time where votes take long to sync.
+// so the time is random. Both allow more time where votes take long to sync or to travel.
 func (r *Replica) restartElectionTimer() {
 	if leader := r.peer(r.election.leader); leader != nil {
-		r.election.timer = timing.MinElectionTicks + r.placeInLine(leader)*(timing.SuccessorTicks+r.syncAllowance())
+		r.election.timer = timing.MinElectionTicks + r.slackFor(leader) + r.placeInLine(leader)*(timing.SuccessorTicks+r.syncAllowance()+r.distance)
 	} else {
-		r.election.timer = r.between(timing.MinElectionTicks, timing.MaxElectionTicks+r.syncAllowance())
+		r.election.timer = r.distance + r.between(timing.MinElectionTicks, timing.MaxElectionTicks+r.syncAllowance())
 	}
 }
 
@@ -96,7 +94,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 
 // votePatience is a candidate's shortest wait. A split vote is retried quickly at first, then slowly enough for any network or disk.
 func (r *Replica) votePatience() uint64 {
-	return (maxRetryTicks + r.syncAllowance()) << min(r.election.candidacies-1, 4)
+	return r.distance + (maxRetryTicks+r.syncAllowance())<<min(r.election.candidacies-1, 4)
 }
 
 // yieldToRival lets the better of two candidates of one term try again first. Where a round trip is as long as their
@@ -147,7 +145,7 @@ func (r *Replica) HearsMajority() bool { return r.heardMajority(keepingUpTicks) 
 func (r *Replica) heardMajority(ticks uint64) bool {
 	heard := 1
 	for _, p := range r.peers {
-		if r.ticks-p.heardAt < ticks {
+		if r.ticks-p.heardAt < ticks+r.slackFor(p) {
 			heard++
 		}
 	}
@@ -188,9 +186,10 @@ func (r *Replica) tickRaft() {
 }
 
 // awaitFirstReplies gets a new leader past CheckQuorum until replies can have come. With round trips longer than a lease,
-// every leader would step down before its first. A reply with no context confirms no read, and acknowledges no entry.
+// every leader would step down before its first. A starved one too is left to tickLeader's own rule.
+// A reply with no context confirms no read, and acknowledges no entry.
 func (r *Replica) awaitFirstReplies() {
-	if e := &r.election; r.ticks < e.repliesDue && e.raftTicks%timing.LeaseTicks == 0 {
+	if e := &r.election; (r.ticks < e.repliesDue || r.lateness.Late()) && e.raftTicks%timing.LeaseTicks == 0 {
 		for _, p := range r.peers {
 			r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &p.id, To: &r.seat, Term: new(r.log.term)})
 		}
@@ -219,7 +218,7 @@ func (r *Replica) receiveResign(p *peer, m *wire.Resign) {
 	if r.election.leader == p.id && m.GetTerm() == r.log.term {
 		_ = r.raft.ForgetLeader() // It never fails.
 		r.drain()
-		r.election.timer = r.between(1, maxRetryTicks)
+		r.election.timer = r.between(1, maxRetryTicks) + r.placeInLine(p)*r.distance
 	}
 }
 
@@ -233,7 +232,7 @@ func (r *Replica) PeerLost(member uint64) {
 	}
 	_ = r.raft.ForgetLeader() // It never fails.
 	r.drain()
-	r.election.timer = 1 + r.placeInLine(leader)*timing.SuccessorTicks
+	r.election.timer = 1 + r.placeInLine(leader)*(timing.SuccessorTicks+r.distance)
 }
 
 // TransferLeadership asks a leader to hand over to a member, or to the most caught-up one if to is 0.
@@ -246,7 +245,7 @@ func (r *Replica) TransferLeadership(to uint64) {
 func (r *Replica) canServe(p *peer) bool { return !p.replaying && !r.isMoving(p) }
 
 func (r *Replica) keepsUp(p *peer) bool {
-	return r.ticks-min(p.heardAt, p.pace.since) <= keepingUpTicks
+	return r.ticks-min(p.heardAt, p.pace.since) <= keepingUpTicks+r.distance
 }
 
 // transferLeadership hands over to the most caught-up of the peers that are fit, and returns it or nil.

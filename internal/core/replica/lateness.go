@@ -2,6 +2,8 @@ package replica
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrystone/tamp/internal/core/timing"
 )
 
 // A job's start takes several turns of its leader, so one that has a turn only now and then must give up the lead, though it keeps
@@ -20,4 +22,13 @@ func (r *Replica) handOverIfStarved() {
 	if progress := r.raft.Status().Progress[to.id]; progress.Match < r.log.last().Index && progress.Next > r.log.last().Index {
 		r.sendRaft(to, &pb.Message{Type: pb.MsgTimeoutNow.Enum(), Term: new(r.log.term)})
 	}
+}
+
+// slackFor returns how much longer than usual a peer may be silent. Where both miss their turns, an election would gain nothing.
+// A member that is on time gives none, and so replaces a starved leader as soon as ever.
+func (r *Replica) slackFor(p *peer) uint64 {
+	if p.late && r.lateness.Late() {
+		return timing.StarvedSlackTicks
+	}
+	return 0
 }

@@ -44,6 +44,7 @@ type Replica struct {
 	vouchers  vouchers
 	election  election
 	lateness  timing.Lateness
+	distance  uint64 // See RoundTripTicks.
 	alignment alignment
 	applier   applier
 	snapshots snapshots
@@ -66,8 +67,11 @@ type peer struct {
 	owed *wire.Hello
 	// replaying is from the peer's latest message.
 	replaying bool
-	// So is punctual.
-	punctual bool
+	// So are these.
+	punctual, late bool
+	// clockAhead is its tick less this replica's, as of the last that came.
+	clockAhead uint64
+	clockKnown bool
 	// trusted is the peer's generation that this member's override covered.
 	trusted *wire.Generation
 	// predecessor is the seat's generation before its latest, if this replica was running when it heard of that.
@@ -194,7 +198,8 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 		return
 	}
 	r.learnAll(m.GetGenerations())
-	p.replaying, p.punctual = m.GetReplaying(), m.GetPunctual()
+	p.replaying, p.punctual, p.late = m.GetReplaying(), m.GetPunctual(), m.GetLate()
+	r.measure(p, m)
 	switch body := m.GetBody().(type) {
 	case *wire.ReplicaMessage_Raft:
 		r.receiveRaft(p, body.Raft)
@@ -300,12 +305,13 @@ func (r *Replica) peer(id uint64) *peer {
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
-		m.Punctual, m.Generations = r.lateness.Punctual(), slices.Clone(r.generations)
+		m.Punctual, m.Late, m.Generations = r.lateness.Punctual(), r.lateness.Late(), slices.Clone(r.generations)
 	}
 	return envelope{to: p.member, message: m}
 }
 
 func (r *Replica) send(p *peer, m *wire.ReplicaMessage) {
+	r.stamp(p, m)
 	r.outbox = append(r.outbox, r.address(p, m))
 }
 

@@ -19,10 +19,15 @@ type shortTerms struct {
 	led     time.Duration
 }
 
+// grace is how long a new leader expires nothing. A door must hear of it, and then resend.
+func (l *leader) grace() time.Duration {
+	return timing.ExpiryGrace + time.Duration(l.replica.RoundTripTicks())*timing.Tick
+}
+
 // appendExpiries spares a lease with a command in the queue: waiting here never makes a result late.
 // Commands already cut come before the expiry in the log, and so beat it.
 func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
-	if l.now-l.began < timing.ExpiryGrace {
+	if l.now-l.began < l.grace() {
 		if l.shortTerms.led < graceOfShortTerms {
 			return requests
 		}
@@ -68,7 +73,7 @@ func (l *leader) noteShortTerm() {
 	if l.unproposed != nil {
 		unapplied = append(slices.Clip(unapplied), l.unproposed)
 	}
-	if led >= timing.ExpiryGrace || len(overdue) == 0 || slices.ContainsFunc(overdue, l.spokenFor(unapplied...)) {
+	if led >= l.grace() || len(overdue) == 0 || slices.ContainsFunc(overdue, l.spokenFor(unapplied...)) {
 		*s = shortTerms{sinceMs: l.catalog.TimeMs()}
 	} else {
 		s.led += led

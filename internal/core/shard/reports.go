@@ -24,6 +24,7 @@ type doorLink struct {
 	door, number uint64
 	echoMs       int64
 	reach        uint32
+	echoDelayMs  uint32
 	heardAt      time.Duration
 	shortage     *wire.Shortage
 
@@ -62,7 +63,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	} else if f.GetNumber() <= link.number {
 		return nil
 	}
-	link.number, link.echoMs = f.GetNumber(), f.GetSentMs()
+	link.number, link.echoMs, link.echoDelayMs = f.GetNumber(), f.GetSentMs(), f.GetEchoDelayMs()
 	link.reach, link.heardAt, link.shortage = f.GetReach(), l.now, f.GetShortage()
 	return link
 }
@@ -107,12 +108,7 @@ func (l *leader) report() (more bool) {
 	}
 	forOthers := l.dispatcher.ForOtherDoors(l.offers)
 	epoch := l.epoch()
-	var bestReach uint32
-	for _, link := range l.doors {
-		if l.now-link.heardAt < timing.DoorSilence {
-			bestReach = max(bestReach, link.reach)
-		}
-	}
+	bestReach, bestEchoDelayMs := l.bestOfDoors()
 	for _, link := range l.doors {
 		offers := forOthers
 		if link.member == l.cfg.Replica.ID {
@@ -127,11 +123,25 @@ func (l *leader) report() (more bool) {
 			l.env.Report(link.member, &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
 				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
-				Stalled: l.entryTicks >= slowEntryTicks,
+				Stalled: l.entryTicks >= slowEntryTicks, BestEchoDelayMs: bestEchoDelayMs,
 			})
 		}
 	}
 	return more
+}
+
+// bestOfDoors is of those that the leader has lately heard.
+func (l *leader) bestOfDoors() (reach, echoDelayMs uint32) {
+	heard := false
+	for _, link := range l.doors {
+		if l.now-link.heardAt < timing.DoorSilence {
+			if !heard || link.echoDelayMs < echoDelayMs {
+				echoDelayMs = link.echoDelayMs
+			}
+			reach, heard = max(reach, link.reach), true
+		}
+	}
+	return reach, echoDelayMs
 }
 
 func hasNewFormat(offers, before []*wire.Offer) bool {

@@ -10,6 +10,7 @@ const (
 	punctualTicks                     = uint64(2 * time.Second / Tick)
 	// One that has been starved must be on time for this long.
 	starvedTicks = uint64(30 * time.Second / Tick)
+	lateTicks    = uint64(5 * time.Second / Tick)
 )
 
 // Lateness measures how late a machine's ticks come.
@@ -17,6 +18,8 @@ type Lateness struct {
 	tickedAt, average time.Duration
 	// owed is how many more ticks must come on time before the replica is punctual.
 	owed uint64
+	// lateFor is how many must pass before it is no longer late.
+	lateFor uint64
 }
 
 // Tick takes the time of each tick.
@@ -26,6 +29,11 @@ func (l *Lateness) Tick(now time.Duration) {
 	}
 	late := min(max(now-l.tickedAt-Tick, 0), maxLateness)
 	l.tickedAt, l.average = now, l.average+(late-l.average)/4
+	if late >= starvedLateness {
+		l.lateFor = lateTicks
+	} else if l.lateFor > 0 {
+		l.lateFor--
+	}
 	switch {
 	case l.Starved():
 		l.owed = starvedTicks
@@ -38,6 +46,9 @@ func (l *Lateness) Tick(now time.Duration) {
 
 // Starved reports whether a leader with such ticks would hand over.
 func (l *Lateness) Starved() bool { return l.average >= starvedLateness }
+
+// Late reports whether any of the last few seconds' ticks came as late as a starved machine's do.
+func (l *Lateness) Late() bool { return l.lateFor > 0 }
 
 // Punctual reports whether the ticks have long been on time.
 func (l *Lateness) Punctual() bool { return l.tickedAt != 0 && l.owed == 0 }

@@ -21,6 +21,7 @@ func TestTheTimingsFitEachOther(t *testing.T) {
 		{"the last of four successors campaigns before any timeout", 4 * SuccessorTicks * Tick, MinElectionTicks * Tick},
 		{"a busy replica keeps its term through one lost repeat", (HeartbeatTicks + 2*RepeatTicks) * Tick, LeaseTicks * Tick},
 		{"a stuck leader is replaced within a failover", MaxRepeatedTicks*Tick + election, failover},
+		{"so is a silent one among starved members", StarvedSlackTicks*Tick + election, failover},
 		{"one that was prompt until then is replaced within a second", SuddenRepeatedTicks*Tick + election, time.Second},
 
 		{"pacing holds a command for less than a tick", DoorBeat + EntryBeat, Tick},

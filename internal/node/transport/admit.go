@@ -2,21 +2,24 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A copy of a data folder, or a replacement that was given the wrong name, greets its peers exactly as the
 // real member does. Admitting it would make them refuse the real one. So a member calls each new process
 // back, and admits it only if it is the one that listens at the member's address. A process at another
-// address is admitted only if it has announced that address, and the member no longer answers at the old one.
+// address is admitted only if it has announced that address, and no member reaches another at the old one.
 
 const (
 	identifyTimeout = 2 * time.Second
@@ -127,8 +130,21 @@ func (t *Transport) recallOwnMove(from *peer) {
 // callBack outlasts the caller's patience if need be. Its result then serves the caller's next attempt.
 func (t *Transport) callBack(g *wire.Greeting) error {
 	address := t.cfg.Addresses.Address(g.From)
+	moved := g.Move.GetNumber() > t.cfg.Addresses.move(g.From).GetNumber()
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	var others errgroup.Group
+	if moved {
+		others.Go(func() error {
+			_, err := AskWhetherVacant(ctx, t.cfg.Addresses, &wire.Process{ClusterId: g.ClusterId, Member: g.From, Id: g.Process}, t.cfg.DialOptions)
+			return err
+		})
+	}
 	found := t.processAt(t.ctx, address, g.From)
-	if found == 0 && g.Move.GetNumber() > t.cfg.Addresses.move(g.From).GetNumber() {
+	if found == 0 && moved {
+		if err := others.Wait(); err != nil {
+			return t.errSecondProcess(g.From, address)
+		}
 		address = g.Move.Address
 		found = t.processAt(t.ctx, address, g.From)
 	}
@@ -138,8 +154,36 @@ func (t *Transport) callBack(g *wire.Greeting) error {
 	case g.Process:
 		return nil
 	}
+	return t.errSecondProcess(g.From, address)
+}
+
+func (t *Transport) errSecondProcess(member uint64, address string) error {
 	return status.Errorf(codes.PermissionDenied, "member %s is already running at %s, so this node has a copy of its data folder or the wrong --name; stop this node",
-		t.name(g.From), address)
+		t.name(member), address)
+}
+
+// AskWhetherVacant asks all the other members, since a member may run though some cannot reach it. It returns
+// the replies of those that find no other process than the claimant running as its member, or the refusal of any that does.
+func AskWhetherVacant(ctx context.Context, book *AddressBook, claimant *wire.Process, options []grpc.DialOption) ([]*wire.JoinResponse, error) {
+	request := &wire.JoinRequest{Name: book.Placement().Name(claimant.Member), Process: claimant.Id, ClusterId: claimant.ClusterId}
+	others := slices.DeleteFunc(book.Placement().Current(), func(m *tampv1.Member) bool { return m.Id == claimant.Member || m.Id == book.self })
+	replies := make([]*wire.JoinResponse, len(others))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i, other := range others {
+		asking.Go(func() (err error) {
+			replies[i], err = Join(ctx, book.Address(other.Id), request, options)
+			if status.Code(err) == codes.AlreadyExists {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(replies, func(r *wire.JoinResponse) bool {
+		return r.GetGenesis().GetClusterId() != claimant.ClusterId || r.GetId() != claimant.Member
+	}), nil
 }
 
 // processAt returns the process that runs as a member at an address, or 0 if none answers so.
@@ -157,6 +201,9 @@ func identify(ctx context.Context, address string, options []grpc.DialOption) (*
 		return nil, err
 	}
 	defer conn.Close()
+	if err := awaitHandshakes(ctx, conn, identifyTimeout); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	return wire.NewPeerClient(conn).Identify(ctx, &wire.IdentifyRequest{})

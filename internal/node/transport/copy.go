@@ -112,7 +112,7 @@ func Join(ctx context.Context, address string, request *wire.JoinRequest, option
 		return nil, err
 	}
 	defer conn.Close()
-	if err := awaitHandshakes(ctx, conn); err != nil {
+	if err := awaitHandshakes(ctx, conn, joinTimeout); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
@@ -121,8 +121,8 @@ func Join(ctx context.Context, address string, request *wire.JoinRequest, option
 }
 
 // awaitHandshakes keeps the round trips that open a connection from using up a call's time. If it fails to open, the call says why.
-func awaitHandshakes(ctx context.Context, conn *grpc.ClientConn) error {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+func awaitHandshakes(ctx context.Context, conn *grpc.ClientConn, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for state := conn.GetState(); state == connectivity.Idle || state == connectivity.Connecting; state = conn.GetState() {
 		conn.Connect()

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -58,13 +57,11 @@ func connectOver(t *testing.T, roundTrip time.Duration) (err error) {
 }
 
 func TestMembersConnectWithTLSOverLongRoundTrips(t *testing.T) {
-	if err := connectOver(t, 380*time.Millisecond); err != nil {
-		t.Error(err)
+	for _, ms := range []time.Duration{380, 450, 600} {
+		if err := connectOver(t, ms*time.Millisecond); err != nil {
+			t.Error(err)
+		}
 	}
-}
-
-func TestKnownBugMembersDoNotConnectWithTLSOverVeryLongRoundTrips(t *testing.T) {
-	known.Bug(t, connectOver(t, 450*time.Millisecond))
 }
 
 func TestAJoinOverLongRoundTripsOutlastsTheSearchForASilentMember(t *testing.T) {

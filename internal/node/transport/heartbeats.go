@@ -9,7 +9,8 @@ import (
 
 // Nothing overtakes what a connection has taken, and on a slow link one large entry takes longer than an election
 // timeout. So heartbeats have a connection of their own. But a leader whose links cannot carry its load should lose
-// its place to one whose links can, so they wait behind the entries while those are stuck, or once they have long been late.
+// its place to one whose links can, so they wait behind the entries while those are stuck, or once they have long been late
+// and are not catching up.
 
 const (
 	// A connection is stuck after this many pings with no receipt. That leaves time for an election before it is
@@ -17,20 +18,24 @@ const (
 	stuckPings = 2
 	// Parcels are late if those that were queued this many pings ago have not all arrived.
 	latePings = int(time.Second / timing.LinkPing)
-	// The largest entry crosses a link of 10 Mbit/s in less than this.
+	// A backlog must shrink by a quarter within this many.
 	maxLatePings = int32(10 * time.Second / timing.LinkPing)
 )
 
 // A backlog follows how far a connection is behind its queue.
 type backlog struct {
-	queued, arrived atomic.Uint64     // Counts of parcels.
+	queued, arrived atomic.Uint64     // In bytes, as the queue counts them.
 	lateFor         atomic.Int32      // In pings.
 	queuedBefore    [latePings]uint64 // At the last pings, oldest first.
+	behind          uint64            // When it began to be late.
 }
 
 func (b *backlog) ping() {
-	if b.arrived.Load() < b.queuedBefore[0] {
-		b.lateFor.Add(1)
+	arrived := b.arrived.Load()
+	if behind := b.queued.Load() - arrived; arrived < b.queuedBefore[0] && (b.lateFor.Load() == 0 || behind > b.behind/4*3) {
+		if b.lateFor.Add(1) == 1 {
+			b.behind = behind
+		}
 	} else {
 		b.lateFor.Store(0)
 	}

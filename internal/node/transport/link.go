@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,20 +16,13 @@ import (
 )
 
 const (
-	// A message that would pass this is dropped, unless little else waits.
-	maxQueuedBytes = 64 << 20
-	// Heartbeats may add this much to a full queue.
-	overtakingBytes = 1 << 20
-	// Counted for each message, so that small ones are bounded too.
-	messageOverheadBytes = 128
-	// A parcel holds this much, or one larger message. Small parcels keep receipts coming on a slow link.
-	maxParcelBytes = 256 << 10
-
 	// Receipts are this far apart at least. It is short enough for every ping of an idle link to get one.
 	receiptEvery = timing.LinkPing * 3 / 4
 	// A connection is dropped after this many pings in a row with no receipt. Counting pings, and not
 	// time, keeps this process's own pauses from being blamed on the peer.
 	maxSilentPings = timing.SilentLinkPings
+	// A new connection has so many more, for three round trips of 600 ms. TCP repeats its first packet meanwhile, so a mended link is found as soon.
+	handshakePings = 4
 
 	minRedialWait = 10 * time.Millisecond
 	// A shorter outage, such as init or a restart, is not worth a warning.
@@ -58,45 +50,25 @@ type link struct {
 	// silentPings counts those since the connection's last receipt.
 	silentPings atomic.Int32
 
-	mu          sync.Mutex
-	queue       []queuedParcel
-	queuedBytes int
+	queue queue
 	// used is set by any message, and cleared when a ping falls due.
 	used atomic.Bool
-	// unflushed is set by a new parcel, and cleared by flush.
+	// unflushed is set by a new message, and cleared by flush.
 	unflushed atomic.Bool
-}
-
-type queuedParcel struct {
-	*wire.Parcel
-	bytes int
 }
 
 func newLink(p *peer, lane wire.Lane, logger *slog.Logger) *link {
 	return &link{peer: p, lane: lane, logger: logger, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 }
 
-// enqueue has add put one message of the given size into a waiting parcel, which leaves at the next flush or sooner.
-// A small message that may overtake joins the first parcel, and so waits only for what the connection has taken.
-func (l *link) enqueue(size int, overtake bool, add func(*wire.Parcel)) {
-	size += messageOverheadBytes
+// enqueue has put add one message to a waiting parcel, which leaves at the next flush or sooner.
+func (l *link) enqueue(s slip, put func(*wire.Parcel)) {
+	s.bytes += messageOverheadBytes
 	l.used.Store(true)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	place := len(l.queue) - 1
-	switch {
-	case overtake && place >= 0 && l.queuedBytes+size <= maxQueuedBytes+overtakingBytes:
-		place = 0
-	case l.queuedBytes+size > maxQueuedBytes && l.queuedBytes > maxParcelBytes:
-		return
-	case place < 0 || l.queue[place].bytes+size > maxParcelBytes:
-		l.queue, place = append(l.queue, queuedParcel{Parcel: &wire.Parcel{}}), place+1
+	if l.queue.add(s, put) {
+		l.backlog.queued.Add(uint64(s.bytes))
 		l.unflushed.Store(true)
-		l.backlog.queued.Add(1)
 	}
-	add(l.queue[place].Parcel)
-	l.queue[place].bytes += size
-	l.queuedBytes += size
 }
 
 func (l *link) flush() {
@@ -105,22 +77,8 @@ func (l *link) flush() {
 	}
 }
 
-// take returns the next parcel, or nil.
-func (l *link) take() *wire.Parcel {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.queue) == 0 {
-		return nil
-	}
-	first := l.queue[0]
-	l.queue, l.queuedBytes = slices.Delete(l.queue, 0, 1), l.queuedBytes-first.bytes
-	return first.Parcel
-}
-
 func (l *link) discardQueue() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue, l.queuedBytes = nil, 0
+	l.queue.discard()
 	l.backlog.reset()
 }
 
@@ -181,7 +139,7 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
-	l.silentPings.Store(0)
+	l.silentPings.Store(-handshakePings)
 	wg.Go(func() { cancel(l.watch(ctx, address)) })
 	var first *wire.Receipt
 	stream, err := wire.NewPeerClient(conn).Carry(ctx)
@@ -207,7 +165,7 @@ func (l *link) connect(ctx context.Context, accepted func()) error {
 		l.silentPings.Store(0)
 		var receipt *wire.Receipt
 		receipt, err = stream.Recv()
-		l.backlog.arrived.Store(receipt.GetParcels())
+		l.backlog.arrived.Store(receipt.GetArrived())
 		l.peer.addresses.learn(receipt.GetMoves()...)
 	}
 	cancel(err)
@@ -231,7 +189,7 @@ func (l *link) watch(ctx context.Context, address string) error {
 		}
 		l.backlog.ping()
 		if !l.used.Load() {
-			l.enqueue(0, false, func(*wire.Parcel) {})
+			l.enqueue(slip{}, func(*wire.Parcel) {})
 			l.flush()
 		}
 		l.used.Store(false)
@@ -239,9 +197,10 @@ func (l *link) watch(ctx context.Context, address string) error {
 }
 
 func (l *link) send(ctx context.Context, stream wire.Peer_CarryClient) {
+	var out cutter
 	for {
-		for parcel := l.take(); parcel != nil; parcel = l.take() {
-			if sendParcel(stream.Send, parcel) != nil {
+		for piece := out.next(&l.queue); piece != nil; piece = out.next(&l.queue) {
+			if stream.Send(piece) != nil {
 				return
 			}
 		}

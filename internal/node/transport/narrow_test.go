@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/quarrystone/tamp/internal/core/timing"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -91,23 +89,19 @@ func longestWait(t *testing.T, bits time.Duration, small raftpb.MessageType) (lo
 	return longest
 }
 
-func overLimit(what string, waited, limit time.Duration) error {
-	if waited < limit {
-		return nil
+func TestALargeEntryHoldsUpNoOtherShardAndCausesNoElection(t *testing.T) {
+	for _, c := range []struct {
+		bits  time.Duration
+		small raftpb.MessageType
+		limit time.Duration
+	}{
+		{10e6, raftpb.MsgHeartbeat, timing.LeaseTicks * timing.Tick},
+		{10e6, raftpb.MsgApp, timing.LeaseTicks * timing.Tick * 2},
+		{1e6, raftpb.MsgHeartbeat, timing.MaxElectionTicks * timing.Tick},
+	} {
+		waited := longestWait(t, c.bits, c.small)
+		if t.Logf("at %d bit/s, a %v waited %v", int64(c.bits), c.small, waited); waited >= c.limit {
+			t.Errorf("the limit is %v", c.limit)
+		}
 	}
-	return fmt.Errorf("%s waited %v behind a large entry", what, waited)
-}
-
-func TestHeartbeatsPassALargeEntryAtTenMegabits(t *testing.T) {
-	if err := overLimit("heartbeats", longestWait(t, 10e6, raftpb.MsgHeartbeat), timing.LeaseTicks*timing.Tick); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestKnownBugOtherEntriesWaitBehindALargeOneOnASlowLink(t *testing.T) {
-	known.Bug(t, overLimit("another shard's entries", longestWait(t, 10e6, raftpb.MsgApp), time.Second))
-}
-
-func TestKnownBugALargeEntryOnAVerySlowLinkCausesAnElection(t *testing.T) {
-	known.Bug(t, overLimit("heartbeats", longestWait(t, 1e6, raftpb.MsgHeartbeat), timing.MaxElectionTicks*timing.Tick))
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -13,42 +12,69 @@ import (
 // A receipt can follow each piece, so a link of 300 kbit/s does not seem silent, nor one of 1 Mbit/s stuck.
 const pieceBytes = 32 << 10
 
-func sendParcel(send func(*wire.Parcel) error, parcel *wire.Parcel) error {
-	if parcel.SizeVT() <= pieceBytes {
-		return send(parcel)
-	}
-	data, err := parcel.MarshalVT()
-	if err != nil {
-		return err
-	}
-	left := len(data)
-	for piece := range slices.Chunk(data, pieceBytes) {
-		left -= len(piece)
-		if err := send(&wire.Parcel{Piece: piece, LastPiece: left == 0}); err != nil {
-			return err
+// A cutter makes one stream's messages out of a queue's parcels.
+type cutter struct {
+	// rest is what each track has left of its parcel, and owed how much of that parcel's bytes it has yet to count as sent.
+	rest [tracks][]byte
+	owed [tracks]int
+	turn int
+	sent uint64
+}
+
+// next returns nil if nothing can be sent.
+func (c *cutter) next(q *queue) *wire.Parcel {
+	// The bulk track may have waited for a parcel that the quick one then drops.
+	for range tracks + 1 {
+		c.turn = (c.turn + 1) % tracks
+		if piece := c.cut(q, c.turn); piece != nil {
+			piece.Sent = c.sent
+			return piece
 		}
 	}
 	return nil
 }
 
-// An assembly holds the pieces that one stream has brought so far.
-type assembly struct{ data []byte }
+func (c *cutter) cut(q *queue, track int) *wire.Parcel {
+	if c.rest[track] == nil {
+		parcel := q.next(track)
+		if parcel == nil {
+			return nil
+		}
+		if parcel.bytes <= pieceBytes {
+			c.sent += uint64(parcel.bytes)
+			return parcel.Parcel
+		}
+		c.rest[track], _ = parcel.MarshalVT() // Generated encoders do not fail.
+		c.owed[track] = parcel.bytes
+	}
+	rest := c.rest[track]
+	if len(rest) <= pieceBytes {
+		c.rest[track], c.sent = nil, c.sent+uint64(c.owed[track])
+		return &wire.Parcel{Piece: rest, LastPiece: true, Track: uint32(track)}
+	}
+	c.rest[track], c.owed[track], c.sent = rest[pieceBytes:], c.owed[track]-pieceBytes, c.sent+pieceBytes
+	return &wire.Parcel{Piece: rest[:pieceBytes], Track: uint32(track)}
+}
+
+// An assembly holds the pieces that each track of one stream has brought so far.
+type assembly [tracks][]byte
 
 // add returns the parcel to deliver, or nil while pieces of it are missing.
 func (a *assembly) add(parcel *wire.Parcel) (*wire.Parcel, error) {
 	// No protobuf message is larger.
 	const maxBytes = 1<<31 - 1
+	data := &a[parcel.Track%tracks]
 	switch {
 	case len(parcel.Piece) == 0:
 		return parcel, nil
-	case len(parcel.Piece) > maxBytes-len(a.data):
+	case len(parcel.Piece) > maxBytes-len(*data):
 		return nil, fmt.Errorf("a parcel's pieces pass %d bytes", maxBytes)
 	}
-	a.data = append(a.data, parcel.Piece...)
+	*data = append(*data, parcel.Piece...)
 	if !parcel.LastPiece {
 		return nil, nil
 	}
-	whole, data := &wire.Parcel{}, a.data
-	a.data = nil
-	return whole, whole.UnmarshalVT(data)
+	whole, joined := &wire.Parcel{}, *data
+	*data = nil
+	return whole, whole.UnmarshalVT(joined)
 }

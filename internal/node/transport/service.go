@@ -133,7 +133,7 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 	var (
 		confirmed time.Time
 		pieces    assembly
-		parcels   uint64
+		arrived   uint64
 	)
 	receipt := &wire.Receipt{}
 	for {
@@ -141,7 +141,7 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 			if err := t.checkNotReplaced(caller); err != nil {
 				return err
 			}
-			confirmed, receipt.Parcels, receipt.Moves = time.Now(), parcels, t.cfg.Addresses.Moves()
+			confirmed, receipt.Arrived, receipt.Moves = time.Now(), arrived, t.cfg.Addresses.Moves()
 			if err := stream.Send(receipt); err != nil {
 				return err
 			}
@@ -149,6 +149,7 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 		}
 		parcel, err := stream.Recv()
 		if err == nil {
+			arrived = parcel.Sent
 			parcel, err = pieces.add(parcel)
 		}
 		if err != nil {
@@ -157,7 +158,6 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 		in.mu.Lock()
 		if !in.ended && parcel != nil {
 			s.receiver.Deliver(caller.From, parcel)
-			parcels++
 		}
 		in.mu.Unlock()
 	}

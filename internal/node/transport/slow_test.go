@@ -72,9 +72,9 @@ func TestAHeartbeatPassesAnEntryThatIsOnItsWay(t *testing.T) {
 	for entry := uint32(1); entry < 16; entry += 2 {
 		send(entry, &wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: []*wire.LogEntry{{Data: make([]byte, 1<<20)}}})
 		for l, waits := near.peer(2).replica, true; waits; time.Sleep(100 * time.Millisecond) {
-			l.mu.Lock()
-			waits = l.queuedBytes > 1<<20
-			l.mu.Unlock()
+			l.queue.mu.Lock()
+			waits = l.queue.bytes > 1<<20
+			l.queue.mu.Unlock()
 		}
 		send(entry+1, &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat)})
 		if got := [2]uint32{next(), next()}; got == [2]uint32{entry + 1, entry} {

@@ -214,7 +214,7 @@ func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 		if beats {
 			l = l.forHeartbeats()
 		}
-		l.enqueue(m.SizeVT(), beats, func(parcel *wire.Parcel) {
+		l.enqueue(slip{m.SizeVT(), 1 << shard, beats}, func(parcel *wire.Parcel) {
 			parcel.ShardMessages = append(parcel.ShardMessages, &wire.ShardMessage{Shard: shard, Message: m})
 		})
 	}
@@ -223,14 +223,14 @@ func (t *Transport) Send(to uint64, shard uint32, m *wire.ReplicaMessage) {
 // Forward queues a door's commands for a shard on another member.
 func (t *Transport) Forward(to uint64, f *wire.Forward) {
 	if p := t.peer(to); p != nil {
-		p.door.enqueue(f.SizeVT(), false, func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
+		p.door.enqueue(slip{bytes: f.SizeVT(), shards: 1 << f.Shard}, func(parcel *wire.Parcel) { parcel.Forwards = append(parcel.Forwards, f) })
 	}
 }
 
 // Report queues a shard's report for another member's door.
 func (t *Transport) Report(to uint64, r *wire.Report) {
 	if p := t.peer(to); p != nil {
-		p.door.enqueue(r.SizeVT(), false, func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
+		p.door.enqueue(slip{bytes: r.SizeVT(), shards: 1 << r.Shard}, func(parcel *wire.Parcel) { parcel.Reports = append(parcel.Reports, r) })
 	}
 }
 
@@ -238,7 +238,7 @@ func (t *Transport) Report(to uint64, r *wire.Report) {
 func (t *Transport) Broadcast(load *wire.Load) {
 	size := load.SizeVT()
 	for _, p := range t.allPeers() {
-		p.door.enqueue(size, false, func(parcel *wire.Parcel) { parcel.Loads = append(parcel.Loads, load) })
+		p.door.enqueue(slip{bytes: size}, func(parcel *wire.Parcel) { parcel.Loads = append(parcel.Loads, load) })
 		p.door.flush()
 	}
 }

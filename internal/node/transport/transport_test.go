@@ -176,9 +176,9 @@ func TestQueueIsBoundedAndCutIntoParcels(t *testing.T) {
 	l := newLink(nil, wire.Lane_LANE_DOOR, nil)
 	const size = maxParcelBytes/4 - messageOverheadBytes
 	for range 2 * maxQueuedBytes / size {
-		l.enqueue(size, false, func(p *wire.Parcel) { p.Forwards = append(p.Forwards, nil) })
+		l.enqueue(slip{bytes: size}, func(p *wire.Parcel) { p.Forwards = append(p.Forwards, nil) })
 	}
-	if parcels := l.queue; len(parcels) != maxQueuedBytes/maxParcelBytes || len(parcels[0].Forwards) != 4 {
+	if parcels := l.queue.tracks[quick]; len(parcels) != maxQueuedBytes/maxParcelBytes || len(parcels[0].Forwards) != 4 {
 		t.Errorf("queued %d parcels of %d messages", len(parcels), len(parcels[0].Forwards))
 	}
 }
@@ -192,14 +192,14 @@ func TestAHeartbeatOvertakesAFullQueueOfEntries(t *testing.T) {
 	}
 	for _, size := range []int{maxParcelBytes, 1} {
 		entries := []*wire.LogEntry{{Data: make([]byte, size)}}
-		for before := -1; l.queuedBytes > before; {
-			before = l.queuedBytes
+		for before := -1; l.queue.bytes > before; {
+			before = l.queue.bytes
 			send(0, &wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: entries})
 		}
 	}
-	send(1, &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat)})
-	if next := l.take().ShardMessages; next[len(next)-1].Shard != 1 {
-		t.Errorf("the heartbeat is not in the next of %d parcels", len(l.queue)+1)
+	send(0, &wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat)})
+	if next := l.queue.next(bulk).ShardMessages; next[len(next)-1].Message.GetRaft().Type != int32(raftpb.MsgHeartbeat) {
+		t.Errorf("the heartbeat is not in the next of %d parcels", len(l.queue.tracks[bulk]))
 	}
 }
 

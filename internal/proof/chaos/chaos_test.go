@@ -257,3 +257,15 @@ func FuzzParsePeriods(f *testing.F) {
 		}
 	})
 }
+
+func TestPromisesHoldWhileTheMembersAreSplit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --duration 4s --rate 20 --tables 6 --nodes 6 --shards 4 --lease 2s --crowd --only split --safety-only --dir "+t.TempDir())
+	must(t, err)
+	if r.Checked["jobs"] == 0 || r.Faults == 0 {
+		t.Errorf("the report is %+v", r)
+	}
+}

@@ -65,6 +65,8 @@ func faultKinds() []faultKind {
 			return w.cut(func(from, to uint64) bool { return sides>>from&1 != sides>>to&1 })
 		}},
 		{"loss, reordering and duplication", outage, func(w *world, _ *node) func() { return raise(&w.net.storms) }},
+		{"distant members", check.Effect_EFFECT_OVERLOAD, (*world).moveApart},
+		{"starved members", check.Effect_EFFECT_OVERLOAD, (*world).starveAll},
 		{"slow disk", check.Effect_EFFECT_NONE, (*world).slowDown},
 		{"stalled disk", check.Effect_EFFECT_NONE, (*world).stall},
 		{"clock jump", check.Effect_EFFECT_NONE, (*world).jump},

@@ -348,6 +348,8 @@ type network struct {
 	cuts map[[2]uint64]int
 	// storms counts the faults that lose, delay and repeat messages on every link.
 	storms int
+	// distance is added to every message's time.
+	distance time.Duration
 	// arrivals holds when each link's latest message arrives, to keep a calm link in order.
 	arrivals [maxNodes + 1][maxNodes + 1]time.Duration
 }
@@ -372,7 +374,7 @@ func (w *world) send(from, to uint64, receive func(*server)) {
 		w.after(w.between(0, pick(w, 10*ms, 10*ms, 100*ms)), arrive)
 	default:
 		last := &w.net.arrivals[from][to]
-		delay := w.latency()
+		delay := w.latency() + w.net.distance
 		if from == 1 {
 			delay += w.plan.lag
 		}

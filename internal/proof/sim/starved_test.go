@@ -1,17 +1,13 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // Every member runs for about half of the time, in uneven bursts, and none fails. An election gains nothing, and results wait it out.
-func TestKnownBugMembersThatAreAllStarvedDeposeEachOther(t *testing.T) {
+func TestMembersThatAreAllStarvedDoNotDeposeEachOther(t *testing.T) {
 	t.Parallel()
-	var deposed error
 	for seed := range uint64(12) {
 		w := newCalmWorld(seed)
 		w.plan.genesis.Settings.LeaseMs = 10_000
@@ -40,8 +36,7 @@ func TestKnownBugMembersThatAreAllStarvedDeposeEachOther(t *testing.T) {
 		}
 		// The first pause cannot be told from a failure.
 		if elections := len(w.groups[0].leaders) - before; elections > 1 {
-			deposed = fmt.Errorf("seed %d: %d leaders were elected in 6 s", seed, elections)
+			t.Errorf("seed %d: %d leaders were elected in 6 s", seed, elections)
 		}
 	}
-	known.Bug(t, deposed)
 }

@@ -38,7 +38,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	}
 	caller := access.CallerOf(ctx)
 	answers := make([]*tampv1.Answer, len(req.Calls))
-	var leases, others []door.Call
+	var leases, others, lost []door.Call
 	for i, c := range req.Calls {
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
@@ -49,11 +49,17 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 			continue
 		}
 		call.ID = uint64(i)
-		if c.GetBeginIngest() != nil || c.GetPin() != nil {
+		switch {
+		case s.node.HasLost(call.Shard):
+			lost, answers[i] = append(lost, call), &tampv1.Answer{}
+		case c.GetBeginIngest() != nil || c.GetPin() != nil:
 			leases = append(leases, call)
-		} else {
+		default:
 			others = append(others, call)
 		}
+	}
+	if len(lost) > 0 && (!req.Partial || len(lost) == len(req.Calls)) {
+		return nil, errLost(lost[0].Shard)
 	}
 	// No call is made whose answer might not fit, so leases are taken in steps, for as long as there is room.
 	room := maxBatchAnswerBytes - (len(req.Calls)-len(leases))*maxBatchReasonBytes // They are not all known yet.

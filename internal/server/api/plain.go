@@ -57,6 +57,9 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if refusal != nil {
 		return nil, statusOfRefusal(refusal)
 	}
+	if c.GetPoll() == nil && s.node.HasLost(call.Shard) {
+		return nil, errLost(call.Shard)
+	}
 	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
 	if err != nil {
 		return nil, err

@@ -38,7 +38,11 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 	if err != nil {
 		return err
 	}
-	return r.ofShard(ctx, s, rules.ShardOf(table, genesis.Shards))
+	shard := rules.ShardOf(table, genesis.Shards)
+	if s.node.HasLost(shard) {
+		return errLost(shard)
+	}
+	return r.ofShard(ctx, s, shard)
 }
 
 // ofShard answers here if this node has a replica of the shard, and otherwise through a node that has.

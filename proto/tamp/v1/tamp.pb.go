@@ -466,7 +466,9 @@ func (x *Answer) GetRefusal() *Refusal {
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000, and no polls. Their ids are ignored.
-	Calls         []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	Calls []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Lets a node skip some calls, whose shards it cannot reach. Their answers are empty. Send those again, by themselves.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *BatchRequest) GetCalls() []*Call {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type BatchResponse struct {
@@ -2400,9 +2409,10 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12*\n" +
 	"\averdict\x18\x03 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
-	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"3\n" +
+	"\arefusal\x18\x04 \x01(\v2\x10.tamp.v1.RefusalR\arefusal\"M\n" +
 	"\fBatchRequest\x12#\n" +
-	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\":\n" +
+	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\rBatchResponse\x12)\n" +
 	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xc0\x03\n" +
 	"\x10ListFilesRequest\x12\x14\n" +

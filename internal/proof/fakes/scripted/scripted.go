@@ -39,6 +39,8 @@ type Node struct {
 	Silent, Elsewhere atomic.Bool
 	// Leads is the mask of the shards that it says it leads.
 	Leads atomic.Uint64
+	// Epochs, if set, are what it says in place of the cluster's one.
+	Epochs atomic.Pointer[[]uint64]
 	// Sessions counts the streams that it has been asked to open.
 	Sessions atomic.Int64
 	// Reject, if set, ends each session.
@@ -223,6 +225,9 @@ func (n *Node) Session(stream grpc.BidiStreamingServer[tampv1.SessionRequest, ta
 		if !n.Silent.Load() {
 			response.Elsewhere, response.Epochs = n.Elsewhere.Load(), []uint64{n.cluster.Epoch.Load()}
 			response.Leads = n.Leads.Load()
+			if epochs := n.Epochs.Load(); epochs != nil {
+				response.Epochs = *epochs
+			}
 			responses <- response
 		}
 	}

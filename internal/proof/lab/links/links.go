@@ -6,10 +6,12 @@
 package links
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 )
 
 // Network holds the proxies between some nodes, which are counted from 0.
@@ -20,15 +22,16 @@ type Network struct {
 	close     context.CancelFunc
 	running   sync.WaitGroup
 
-	mu  sync.Mutex
-	cut map[link]chan struct{} // Closed when the link is healed.
+	mu     sync.Mutex
+	cut    map[link]chan struct{} // Closed when the link is healed.
+	delays map[link]time.Duration
 }
 
 type link struct{ from, to int }
 
 // Open listens on loopback, once for each ordered pair of the nodes at these addresses.
 func Open(targets []string) (*Network, error) {
-	n := &Network{nodes: len(targets), addresses: map[link]string{}, cut: map[link]chan struct{}{}}
+	n := &Network{nodes: len(targets), addresses: map[link]string{}, cut: map[link]chan struct{}{}, delays: map[link]time.Duration{}}
 	n.ctx, n.close = context.WithCancel(context.Background())
 	for from := range targets {
 		for to, target := range targets {
@@ -68,6 +71,19 @@ func (n *Network) Isolate(node int) {
 	}
 }
 
+// Delay has the bytes that one node sends to another take some time, however many they are.
+func (n *Network) Delay(from, to int, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[link{from, to}] = delay
+}
+
+func (n *Network) delay(l link) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.delays[l]
+}
+
 // Heal ends every cut.
 func (n *Network) Heal() {
 	n.mu.Lock()
@@ -99,6 +115,7 @@ func (n *Network) join(caller net.Conn, l link, target string) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = caller.Close() })
 	n.waitUntilWhole(ctx, l)
+	time.Sleep(n.delay(l) + n.delay(link{l.to, l.from})) // TCP's handshake.
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", target)
 	if err != nil {
 		return
@@ -111,19 +128,56 @@ func (n *Network) join(caller net.Conn, l link, target string) {
 	n.pump(ctx, caller, callee, l)
 }
 
+// A packet is what one read brought.
+type packet struct {
+	data []byte
+	last bool
+	due  time.Time
+}
+
+// A connection holds this many packets, once it has been delayed.
+const packetsInFlight = 1024
+
 func (n *Network) pump(ctx context.Context, from, to net.Conn, l link) {
 	buffer := make([]byte, 64<<10)
-	for {
-		size, readErr := from.Read(buffer)
+	read := func() packet {
+		size, err := from.Read(buffer)
+		return packet{buffer[:size], err != nil, time.Now().Add(n.delay(l))}
+	}
+	for next, delayed := read, false; ; {
+		p := next()
+		if wait := time.Until(p.due); wait > 0 {
+			if !delayed {
+				p.data, delayed = bytes.Clone(p.data), true
+				next = n.readAhead(ctx, read)
+			}
+			time.Sleep(wait)
+		}
 		// The end of a connection crosses a cut no more than its bytes do.
 		n.waitUntilWhole(ctx, l)
 		if ctx.Err() != nil {
 			return
 		}
-		if _, err := to.Write(buffer[:size]); err != nil || readErr != nil {
+		if _, err := to.Write(p.data); err != nil || p.last {
 			return
 		}
 	}
+}
+
+func (n *Network) readAhead(ctx context.Context, read func() packet) (next func() packet) {
+	packets := make(chan packet, packetsInFlight)
+	n.running.Go(func() {
+		defer close(packets)
+		for p := (packet{}); !p.last && ctx.Err() == nil; {
+			p = read()
+			p.data = bytes.Clone(p.data)
+			select {
+			case packets <- p:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() packet { return <-packets }
 }
 
 func (n *Network) waitUntilWhole(ctx context.Context, l link) {

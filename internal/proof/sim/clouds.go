@@ -51,3 +51,39 @@ func (w *world) recreateBesideDead(n *node) func() {
 	restart()
 	return revive
 }
+
+func (w *world) moveApart(*node) func() {
+	if w.net.distance > 0 {
+		return nil
+	}
+	w.net.distance = w.between(20*ms, 250*ms)
+	return func() { w.net.distance = 0 }
+}
+
+// starveAll lets every member run for about half of the time, in uneven bursts.
+func (w *world) starveAll(*node) func() {
+	resumes, over := map[*node]func(){}, false
+	var toggle func(n *node)
+	toggle = func(n *node) {
+		if resume := resumes[n]; resume != nil {
+			resumes[n] = nil
+			resume()
+		} else if !over {
+			resumes[n] = w.pause(n)
+		}
+		if w.reviewOutage(); !over {
+			w.after(w.between(0, 400*ms), func() { toggle(n) })
+		}
+	}
+	nodes := slices.Clone(w.nodes)
+	toggleAll := func() {
+		for _, n := range nodes {
+			toggle(n)
+		}
+	}
+	toggleAll()
+	return func() {
+		over = true
+		toggleAll()
+	}
+}
