@@ -74,7 +74,7 @@ func (d *Dispatcher) keepToBounds() {
 	dismiss := func(c *cell) bool {
 		t := c.table
 		// What the leader knows of a purge that is not plain cannot be derived again.
-		if !c.hasTimer() || c.wakesMs <= horizonMs || t.turns.has(c) || c.cold || c.purges != nil || pressed(t.Table) ||
+		if !c.hasTimer() || c.wakesMs <= horizonMs || t.turns.has(c) || c.cold || c.purges != nil || c.purgeBlocked || pressed(t.Table) ||
 			(nowMs-c.arrivedMs < writtenForMs && horizonMs > nowMs) || c.spaceSoon {
 			return false
 		}

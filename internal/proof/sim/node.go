@@ -121,9 +121,7 @@ func (w *world) layOutNodes() {
 		g := newGroup(id, w.placement.Holders(id))
 		w.groups = append(w.groups, g)
 		for _, member := range g.members {
-			d := newDisk()
-			d.store(w, w.serialize(replica.Birth()))
-			w.node(member).disks[id] = d
+			w.node(member).disks[id] = w.bornDisk(id)
 		}
 	}
 	w.net.cuts = map[[2]uint64]int{}
@@ -357,6 +355,8 @@ type network struct {
 	cuts map[[2]uint64]int
 	// storms counts the faults that lose, delay and repeat messages on every link.
 	storms int
+	// distance is added to every message's time.
+	distance time.Duration
 	// arrivals holds when each link's latest message arrives, to keep a calm link in order.
 	arrivals [maxNodes + 1][maxNodes + 1]time.Duration
 }
@@ -381,7 +381,7 @@ func (w *world) send(from, to uint64, receive func(*server)) {
 		w.after(w.between(0, pick(w, 10*ms, 10*ms, 100*ms)), arrive)
 	default:
 		last := &w.net.arrivals[from][to]
-		delay := w.latency()
+		delay := w.latency() + w.net.distance
 		if from == 1 {
 			delay += w.plan.lag
 		}
