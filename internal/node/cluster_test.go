@@ -168,17 +168,26 @@ func (c *testCluster) roles() (leader *testNode, others []*testNode) {
 // submit asks a node's door to create tables, and returns their outcomes as they come.
 func (c *testCluster) submit(n *testNode, names ...string) (<-chan *wire.Outcome, *Session) {
 	c.t.Helper()
+	var commands []*wire.Command
+	for _, name := range names {
+		create := &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: name, Format: "test"}}
+		commands = append(commands, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}})
+	}
+	return c.submitCommands(n, commands...)
+}
+
+func (c *testCluster) submitCommands(n *testNode, commands ...*wire.Command) (<-chan *wire.Outcome, *Session) {
+	c.t.Helper()
 	c.eventually("the node has a genesis", func() bool { return n.Genesis() != nil })
-	outcomes := make(chan *wire.Outcome, len(names))
+	outcomes := make(chan *wire.Outcome, len(commands))
 	session, err := n.OpenSession(rand.Uint64()|1, 0, func(delivered []*wire.Outcome, _ bool) {
 		for _, o := range delivered {
 			outcomes <- o
 		}
 	})
 	must(c.t, err)
-	for i, name := range names {
-		create := &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: name, Format: "test"}}
-		call, refusal := door.Route(uint64(i+1), &wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}}, c.genesis.Shards)
+	for i, command := range commands {
+		call, refusal := door.Route(uint64(i+1), command, c.genesis.Shards)
 		if refusal != nil {
 			c.t.Fatal(refusal)
 		}

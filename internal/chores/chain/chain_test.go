@@ -124,11 +124,10 @@ func (w *writer) trim(keep Keep) {
 	w.Helper()
 	keep.Settled = w.last.Name
 	trim, err := w.Trimmable(w.Context(), keep)
-	paths := trim.Paths
 	if err != nil {
 		w.Fatal(err)
 	}
-	w.Store.Delete(w.Context(), paths)
+	w.Store.Delete(w.Context(), trim.Paths)
 }
 
 func TestTheHeadIsTheStateOfTheHighestWholeLink(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -29,6 +30,9 @@ type draft struct {
 	// Set once the store has it.
 	link chain.Link
 }
+
+// A replica that copies a later state never has a ballot for a link. So one that waits this long for them gives way to another.
+const ballotPatience = 30 * time.Second
 
 var errTurnOver = waiting{"its turn is over, and it is claiming another", 0}
 
@@ -122,6 +126,10 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	}
 	var first chain.Checkpoint
 	if s.turn.Load().needsCheckpoint {
+		if !isAgreed(v, d.count) && s.since(s.cutAt) > ballotPatience {
+			s.endTurn()
+			return errTurnOver
+		}
 		if !isAgreed(v, d.count) {
 			// The chain is not to be trusted, or does not reach here.
 			return cmp.Or[error](s.tell(ctx, v.GetTenure(), outbox.Referee{Link: d.count}), waiting{"a checkpoint waits for most replicas to have the same state", poll})

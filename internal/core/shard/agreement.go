@@ -23,7 +23,7 @@ const (
 	// A follower repeats its latest ballot this often until it has the verdict.
 	repeatBallotEvery = 500 * time.Millisecond
 	// A replica remembers this many of its ballots, which outlasts the replay of a chain.
-	keptBallots = 128
+	keptBallots = 2048
 )
 
 // agreement is one replica's part in comparing.

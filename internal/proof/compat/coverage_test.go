@@ -35,7 +35,7 @@ var leftOut = []protoreflect.FullName{
 	// Only a table that has lived through an upgrade has this. records_test.go freezes it.
 	"tamp.legacy.level2.TableHeader.level1_version",
 	// Level 3 added this, and has no fixture until it is released.
-	"tamp.wire.Snapshot.copied",
+	"tamp.wire.Snapshot.copied", "tamp.wire.Snapshot.segment_bytes",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

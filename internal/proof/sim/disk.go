@@ -117,6 +117,7 @@ func (h *host) Write(write *replica.Write) {
 			h.reach("recovery from a lost disk")
 		}
 		h.disk.store(h.world, stored)
+		h.noteSync()
 		h.inspectWrite(write, stored)
 		h.after(h.between(0, 100*us), func() {
 			h.disk.marker = stored.marker
@@ -135,11 +136,12 @@ func (h *host) Write(write *replica.Write) {
 func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.disk.files[file] = snapshotFile{}
 	h.after(h.diskTime()+h.between(0, 100*ms), func() {
-		h.reach("snapshot saved")
-		h.syncSegments(segment.SetOf(state))
-		h.storeSnapshot(file, h.bytesOf(state))
-		h.shard.Replica().SnapshotSaved(h.clock(), file, uint64(len(h.disk.files[file].data)))
-		h.wake(&h.loop)
+		h.syncSegments(segment.SetOf(state).Segments(), func() {
+			h.reach("snapshot saved")
+			h.storeSnapshot(file, h.bytesOf(state))
+			h.shard.Replica().SnapshotSaved(h.clock(), file, uint64(len(h.disk.files[file].data)))
+			h.wake(&h.loop)
+		})
 	})
 	h.trip("snapshot")
 }
@@ -178,12 +180,13 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 				return
 			}
 			h.reach("snapshot copied")
-			h.syncSegments(segment.SetOf(l.state))
-			data := h.bytesOf(l.state)
-			if state := h.storeSnapshot(file, data); state != nil {
-				l.snapshot.Bytes, l.snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
-				finish(l.snapshot, state)
-			}
+			h.syncSegments(segment.SetOf(l.state).Segments(), func() {
+				data := h.bytesOf(l.state)
+				if state := h.storeSnapshot(file, data); state != nil {
+					l.snapshot.Bytes, l.snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
+					finish(l.snapshot, state)
+				}
+			})
 		})
 	})
 	// Any boot of the donor may get the request, and long after its offer.

@@ -21,6 +21,8 @@ type weather struct {
 	active []func()
 	// traps holds, by the name of a step, a fault that waits for a replica to take it.
 	traps map[string]func(*node)
+	// synced, if it is set, follows each sync of any replica.
+	synced func()
 	// operating counts the operator's unfinished tasks.
 	operating int
 	// deathsEndAt is when the last member that was killed for its removal starts again. It may be after the other faults end.

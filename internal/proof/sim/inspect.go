@@ -83,6 +83,9 @@ func (h *host) inspect() {
 	before := h.status
 	h.status = h.shard.Replica().Status()
 	now := h.status
+	if before.Damaged && !now.Damaged {
+		h.reach("a damaged replica is mended")
+	}
 	h.inspectMove(before)
 	h.inspectClosure()
 	h.inspectRoom()

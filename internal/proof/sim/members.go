@@ -236,7 +236,7 @@ func (h *host) inspectMove(before replica.Status) {
 // mayHaveForgotten reports whether a seat counts among those that have lost state, if a node now forgets
 // and goes back to a placement. One that is moving counts, since it may have to be recovered without its holder.
 func (w *world) mayHaveForgotten(g *group, seat *tampv1.Seat, victim *node, earlier *tampv1.Placement) bool {
-	if d := w.node(seat.Holder).disks[g.id]; seat.IsMoving() || seat.Holder == victim.id || d.forgetful || !d.joined {
+	if d := w.node(seat.Holder).disks[g.id]; seat.IsMoving() || seat.Holder == victim.id || d.forgetful || len(d.rotten) > 0 || !d.joined {
 		return true
 	}
 	return earlier.SeatOf(g.id, victim.id).GetId() == seat.Id || slices.ContainsFunc(w.nodes, func(n *node) bool {

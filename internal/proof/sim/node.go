@@ -176,9 +176,11 @@ func (s *server) startHost(g *group, d *disk) *host {
 		if h.dropped {
 			return
 		}
-		if h.shard.Advance(s.clock()) {
-			s.wake(&h.loop)
-		}
+		h.forbidStalls(func() {
+			if h.shard.Advance(s.clock()) {
+				s.wake(&h.loop)
+			}
+		})
 		s.paceEntries()
 		h.inspect()
 	}
@@ -186,7 +188,7 @@ func (s *server) startHost(g *group, d *disk) *host {
 	s.tick(&h.loop, func(now time.Duration) {
 		if !h.dropped {
 			h.reportDamage()
-			h.shard.Tick(now)
+			h.forbidStalls(func() { h.shard.Tick(now) })
 		}
 	})
 	startChores(h)
@@ -324,7 +326,7 @@ func (s *server) Forward(to uint64, f *wire.Forward) {
 			}
 			return
 		}
-		h.shard.Forward(peer.clock(), from, f)
+		h.forbidStalls(func() { h.shard.Forward(peer.clock(), from, f) })
 		peer.wake(&h.loop)
 	})
 }

@@ -77,7 +77,7 @@ func (b hostBucket) Verify(ctx context.Context, path string, size int64, checksu
 
 func (b hostBucket) Delete(ctx context.Context, paths []string) map[string]error {
 	if !b.h.isClone() && !b.h.running.stopped && slices.ContainsFunc(paths, func(path string) bool { return b.h.outputsOf[path] != nil }) {
-		b.judgeDeletion(paths)
+		b.h.atOnce(func() { b.judgeDeletion(paths) })
 	}
 	return b.bucket.Delete(ctx, paths)
 }

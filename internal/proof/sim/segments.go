@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/proof/check"
 )
 
 // paging says how little of its catalog one boot of a replica keeps in memory. Replicas differ in it, and must still agree.
@@ -39,6 +40,8 @@ type segmentStore struct {
 	cached []segment.Ref
 	// rotten are the segments that a fault has damaged, and found those of them that a read has failed in.
 	rotten, found map[segment.ID]bool
+	// named are the segments of the last snapshot.
+	named *segment.Set
 	// exposed says that the shipped code is reading. The simulator's own checks see through damage.
 	exposed func() bool
 }
@@ -131,12 +134,27 @@ func (h *host) storeSnapshot(file uint64, data []byte) *shard.State {
 	}
 	state := decoded.(*shard.State)
 	h.disk.files[file] = snapshotFile{data, h.bytesOf(state.Whole())}
+	h.segments.named = state.Segments()
+	h.noteSync()
 	return state
 }
 
-func (h *host) syncSegments(set *segment.Set) {
-	for _, info := range set.Segments() {
-		h.disk.segments[info.ID] = h.segments.data[info.ID]
+// syncSegments takes a step for each that the disk lacks, so that a crash can fall between them.
+func (h *host) syncSegments(infos []segment.Info, then func()) {
+	i := slices.IndexFunc(infos, func(info segment.Info) bool { return h.disk.segments[info.ID] == nil })
+	if i < 0 {
+		then()
+		return
+	}
+	h.reach("segment synced")
+	h.disk.segments[infos[i].ID] = h.segments.data[infos[i].ID]
+	h.noteSync()
+	h.after(us, func() { h.syncSegments(infos[i+1:], then) })
+}
+
+func (h *host) noteSync() {
+	if h.weather.synced != nil {
+		h.weather.synced()
 	}
 }
 
@@ -162,10 +180,61 @@ func (h *host) copySegments(donor *host, frozen io.WriterTo) error {
 // reportDamage is what a node's scrubber does, once it has come upon each damaged segment.
 func (h *host) reportDamage() {
 	s := h.segments
+	h.forgetRot()
+	if len(s.found) > 0 && len(s.found) < len(s.rotten) {
+		h.reach("a read meets damage")
+	}
 	if len(s.rotten) > 0 && s.random.IntN(40) == 0 {
 		maps.Copy(s.found, s.rotten)
 	}
 	if len(s.found) > 0 || h.status.Damaged {
 		h.shard.SetDamaged(slices.Sorted(maps.Keys(s.found)))
+	}
+}
+
+// rot damages some of a replica's segments for good. Until it is mended, it counts among those that have lost state.
+func (w *world) rot(n *node) func() {
+	g := pick(w, w.groups...)
+	damaged := func(n *node) bool { return n.disks[g.id] != nil && len(n.disks[g.id].rotten) > 0 }
+	if n.server == nil || n.server.hosts[g.id] == nil || w.plan.overrides || !w.mayForget(n, n.placement) {
+		return nil
+	}
+	h := n.server.hosts[g.id]
+	for _, info := range h.shard.Segments().Segments() {
+		if w.oneIn(2) {
+			h.disk.rotten[info.ID] = true
+		}
+	}
+	// It may cost time until it is mended, which the end of the run demands.
+	start := w.now
+	var watch func()
+	watch = func() {
+		if damaged(n) && n.placement.SeatOf(g.id, n.id) != nil && !n.placement.Member(n.id).IsRemoved() {
+			w.after(50*ms, watch)
+		}
+		w.recordFault(&check.Fault{Kind: "unmended segments", Effect: check.Effect_EFFECT_OUTAGE, Shard: &g.id}, start, aftermath)
+	}
+	watch()
+	return func() {}
+}
+
+// forgetRot stands for a node's deleting of the files that neither its state nor its snapshot has.
+func (h *host) forgetRot() {
+	for id := range h.disk.rotten {
+		is := func(info segment.Info) bool { return info.ID == id }
+		if !slices.ContainsFunc(h.segments.named.Segments(), is) && !slices.ContainsFunc(h.shard.Segments().Segments(), is) {
+			delete(h.disk.rotten, id)
+			delete(h.segments.found, id)
+		}
+	}
+}
+
+// forbidStalls fails the run if a step of the shard waits for the disk.
+func (h *host) forbidStalls(step func()) {
+	pager := h.shard.Catalog().Pager()
+	_, before := pager.Counts()
+	step()
+	if _, after := pager.Counts(); after > before {
+		h.fail("%v waited for its disk %d times in one step", h, after-before)
 	}
 }

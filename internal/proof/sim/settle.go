@@ -315,6 +315,9 @@ func (w *world) lagging(g *group) string {
 		if !h.recovered || h.status.Applied != w.leaderOf(g).status.Last {
 			return fmt.Sprintf("%v has not caught up", h)
 		}
+		if len(h.disk.rotten) > 0 {
+			return fmt.Sprintf("%v has damaged segments", h)
+		}
 		if len(h.disk.files) > 1 {
 			return fmt.Sprintf("%v keeps %d snapshot files", h, len(h.disk.files))
 		}

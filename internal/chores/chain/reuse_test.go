@@ -1,0 +1,105 @@
+package chain
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A pagedWriter has two replicas of its state, whose segments differ.
+type pagedWriter struct {
+	*writer
+	replicas [2]*catalog.Catalog
+	floor    Name
+}
+
+func newPagedWriter(t *testing.T) *pagedWriter {
+	w := &pagedWriter{writer: newWriter(t)}
+	for i := range w.replicas {
+		var whole bytes.Buffer
+		must(w.state.Freeze().WriteTo(&whole))
+		w.replicas[i] = must(catalog.Read(&whole, &segment.Memory{Segments: map[segment.ID][]byte{}, IDs: rand.NewPCG(uint64(i), 0)}))
+	}
+	w.grow(300)
+	return w
+}
+
+// grow writes a link, and lets its tables fall asleep.
+func (w *pagedWriter) grow(tables int) {
+	entries := w.work(tables)
+	w.put(w.last, &wire.LinkHeader{}, entries)
+	for _, c := range w.replicas {
+		for _, data := range entries {
+			must(c.Replay(new(must(wire.ReadEntry(data)))))
+		}
+		for range 2 {
+			c.ShedIdle()
+			c.ShedAtOnce(0)
+		}
+	}
+}
+
+// begin names a checkpoint of the last link, and returns what writes it.
+func (w *pagedWriter) begin(replica int) func() Checkpoint {
+	link, state := w.last, w.replicas[replica].Checkpoint()
+	upload := &Upload{Reusable: must(w.Reusable(w.Context(), w.path.Checkpoint, w.floor))}
+	return func() Checkpoint { return must(w.PutCheckpoint(w.Context(), link, state, upload)) }
+}
+
+func TestACheckpointWritesOnlyTheSegmentsThatChanged(t *testing.T) {
+	w := newPagedWriter(t)
+	first := w.begin(0)()
+	w.path = w.path.From(first)
+	w.grow(1)
+	second := w.begin(0)()
+	w.path = w.path.From(second)
+	shared := slices.DeleteFunc(slices.Clone(second.Segments), func(p *wire.Piece) bool { return !slices.Contains(first.Segments, p) })
+	if len(shared) < 2 || len(shared) != len(second.Segments)-1 {
+		t.Fatalf("it shares %d of its %d segments", len(shared), len(second.Segments))
+	}
+	w.trim(Keep{SinceMs: w.timeMs})
+	w.wantHead(w.last.Name, 302, 0)
+
+	w.Store.Delete(t.Context(), []string{w.Prefix() + shared[0].Object})
+	if _, err := w.Look(t.Context(), w.path, w.mine); !errors.Is(err, ErrBroken) {
+		t.Errorf("a look without a shared piece: %v", err)
+	}
+}
+
+// A deposed leader's manifest lands between two checkpoints that share pieces.
+func TestALateManifestMakesNoCheckpointRestOnCondemnedPieces(t *testing.T) {
+	w := newPagedWriter(t)
+	w.path = w.path.From(w.begin(0)())
+	w.claim()
+	w.grow(1)
+	land, lateMs := w.begin(1), w.timeMs
+	w.claim()
+	w.grow(1)
+	w.path = w.path.From(w.begin(0)())
+	late := land()
+	trimmable := func(settled Name, latest Checkpoint, sinceMs int64) Trim {
+		return must(w.Trimmable(t.Context(), Keep{Settled: settled, Latest: latest, Floor: w.floor, SinceMs: sinceMs}))
+	}
+	if trimmable(w.last.Name, w.path.Checkpoint, lateMs).Floor == late.Name() {
+		t.Error("the late checkpoint condemns pieces of the latest")
+	}
+
+	// Its own leader, had it seen it land, would have made it the floor.
+	theirs := trimmable(late.Name(), late, lateMs)
+	w.floor = theirs.Floor
+	if floor := trimmable(w.last.Name, w.path.Checkpoint, w.timeMs).Floor; floor > late.Name() {
+		t.Errorf("the floor goes to %s, which has condemned pieces", floor)
+	}
+	w.grow(1)
+	next := w.begin(0)()
+	w.Store.Delete(t.Context(), theirs.Paths)
+	if must(w.Head(t.Context())).Path.Checkpoint.Name() != next.Name() {
+		t.Error("the next checkpoint shares a condemned piece")
+	}
+}

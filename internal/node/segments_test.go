@@ -1,0 +1,207 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/segstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// pagingCluster has one table, frequent snapshots and no cache.
+func pagingCluster(t *testing.T, members uint32, change func(*testNode)) *testCluster {
+	c := emptyCluster(t, members, 1, members).snapshotting()
+	for _, n := range c.nodes {
+		n.cfg.CatalogMemoryBytes = 1
+		change(n)
+	}
+	c.found().write(c.nodes[0], 1)
+	return c
+}
+
+const filesPerImport = 50
+
+// importFiles adds files to a partition of the first table.
+func (c *testCluster) importFiles(n *testNode, partition int) {
+	c.t.Helper()
+	req := &tampv1.ImportRequest{Table: c.acknowledged[0]}
+	c.eventually("the table is found", func() bool {
+		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { req.Id = uint64(state.Table(req.Table).ID()) }) == nil
+	})
+	for i := range filesPerImport {
+		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte("a"), MaxKey: []byte("a")}
+		req.Runs = append(req.Runs, &tampv1.Run{Partition: fmt.Sprint(partition), Window: int64(i), Files: []*tampv1.File{file}})
+	}
+	if o := c.log(n, &wire.Command{Op: &wire.Command_Import{Import: req}}); o.GetRefusal() != nil {
+		c.t.Fatal(o)
+	}
+}
+
+func (c *testCluster) log(n *testNode, command *wire.Command) *wire.Outcome {
+	c.t.Helper()
+	outcomes, session := c.submitCommands(n, command)
+	defer session.Close()
+	select {
+	case o := <-outcomes:
+		return o
+	case <-time.After(patience):
+		c.t.Fatalf("%s acknowledged nothing", n.member.Name)
+		return nil
+	}
+}
+
+// checkFiles requires the first listing that a node completes to have at least so many imports.
+func (c *testCluster) checkFiles(n *testNode, imports int) {
+	c.t.Helper()
+	files := 0
+	c.eventually(n.member.Name+" lists the table", func() bool {
+		var image *catalog.Image
+		err := n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { image = state.Table(c.acknowledged[0]).Image() })
+		return err == nil && pager.Guard(func() error { files = len(slices.Collect(image.LiveFiles)); return nil }) == nil
+	})
+	if files < imports*filesPerImport || files%filesPerImport != 0 {
+		c.t.Fatalf("%s lists %d files after %d imports", n.member.Name, files, imports)
+	}
+}
+
+func (c *testCluster) pieces(n *testNode) []string {
+	paths, err := filepath.Glob(filepath.Join(n.cfg.DataDir, "shard-0", "*"+segstore.Suffix))
+	must(c.t, err)
+	return paths
+}
+
+func TestTwoRunningReplicasMendTheirSegmentsFromTheThird(t *testing.T) {
+	c := pagingCluster(t, 3, func(*testNode) {})
+	for partition := range 5 {
+		c.importFiles(c.nodes[0], partition)
+	}
+	for _, n := range c.nodes {
+		c.writeUntilSnapshots(n, 2)
+	}
+	leader, followers := c.roles()
+	for _, n := range []*testNode{leader, followers[0]} {
+		for _, path := range c.pieces(n) {
+			must(t, unlessMissing(os.Truncate(path, 10)))
+		}
+	}
+	for _, n := range c.nodes {
+		c.checkFiles(n, 5)
+	}
+	c.importFiles(leader, 5)
+	for _, n := range c.nodes {
+		c.checkFiles(n, 6)
+		c.eventually("the damage is over", func() bool { return !n.Status().Shards[0].Damaged })
+	}
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func TestABootWithoutASegmentRecoversOrRefuses(t *testing.T) {
+	for _, members := range []uint32{1, 3} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			c := pagingCluster(t, members, func(*testNode) {})
+			n := c.nodes[0]
+			c.importFiles(n, 0)
+			c.writeUntilSnapshots(n, 3)
+			c.crash(n)
+			for _, path := range c.pieces(n) {
+				must(t, os.Remove(path))
+			}
+			if c.start(n); members > 1 {
+				c.checkFiles(n, 1)
+			} else if err := c.failure(n); !errors.Is(err, segment.ErrDamaged) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAPowerCutAtEverySyncOfACheckpointLosesNothing(t *testing.T) {
+	type cut struct {
+		disk    vfs.FS
+		imports int
+	}
+	var (
+		mu      sync.Mutex
+		cuts    []cut
+		imports int
+	)
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	c := pagingCluster(t, 1, func(n *testNode) {
+		n.cfg.MarkerDir = filepath.Join(t.TempDir(), "none")
+		n.cfg.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if imports > 0 && len(cuts) < 150 && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRemove || op.Kind == errorfs.OpRename) {
+				cuts = append(cuts, cut{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random}), imports})
+			}
+			return nil
+		}))
+	})
+	n := c.nodes[0]
+	for partition := range 8 {
+		c.importFiles(n, partition)
+		mu.Lock()
+		imports++
+		mu.Unlock()
+		runtime.GC()
+		must(t, n.Node.member.Load().shard(0).segments.Sweep())
+	}
+	c.writeUntilSnapshots(n, 1)
+	c.crash(n)
+	if len(cuts) < 10 {
+		t.Fatalf("there were only %d syncs", len(cuts))
+	}
+	for _, at := range cuts {
+		n.cfg.fs = at.disk
+		c.start(n)
+		c.checkFiles(n, at.imports)
+		c.crash(n)
+	}
+}
+
+func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
+	var full atomic.Bool
+	c := pagingCluster(t, 3, func(n *testNode) {
+		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && n.member.Id == 3 && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	})
+	n := c.nodes[2]
+	full.Store(true)
+	c.importFiles(c.nodes[0], 0)
+	if err := c.failure(n); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	c.crash(n)
+	full.Store(false)
+	c.start(n)
+	c.checkFiles(n, 1)
+}
