@@ -41,6 +41,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [The first merge policy](merge-policy.md) | Which runs did the first release merge? |
 | [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |
 | [Cells without jobs](cells-without-jobs.md) | Why did jobs start late after a bulk load? |
+| [Planning from an index](planning-from-an-index.md) | How does a leader find merges without reading, or keeping, every cell? |
 | [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
 | [An uneven fleet, and who is believed](an-uneven-fleet.md) | What becomes of a job that is too large for its workers, and when is a run called bad? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |

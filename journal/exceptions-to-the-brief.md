@@ -41,4 +41,3 @@ The first is no longer an engine of sorted files with background merges. So "eve
 | A start may take 3 s when a leader or a door fails | A leader that is paused, [stuck or starved](bugs/a-stuck-or-starved-leader-made-jobs-late.md) is replaced in time. One that sticks just after a long turn keeps its term for 1.4 s, and a client may stay 750 ms with a silent door. | `TestALeaderThatHasLatelyBeenBusyOutlastsALongTurn` |
 | Syncs of half a second to a second make starts late, even on a disk that could overlap them | Several writes in flight, which the sync marker's proof does not allow for. | `TestJobsStartWithinASecondWhileEverySyncIsSlow` |
 | A pin [ends after an hour](bugs/a-long-read-lost-its-pin.md) even if it is renewed | Dropping the limit, which guards against a reader that leaks its pin. It is the setting `max-pin`. | `TestAPinLastsWhileItIsRenewed` |
-| A quiet cell's merge waits for the scan of a new leader that has just restarted | [Keeping such cells in snapshots](bugs/late-starts-after-a-change-of-leader.md) | `TestKnownBugALeaderThatHasJustLoadedASnapshotFindsAQuietCellByItsScan` |

@@ -26,9 +26,8 @@ That run was stopped before its final check, at the disk space that it was allow
 
 **Failed attempts.** A search that began with a table's latest cells found one at every step, which handed the table back to the claims, to use up their looks again. And searching tables that had no ready cell never ended.
 
-**Still open.** A snapshot does not say which cells will fall quiet, and only a scan could tell. So a leader that has just loaded one finds them by its scan, as it does any beyond that number: `TestKnownBugALeaderThatHasJustLoadedASnapshotFindsAQuietCellByItsScan`.
-Storing the list would change the format, to spare seconds of a wait that is ten minutes by default.
+**Since replaced.** A snapshot did not say which cells would fall quiet, so a leader that had just loaded one found them only by its scan. [An index](../planning-from-an-index.md) now does, and replicas keep no such list.
 
-**Cost.** Followers note two cells for each job. Every replica looks up one in a map for each ingested run, and keeps up to about 6 MB for a shard.
+**Cost.** Followers note two cells for each job.
 
 **Tests.** `TestAJobWaitsBehindNoTablesThatHaveNone`, `TestANewLeaderStartsWhatItsPredecessorLeftBeforeItsScanEnds` and `TestANewLeaderFindsACellThatFallsQuietBeforeItsScanEnds`.

@@ -73,3 +73,25 @@ func BenchmarkJob(b *testing.B) {
 	// Stopping the benchmark's own timer would stop the world, and cost this goroutine its caches.
 	b.ReportMetric(float64(serial)/float64(b.N), "ns/op")
 }
+
+// BenchmarkRestart times a leader that has just loaded a million runs, until it finds the one cell that may merge.
+func BenchmarkRestart(b *testing.B) {
+	const cells = 500_000
+	r := newRig(b, nil, "t")
+	r.useDisk(nil)
+	r.disk.SegmentBytes = 1 << 20
+	for window := range int64(cells) {
+		r.ingest("t", window, 100, 1)
+	}
+	r.ingest("t", cells, ones(10)...)
+	var planning time.Duration
+	for b.Loop() {
+		r.reload()
+		began := time.Now()
+		if r.plan("w") == nil {
+			b.Fatal("there is no job")
+		}
+		planning += time.Since(began)
+	}
+	b.ReportMetric(float64(planning)/float64(b.N), "ns/op")
+}
