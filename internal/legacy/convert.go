@@ -1,11 +1,12 @@
 package legacy
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"io"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,11 +28,22 @@ func convert(c *level2.Catalog) (*catalog.Catalog, error) {
 	if !untouched {
 		c.Finish()
 	}
-	var saved bytes.Buffer
-	if _, err := c.Freeze().WriteTo(&saved); err != nil {
-		return nil, err
-	}
-	r := &rewriter{from: saved.Bytes()[1:], to: append(make([]byte, 0, saved.Len()+1<<10), catalog.SnapshotVersion)}
+	frozen := c.Freeze()
+	return piped(func(to io.Writer) error {
+		_, err := piped(writerOf(frozen), func(from io.Reader) (struct{}, error) {
+			r := &rewriter{from: bufio.NewReaderSize(from, 64<<10), to: bufio.NewWriterSize(to, 64<<10)}
+			if r.rewrite(level, migrates, forgetful); r.err != nil {
+				return struct{}{}, fmt.Errorf("converting the state of level %d: %w", level, r.err)
+			}
+			return struct{}{}, r.to.Flush()
+		})
+		return err
+	}, catalog.Load)
+}
+
+func (r *rewriter) rewrite(level uint32, migrates, forgetful bool) {
+	_, err := r.from.ReadByte() // The version.
+	r.fail(cmp.Or(err, r.to.WriteByte(catalog.SnapshotVersion)))
 	header := &old.CatalogHeader{}
 	r.rewriteHeader(header, migrates)
 	for range header.GetTables() {
@@ -52,10 +64,6 @@ func convert(c *level2.Catalog) (*catalog.Catalog, error) {
 		r.putPart("promise", header.GetPromise())
 	}
 	r.put(nil)
-	if r.err != nil {
-		return nil, fmt.Errorf("converting the state of level %d: %w", level, r.err)
-	}
-	return catalog.Load(bytes.NewReader(r.to))
 }
 
 func inherited(h *old.CatalogHeader, level uint32) *old.CatalogHeader {
@@ -73,8 +81,10 @@ func Inherited(inheritance *wire.Inheritance) (*old.CatalogHeader, error) {
 
 // A rewriter reads the items of one snapshot, and writes those of another. It keeps its first error.
 type rewriter struct {
-	from, to []byte
-	err      error
+	from *bufio.Reader
+	to   *bufio.Writer
+	item []byte
+	err  error
 }
 
 func (r *rewriter) rewriteHeader(header *old.CatalogHeader, migrates bool) {
@@ -151,19 +161,22 @@ func (r *rewriter) carry(item []byte, live proto.Message) {
 	r.fail(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(item, live))
 }
 
+// next returns an item, which lasts until the next call. This process wrote its length, so that is sound.
 func (r *rewriter) next() []byte {
-	size, n := binary.Uvarint(r.from)
-	if n <= 0 || size > uint64(len(r.from)-n) {
-		r.fail(errors.New("it ends too soon"))
+	size, err := binary.ReadUvarint(r.from)
+	if r.fail(err); r.err != nil {
 		return nil
 	}
-	item := r.from[n:][:size]
-	r.from = r.from[n+int(size):]
-	return item
+	r.item = slices.Grow(r.item[:0], int(size))[:size]
+	_, err = io.ReadFull(r.from, r.item)
+	r.fail(err)
+	return r.item
 }
 
 func (r *rewriter) put(item []byte) {
-	r.to = append(binary.AppendUvarint(r.to, uint64(len(item))), item...)
+	_, _ = r.to.Write(binary.AppendUvarint(r.to.AvailableBuffer(), uint64(len(item)))) // It keeps its first error.
+	_, err := r.to.Write(item)
+	r.fail(err)
 }
 
 func (r *rewriter) putPart(name string, m message) {

@@ -2,10 +2,10 @@ package legacy
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/legacy/api"
@@ -94,11 +94,24 @@ func (s *State) Convert() (*catalog.Catalog, error) {
 }
 
 func reload(frozen io.WriterTo) (*level2.Catalog, error) {
-	var saved bytes.Buffer
-	if _, err := frozen.WriteTo(&saved); err != nil {
-		return nil, err
+	return piped(writerOf(frozen), level2.Load)
+}
+
+func writerOf(frozen io.WriterTo) func(io.Writer) error {
+	return func(to io.Writer) error {
+		_, err := frozen.WriteTo(to)
+		return err
 	}
-	return level2.Load(&saved)
+}
+
+// piped gives one function what another writes, so that a snapshot is never whole in memory.
+func piped[T any](write func(io.Writer) error, read func(io.Reader) (T, error)) (T, error) {
+	r, w := io.Pipe()
+	var writing sync.WaitGroup
+	writing.Go(func() { w.CloseWithError(write(w)) })
+	defer writing.Wait()
+	defer r.Close()
+	return read(r)
 }
 
 // Load reads a snapshot of any level, as a backup holds it.

@@ -49,6 +49,9 @@ func (s *Shard) tickPaging() {
 		retry()
 	}
 	p.failed = nil
+	if s.risen {
+		s.replica.SaveSnapshotSoon()
+	}
 	if s.now-p.sweptAt >= sweepEvery {
 		s.catalog.ShedIdle()
 	}

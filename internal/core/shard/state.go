@@ -28,6 +28,8 @@ type State struct {
 	old *legacy.State
 	// Whether the copy was ever made, and whether it is current.
 	copied, current bool
+	// The level has risen since the last snapshot, so a restart would convert all of it again.
+	risen bool
 }
 
 // NewState returns the state before a shard's first entry.
@@ -112,6 +114,7 @@ func (s *State) raiseLevel() (raised bool) {
 	s.Current()
 	if raised, s.old = s.old != nil, nil; raised {
 		s.catalog.UseDisk(segment.NewWriter(s.store))
+		s.risen = true
 	}
 	return raised
 }
@@ -124,6 +127,7 @@ func (s *State) freeze() io.WriterTo {
 	if !s.catalog.PrepareRoot() {
 		return nil
 	}
+	s.risen = false
 	return s.catalog.Checkpoint()
 }
 
