@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -60,6 +61,8 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	case advises("--moved-to") && req.GetMovedTo() == "" && w.followSeal(req, at):
 	case advises("--old-store-gone") && !req.GetOldStoreGone() && w.weather.healed:
 		req.OldStoreGone, w.forked = true, true
+	case advises("needs no takeover") && req.GetMovedTo() != "" && req.GetOldStoreGone():
+		req.MovedTo = "" // After a rollback each store's seal names the other, and the cluster is in the first.
 	default:
 		return false
 	}
@@ -161,6 +164,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		genesis := proto.CloneOf(w.plan.genesis)
 		genesis.ClusterId, genesis.Incarnation, genesis.Settings.Store = w.Uint64(), w.Uint32()|1, req.GetSettings().GetStore()
 		genesis.RestoredFrom, genesis.AcceptDataLoss, genesis.KeepCredentials = plan.GetRestoredFrom(), true, true
+		genesis.Level = max(genesis.Level, wire.BaseLevel)
 		restored := w.branch(genesis)
 		restored.store, restored.takenOver = w.storeAt(genesis.GetSettings().GetStore()), true
 		w.forked = w.forked || restored.store.isCopyOfAnUnsealedStore()
