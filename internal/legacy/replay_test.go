@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"io/fs"
+	"slices"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -51,9 +52,9 @@ func TestOldLogsMakeTheStatesThatTheirReleaseMade(t *testing.T) {
 			data, err := fs.ReadFile(logs, file.Name)
 			must(t, err)
 			genesis := &tampv1.Genesis{Incarnation: 1, Level: uint32(data[0])}
-			steady, restarted, r := New(genesis, 0), New(genesis, 0), &rewriter{from: data[1:]}
-			for i := 0; len(r.from) > 0; i++ {
-				entry, sum := r.next(), r.next()
+			steady, restarted, r := New(genesis, 0), New(genesis, 0), &rewriter{from: bufio.NewReaderSize(bytes.NewReader(data[1:]), len(data))}
+			for i := 0; i == 0 || r.from.Buffered() > 0; i++ {
+				entry, sum := slices.Clone(r.next()), r.next()
 				must(t, r.err)
 				must(t, steady.Replay(entry))
 				must(t, restarted.Replay(entry))

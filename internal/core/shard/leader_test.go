@@ -19,6 +19,7 @@ type lone struct {
 	now       time.Duration
 	writing   bool
 	snapshots int
+	loads     []func() func()
 	ids       uint64
 	outcomes  map[uint64]*wire.Outcome
 }
@@ -27,7 +28,7 @@ func (*lone) Send(uint64, *wire.ReplicaMessage)  {}
 func (l *lone) Write(*replica.Write)             { l.writing = true }
 func (l *lone) SaveSnapshot(uint64, io.WriterTo) { l.snapshots++ }
 func (*lone) FetchSnapshot(_, _, _ uint64)       {}
-func (*lone) Load(func() func())                 {}
+func (l *lone) Load(work func() func())          { l.loads = append(l.loads, work) }
 func (*lone) Segments() segment.Store            { return segment.NewMemory() }
 func (*lone) DeleteSnapshot(uint64)              {}
 
@@ -37,15 +38,20 @@ func (l *lone) Report(_ uint64, r *wire.Report) {
 	}
 }
 
-// newLone returns a leader with this many ingest leases of a second.
-func newLone(t *testing.T, leases int) (*lone, []*tampv1.Token) {
+func loneAt(level uint32) *lone {
 	l := &lone{outcomes: map[uint64]*wire.Outcome{}}
-	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Level: wire.ReleaseLevel, Settings: &tampv1.Settings{LeaseMs: 1000}}
+	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Level: level, Settings: &tampv1.Settings{LeaseMs: 1000}}
 	l.Shard = New(0, Config{Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: 1, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
 	for l.leader == nil {
 		l.sync(replica.TickInterval)
 	}
 	l.sync(time.Second)
+	return l
+}
+
+// newLone returns a leader with this many ingest leases of a second.
+func newLone(t *testing.T, leases int) (*lone, []*tampv1.Token) {
+	l := loneAt(wire.ReleaseLevel)
 	create := &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}
 	l.await(t, l.send(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}}), 0)
 	tokens := make([]*tampv1.Token, leases)

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func stepOf(lease *wire.Outcome, sequence uint64, runs int) *wire.Command {
+	req := &tampv1.CommitRequest{Producer: "p", Sequence: sequence}
+	for range runs {
+		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Bytes: 1 << (40 - 4*sequence), Rows: 1 << (40 - 4*sequence)}}})
+	}
+	return commitRuns(lease, req)
+}
+
+// chill leaves no run in memory.
+func (l *lone) chill() {
+	l.catalog.Checkpoint()
+	for range 3 {
+		l.catalog.ShedIdle()
+		l.sync(time.Millisecond)
+	}
+}
+
+func (l *lone) finishLoads() {
+	for len(l.loads) > 0 {
+		work := l.loads[0]
+		l.loads = l.loads[1:]
+		work()()
+		l.sync(0)
+	}
+}
+
+func TestAColdTableHoldsUpNoOtherAndKeepsItsOrderAndLeases(t *testing.T) {
+	l, _ := newLone(t, 0)
+	l.do(t, createTable("warm"))
+	wantCommitted(t, l.do(t, stepOf(l.do(t, beginIngest("t")), 1, 1)))
+	l.chill()
+	second, third := stepOf(l.do(t, beginIngest("t")), 2, 1), stepOf(l.do(t, beginIngest("t")), 3, 0)
+	waiting := []uint64{l.send(second), l.send(third)}
+	for sequence := range uint64(8) {
+		wantCommitted(t, l.do(t, stepOf(l.do(t, beginIngest("warm")), sequence+1, 1)))
+		l.sync(400 * time.Millisecond)
+	}
+	if l.outcomes[waiting[0]] != nil || l.outcomes[waiting[1]] != nil {
+		t.Fatalf("the cold table's commands did not wait for the disk: %v, %v", l.outcomes[waiting[0]], l.outcomes[waiting[1]])
+	}
+	l.finishLoads()
+	for _, id := range waiting {
+		wantCommitted(t, l.await(t, id, 0))
+	}
+	if status := l.Status(); status.GetStalledReads() > 0 || status.GetColdReads() == 0 {
+		t.Errorf("there were %d cold reads, and %d that stalled", status.GetColdReads(), status.GetStalledReads())
+	}
+}
+
+func TestAStateIsSavedAsSoonAsItsLevelHasRisen(t *testing.T) {
+	l := loneAt(wire.BaseLevel - 1)
+	l.do(t, createTable("t"))
+	if l.sync(time.Second); l.snapshots != 1 {
+		t.Errorf("it saved %d snapshots, so a restart would convert the state again", l.snapshots)
+	}
+}
