@@ -21,6 +21,8 @@ type weather struct {
 	active []func()
 	// traps holds, by the name of a step, a fault that waits for a replica to take it.
 	traps map[string]func(*node)
+	// synced, if it is set, follows each sync of any replica.
+	synced func()
 	// operating counts the operator's unfinished tasks.
 	operating int
 	// deathsEndAt is when the last member that was killed for its removal starts again. It may be after the other faults end.
@@ -65,6 +67,8 @@ func faultKinds() []faultKind {
 			return w.cut(func(from, to uint64) bool { return sides>>from&1 != sides>>to&1 })
 		}},
 		{"loss, reordering and duplication", outage, func(w *world, _ *node) func() { return raise(&w.net.storms) }},
+		{"distant members", check.Effect_EFFECT_OVERLOAD, (*world).moveApart},
+		{"starved members", check.Effect_EFFECT_OVERLOAD, (*world).starveAll},
 		{"slow disk", check.Effect_EFFECT_NONE, (*world).slowDown},
 		{"stalled disk", check.Effect_EFFECT_NONE, (*world).stall},
 		{"clock jump", check.Effect_EFFECT_NONE, (*world).jump},

@@ -174,9 +174,11 @@ func (s *server) startHost(g *group, d *disk) *host {
 		if h.dropped {
 			return
 		}
-		if h.shard.Advance(s.clock()) {
-			s.wake(&h.loop)
-		}
+		h.forbidStalls(func() {
+			if h.shard.Advance(s.clock()) {
+				s.wake(&h.loop)
+			}
+		})
 		s.paceEntries()
 		h.inspect()
 	}
@@ -184,7 +186,7 @@ func (s *server) startHost(g *group, d *disk) *host {
 	s.tick(&h.loop, func(now time.Duration) {
 		if !h.dropped {
 			h.reportDamage()
-			h.shard.Tick(now)
+			h.forbidStalls(func() { h.shard.Tick(now) })
 		}
 	})
 	startChores(h)
@@ -322,7 +324,7 @@ func (s *server) Forward(to uint64, f *wire.Forward) {
 			}
 			return
 		}
-		h.shard.Forward(peer.clock(), from, f)
+		h.forbidStalls(func() { h.shard.Forward(peer.clock(), from, f) })
 		peer.wake(&h.loop)
 	})
 }
@@ -355,6 +357,8 @@ type network struct {
 	cuts map[[2]uint64]int
 	// storms counts the faults that lose, delay and repeat messages on every link.
 	storms int
+	// distance is added to every message's time.
+	distance time.Duration
 	// arrivals holds when each link's latest message arrives, to keep a calm link in order.
 	arrivals [maxNodes + 1][maxNodes + 1]time.Duration
 }
@@ -379,7 +383,7 @@ func (w *world) send(from, to uint64, receive func(*server)) {
 		w.after(w.between(0, pick(w, 10*ms, 10*ms, 100*ms)), arrive)
 	default:
 		last := &w.net.arrivals[from][to]
-		delay := w.latency()
+		delay := w.latency() + w.net.distance
 		if from == 1 {
 			delay += w.plan.lag
 		}
