@@ -216,6 +216,8 @@ func direct[Request, Response any](ctx context.Context, c *Client, address strin
 		}
 		defer n.close()
 	}
+	ctx, done := n.pin(ctx) // Another call may give up the connection meanwhile.
+	defer done(false)
 	response, err := method(n, ctx, request)
 	if refusal := refusalOf(err); refusal != nil {
 		return nil, fmt.Errorf("%s: %w", address, refusedError(refusal))

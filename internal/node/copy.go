@@ -23,6 +23,9 @@ const (
 	keepReceivedFor = 30 * time.Second
 )
 
+// A full disk would stop the node's other replicas too.
+var errNoRoomToCopy = errors.New("the disk has no room for the copy beside the old state: enlarge it, or restart this member with an empty folder, --name and --join")
+
 // received keeps the segments that have lately come from one donor, so that a copy which fails or comes too late need not start again.
 type received struct {
 	mu    sync.Mutex
@@ -103,6 +106,10 @@ func (h *shardHost) copyFrom(ctx context.Context, donor uint64, request *wire.Co
 		request.Segments = append(request.Segments, uint64(id))
 	}
 	keep := func(info segment.Info, data []byte) (err error) {
+		if size, free := h.node.diskSpace(); free < diskReserve(size)/4 {
+			h.received.dropIfOlder(0)
+			return errNoRoomToCopy
+		}
 		files[info.ID], err = h.segments.Receive(info, data)
 		moved += uint64(len(data))
 		h.received.add(donor, files[info.ID])

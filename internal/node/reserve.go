@@ -39,9 +39,11 @@ func memoryGauge(used, limit uint64) gauge {
 // diskGauge counts the next snapshot as used, since it is written before the old one and its log can go.
 // The reserve is for what is logged meanwhile.
 func diskGauge(size, free, nextSnapshot uint64) gauge {
-	reserve := min(size/4, 1<<30)
+	reserve := diskReserve(size)
 	return gauge{name: "disk", used: size - free + nextSnapshot, warn: size - 3*reserve, large: size - reserve*3/2, allTables: size - reserve}
 }
+
+func diskReserve(size uint64) uint64 { return min(size/4, 1<<30) }
 
 // reserves is one reading of the gauges. It never changes.
 type reserves struct {

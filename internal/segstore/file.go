@@ -99,7 +99,6 @@ func (f *file) store(data []byte) error {
 		d.cfg.WriteFailed(err)
 		return err
 	}
-	d.pool.writtenBytes.Add(uint64(len(data)))
 	f.closeDescriptor(false)
 	f.unwritten.Store(nil)
 	return nil
@@ -133,7 +132,6 @@ func (h *handle) ReadAt(into []byte, offset int64) (int, error) {
 	if data := h.unwritten.Load(); data != nil {
 		return copy(into, (*data)[offset:]), nil
 	}
-	h.dir.pool.reads.Add(1)
 	h.read.Store(true)
 	h.opening.RLock()
 	if h.descriptor != nil {

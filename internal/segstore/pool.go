@@ -25,8 +25,6 @@ type Pool struct {
 	writing         chan struct{}
 	unwritten       atomic.Int64
 	freeDescriptors atomic.Int64
-
-	reads, writtenBytes atomic.Uint64
 }
 
 // NewPool returns one whose cache takes about so much memory.
@@ -37,6 +35,3 @@ func NewPool(cacheBytes uint64) *Pool {
 	p.freeDescriptors.Store(int64(min(limit.Cur, 1<<20)) / descriptorShare)
 	return p
 }
-
-// Counts returns how many reads have gone to files, and how many bytes have been written to them.
-func (p *Pool) Counts() (reads, writtenBytes uint64) { return p.reads.Load(), p.writtenBytes.Load() }

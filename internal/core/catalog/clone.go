@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -36,7 +37,9 @@ func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 	if err := c.CheckClonesRoot(next.Settings().GetRoot()); err != nil {
 		return nil, err
 	}
-	next.entries++
+	if next.entries++; c.pager.HasDisk() {
+		next.UseDisk(segment.NewWriter(c.pager.Writer().Store()))
+	}
 	ancestry.set(next, &wire.Ancestry{Parents: slices.Insert(slices.Clone(c.Parents()), 0, genesis.GetClonedFrom())})
 	for t := range c.TablesAfter(0) {
 		if t.dropped {
@@ -45,6 +48,7 @@ func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 		if err := next.cloneTable(t); err != nil {
 			return nil, fmt.Errorf("table %q: %w", t.spec.GetName(), err)
 		}
+		next.ShedAtOnce(loadingBytes)
 	}
 	return next, nil
 }
@@ -61,6 +65,8 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 		}
 		t.importedRuns, t.borrowed = t.importedRuns+1, true
 		c.addRuns(t, rules.PackImported(run), imported)
+		c.table(t.table) // A use keeps it awake.
+		c.ShedAtOnce(4 * loadingBytes)
 		err = rules.CheckOutsideRoot(c.Settings().GetRoot(), run)
 		return err == nil
 	})

@@ -25,17 +25,19 @@ func (c *Catalog) Rewind(past *Catalog) error {
 		}
 	}
 	for t := range c.TablesAfter(0) {
-		if old := past.TableByID(t.table); old != nil && !old.dropped {
+		if old := past.imageOf(t.table); old != nil && !old.dropped {
 			c.dropCells(c.table(t.table), &tampv1.Cells{})
 		} else if !t.exported {
 			c.table(t.table).deletingPaused = false
 			c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: uint64(t.table)})
 		}
+		c.ShedAtOnce(loadingBytes)
 	}
 	c.finishDrops()
 	for old := range past.TablesAfter(0) {
 		if !old.dropped {
 			c.revive(old)
+			c.ShedAtOnce(loadingBytes)
 		}
 	}
 	c.spoilImportsSince(past.ledger.frozen())
@@ -47,6 +49,7 @@ func (c *Catalog) finishDrops() {
 		c.tidyBudget = math.MaxInt
 		id, _ := c.tidying.Min()
 		c.tidy(uint64(id))
+		c.ShedAtOnce(loadingBytes)
 	}
 }
 

@@ -93,6 +93,9 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 			}
 			floor := int(cfg.rate) * snapshotBytesPerJobRate / cmp.Or(cfg.shards, cfg.nodes)
 			args := append(started.Nodes[node].SyncDelayArgs(), "--test-snapshot-floor", fmt.Sprint(floor+1))
+			if node > 0 { // These have to read their disks.
+				args = append(args, "--catalog-memory", fmt.Sprint(node, "MiB"))
+			}
 			for to, peer := range started.Nodes {
 				if to != node && linkErr == nil {
 					args = append(args, "--peer-address", peer.Name+"="+c.network.Address(node, to))
