@@ -2,10 +2,10 @@ package column
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 
 	"github.com/andybalholm/brotli"
@@ -124,20 +124,48 @@ func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, er
 	return *buffer, err
 }
 
-// rawZstdFrame returns a page as a Zstandard frame of blocks that are not compressed, as in section 3.1.1 of RFC 8878.
-func rawZstdFrame(buffer *[]byte, page []byte) []byte {
-	const (
-		// The magic number, and a header that says that one segment follows, whose size takes four bytes.
-		start      = "\x28\xb5\x2f\xfd\xa0"
-		blockBytes = 128 << 10
-	)
-	frame := binary.LittleEndian.AppendUint32(append((*buffer)[:0], start...), uint32(len(page)))
-	for last := false; !last; {
-		block := page[:min(len(page), blockBytes)]
-		page, last = page[len(block):], len(block) == len(page)
-		header := len(block)<<3 | One(last)
-		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
+const (
+	// A quick frame serves unless a search saves more than this part.
+	leastSaving = 0.03
+	// So many pages then go without a search. That doubles each time that one is tried in vain.
+	leastQuickPages, maxQuickPages = 8, 32
+	leastQuickBytes                = 4 << 10
+)
+
+// A habit is how a column's pages are being compressed with Zstandard.
+type habit struct {
+	// quickPages was the last number of pages to go without a search, and left of those are still to come.
+	// While left is below 0, it counts pages that get only a search.
+	quickPages, left int
+	// These are of the last page that was tried both ways: whether its quick frame had Huffman codes, and its share of the page's size.
+	coded bool
+	ratio float64
+}
+
+// compress returns a frame, which is in *buffer.
+func (h *habit) compress(buffer *[]byte, page []byte, r records) ([]byte, error) {
+	if h.left < 0 || len(page) < leastQuickBytes {
+		h.left += One(h.left < 0)
+		return compress(footer.Zstd, buffer, page)
 	}
-	*buffer = frame
-	return frame
+	if h.left > 0 {
+		h.left--
+		// Another ratio means that the values have changed their nature.
+		if quick, _ := quickFrame(buffer, page, r, h.coded); math.Abs(float64(len(quick))/float64(len(page))/h.ratio-1) < 0.1 {
+			return quick, nil
+		}
+	}
+	other := borrow()
+	defer giveBack(other)
+	quick, coded := quickFrame(other, page, r, true)
+	searched, err := compress(footer.Zstd, buffer, page)
+	h.quickPages = min(max(2*h.quickPages, leastQuickPages), maxQuickPages) * One(float64(len(searched)) > (1-leastSaving)*float64(len(quick)))
+	h.left, h.coded, h.ratio = h.quickPages, coded, float64(len(quick))/float64(len(page))
+	if h.quickPages == 0 {
+		h.left = -maxQuickPages
+	}
+	if len(quick) < len(searched) {
+		return append(searched[:0], quick...), err
+	}
+	return searched, err
 }

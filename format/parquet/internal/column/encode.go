@@ -114,17 +114,17 @@ func (w *Writer) tryEncodings() error {
 }
 
 func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
-	w.page = w.page[:0]
+	w.page, w.records = w.page[:0], records{}
 	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
 		return 0, err
 	}
-	stored, err := compress(w.chunk.Metadata.Codec, &w.packed, w.page)
+	stored, err := w.compress(w.page, &habit{})
 	return float64(len(stored)) / trialValues, err
 }
 
 // encodePage sets w.page to the current page's levels and values.
 func (w *Writer) encodePage() error {
-	w.page = w.page[:0]
+	w.page, w.records = w.page[:0], records{}
 	if err := w.appendLevels(w.repetitions, w.leaf.MaxRepetition); err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (w *Writer) appendLevels(levels []byte, most byte) (err error) {
 func (w *Writer) encodeNumbers(numbers []uint64, encoding footer.Encoding) (err error) {
 	switch {
 	case encoding == footer.Plain:
-		w.page = w.leaf.appendPlain(w.page, numbers)
+		w.page, w.records = w.leaf.appendPlain(w.page, numbers), records{len(numbers), w.leaf.Width}
 		return nil
 	case encoding == footer.RLE:
 		return w.appendLevels(narrow(&w.data, numbers), 1)
@@ -204,6 +204,9 @@ func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err e
 }
 
 func (w *Writer) appendPlainTexts(offsets []uint32) {
+	if count := len(offsets) - 1; count > 0 && len(w.data)%count == 0 {
+		w.records = records{count, len(w.data)/count + 4*One(w.leaf.Width == 0)}
+	}
 	if w.leaf.Width > 0 {
 		w.page = append(w.page, w.data...)
 		return

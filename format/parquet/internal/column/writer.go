@@ -42,8 +42,7 @@ type Plan struct {
 	decided            bool
 	// chunks numbers the chunks, from 1.
 	chunks uint32
-	// storeRaw is how many more pages go without trying Zstandard, which has just saved next to nothing.
-	storeRaw int
+	habit  habit
 }
 
 // Sink is where pages wait until their file is put together.
@@ -92,6 +91,8 @@ type Writer struct {
 	seen                  []byte
 	integers32            []int32
 	page, encoded, packed []byte
+	// records describes the end of page.
+	records records
 }
 
 // Start begins a chunk.
@@ -283,7 +284,11 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	if len(page) > maxPageBytes {
 		return Extent{}, errors.New("a row takes over 1 GiB in one column")
 	}
-	stored, err := w.compress(page, header.Type == footer.DataPage)
+	var h *habit
+	if header.Type == footer.DataPage {
+		h = &w.plan.habit
+	}
+	stored, err := w.compress(page, h)
 	if err != nil {
 		return Extent{}, err
 	}
@@ -301,27 +306,11 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	return extent, err
 }
 
-// Bit-packed values often hardly compress. If a page shrinks by under this part, the next few are not tried.
-const (
-	leastSaving   = 0.04
-	pagesLeftRaw  = 7
-	leastRawBytes = 4 << 10
-)
-
-func (w *Writer) compress(page []byte, hasData bool) ([]byte, error) {
-	codec := w.chunk.Metadata.Codec
-	if codec != footer.Zstd || !hasData || len(page) < leastRawBytes {
+func (w *Writer) compress(page []byte, h *habit) ([]byte, error) {
+	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd || h == nil {
 		return compress(codec, &w.packed, page)
 	}
-	if w.plan.storeRaw > 0 {
-		w.plan.storeRaw--
-		return rawZstdFrame(&w.packed, page), nil
-	}
-	stored, err := compress(codec, &w.packed, page)
-	if float64(len(stored)) > (1-leastSaving)*float64(len(page)) {
-		w.plan.storeRaw = pagesLeftRaw
-	}
-	return stored, err
+	return h.compress(&w.packed, page, w.records)
 }
 
 func (w *Writer) writeAfter(header any, body []byte) (Extent, error) {
