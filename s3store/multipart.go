@@ -140,6 +140,9 @@ func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload
 		if u.withCRC {
 			mode = s.checksums.Load()
 		}
+		if mode == sendBoth && u.wholeCRC {
+			mode = sendCRC32C // The server has just shown that it knows them.
+		}
 		answered, err := s.sendBody(ctx, r, body, mode)
 		u.parts[index] = sentPart{PartNumber: index + 1, ETag: answered.Get("Etag")}
 		if u.withCRC {

@@ -12,6 +12,7 @@ import (
 var (
 	inputs = flag.String("inputs", "", "a folder of files for BenchmarkFolder, such as peers/merges/shapes.py makes")
 	sortBy = flag.String("sort-by", "series,time", "their sort columns")
+	output = flag.String("output", "", "a file for a copy of the first output")
 )
 
 func BenchmarkSmallJob(b *testing.B) {
@@ -48,6 +49,11 @@ func benchmarkMerge(b *testing.B, tb *table) {
 	}
 	if err != nil {
 		b.Fatal(err)
+	}
+	if *output != "" {
+		if err := os.WriteFile(*output, tb.store.Object(result.Files[0].Path), 0o644); err != nil {
+			b.Fatal(err)
+		}
 	}
 	b.ReportMetric(float64(b.N)*float64(result.Files[0].Rows)/b.Elapsed().Seconds(), "rows/s")
 	b.ReportMetric(float64(result.Files[0].Bytes)/(1<<20), "MiB/output")

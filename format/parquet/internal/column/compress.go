@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 
 	"github.com/andybalholm/brotli"
@@ -18,19 +17,23 @@ import (
 
 // The options are constants that the library accepts, so making a coder cannot fail.
 var (
-	zstdEncoders = sync.Pool{New: func() any {
-		// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
-		return encoder
-	}}
-	zstdDecoders = sync.Pool{New: func() any {
+	zstdEncoders, thoroughEncoders = newZstdEncoders(zstd.SpeedFastest), newZstdEncoders(zstd.SpeedBetterCompression)
+	zstdDecoders                   = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return decoder
 	}}
 	gzipWriters   = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
 	brotliWriters = sync.Pool{New: func() any { return brotli.NewWriter(nil) }}
 )
+
+func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
+		return encoder
+	}}
+}
 
 // decompress fills page, which has spare capacity, and fails unless packed holds exactly that much.
 func decompress(codec footer.CompressionCodec, page, packed []byte) error {
@@ -48,6 +51,9 @@ func decompress(codec footer.CompressionCodec, page, packed []byte) error {
 func decode(codec footer.CompressionCodec, page, packed []byte) (int, error) {
 	switch codec {
 	case footer.Zstd:
+		if unframe(page, packed) {
+			return len(page), nil
+		}
 		decoder := zstdDecoders.Get().(*zstd.Decoder)
 		defer zstdDecoders.Put(decoder)
 		decoded, err := decoder.DecodeAll(packed, page[:0])
@@ -92,10 +98,7 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 	case footer.Uncompressed:
 		return page, nil
 	case footer.Zstd:
-		encoder := zstdEncoders.Get().(*zstd.Encoder)
-		defer zstdEncoders.Put(encoder)
-		*buffer = encoder.EncodeAll(page, (*buffer)[:0])
-		return *buffer, nil
+		return compressZstd(zstdEncoders, buffer, page), nil
 	case footer.Snappy:
 		return s2.EncodeSnappy(Resize(buffer, s2.MaxEncodedLen(len(page))), page), nil
 	case footer.Lz4Raw:
@@ -110,6 +113,13 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 	}
 }
 
+func compressZstd(encoders *sync.Pool, buffer *[]byte, page []byte) []byte {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	*buffer = encoder.EncodeAll(page, (*buffer)[:0])
+	return *buffer
+}
+
 func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, error) {
 	writer := writers.Get().(interface {
 		io.WriteCloser
@@ -122,50 +132,4 @@ func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, er
 	err = errors.Join(err, writer.Close())
 	*buffer = packed.Bytes()
 	return *buffer, err
-}
-
-const (
-	// A quick frame serves unless a search saves more than this part.
-	leastSaving = 0.03
-	// So many pages then go without a search. That doubles each time that one is tried in vain.
-	leastQuickPages, maxQuickPages = 8, 32
-	leastQuickBytes                = 4 << 10
-)
-
-// A habit is how a column's pages are being compressed with Zstandard.
-type habit struct {
-	// quickPages was the last number of pages to go without a search, and left of those are still to come.
-	// While left is below 0, it counts pages that get only a search.
-	quickPages, left int
-	// These are of the last page that was tried both ways: whether its quick frame had Huffman codes, and its share of the page's size.
-	coded bool
-	ratio float64
-}
-
-// compress returns a frame, which is in *buffer.
-func (h *habit) compress(buffer *[]byte, page []byte, r records) ([]byte, error) {
-	if h.left < 0 || len(page) < leastQuickBytes {
-		h.left += One(h.left < 0)
-		return compress(footer.Zstd, buffer, page)
-	}
-	if h.left > 0 {
-		h.left--
-		// Another ratio means that the values have changed their nature.
-		if quick, _ := quickFrame(buffer, page, r, h.coded); math.Abs(float64(len(quick))/float64(len(page))/h.ratio-1) < 0.1 {
-			return quick, nil
-		}
-	}
-	other := borrow()
-	defer giveBack(other)
-	quick, coded := quickFrame(other, page, r, true)
-	searched, err := compress(footer.Zstd, buffer, page)
-	h.quickPages = min(max(2*h.quickPages, leastQuickPages), maxQuickPages) * One(float64(len(searched)) > (1-leastSaving)*float64(len(quick)))
-	h.left, h.coded, h.ratio = h.quickPages, coded, float64(len(quick))/float64(len(page))
-	if h.quickPages == 0 {
-		h.left = -maxQuickPages
-	}
-	if len(quick) < len(searched) {
-		return append(searched[:0], quick...), err
-	}
-	return searched, err
 }

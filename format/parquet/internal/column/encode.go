@@ -20,6 +20,8 @@ const (
 	trialValues = 4096
 	// A dictionary costs several times the processor time of deltas, so it must save this part of the bytes.
 	dictionaryHandicap = 1.05
+	// A dictionary that takes under this for a value has long runs, for which nothing is faster.
+	fewBytes = 0.25
 )
 
 func (l *Leaf) hasIntegers() bool { return l.Type == footer.Int32 || l.Type == footer.Int64 }
@@ -104,10 +106,12 @@ func (w *Writer) tryEncodings() error {
 	w.dictionary.reset(trialValues)
 	size, err := w.bytesPerValue(footer.RLEDictionary)
 	// A sample has too few values to show what a whole chunk's dictionary and codes take. The inputs' chunks show that.
+	// Nor should the estimate overrule what they really took, unless the sample has shown that the new order costs more.
+	most := max(size, inputs.bytesPerItem()*float64(w.items)/float64(len(w.numbers)))
 	size += float64(inputs.dictionaryBytes) / float64(inputs.values[footer.RLEDictionary])
 	moreEntries := float64(inputs.entriesPerDictionary()) / float64(len(w.dictionary.keys))
 	size += min(size, math.Log2(max(moreEntries, 1))/8)
-	if size*dictionaryHandicap < least {
+	if size*dictionaryHandicap < least || most < max(least, fewBytes) && inputs.items() == inputs.values[footer.RLEDictionary] {
 		plan.encoding = footer.RLEDictionary
 	}
 	return err
@@ -118,7 +122,7 @@ func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
 	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
 		return 0, err
 	}
-	stored, err := w.compress(w.page, &habit{})
+	stored, err := w.compressPage(&habit{}, math.Inf(1))
 	return float64(len(stored)) / trialValues, err
 }
 

@@ -14,7 +14,9 @@ import (
 
 const (
 	// The magic number, and a header that says that one segment follows, whose size takes four bytes.
-	frameStart    = "\x28\xb5\x2f\xfd\xa0"
+	frameStart = "\x28\xb5\x2f\xfd\xa0"
+	// An empty block that is marked as the last.
+	frameEnd      = "\x01\x00\x00"
 	maxBlockBytes = 128 << 10
 
 	// Blocks and their literals number these two kinds alike.
@@ -33,7 +35,7 @@ var literalLengths = [...]int{16, 18, 20, 22, 24, 28, 32, 40, 48, 64, maxStride}
 // records says that a page ends in count values of stride bytes each. That is only a hint, and may be wrong or zero.
 type records struct{ count, stride int }
 
-// sharedSpan finds the longest span of bytes that all records have. It may go on past one's end, into the next.
+// sharedSpan finds the longest span of bytes that all records have. It ends in the second record, and may begin in the first.
 func sharedSpan(data []byte, stride int) (end, length int) {
 	var differ [maxStride]byte
 	for lane := 0; lane < stride; lane += 8 {
@@ -45,7 +47,7 @@ func sharedSpan(data []byte, stride int) (end, length int) {
 		binary.LittleEndian.PutUint64(differ[first:], changed)
 	}
 	for i, run := 0, 0; i < 2*stride; i++ {
-		if run = (run + 1) * One(differ[i%stride] == 0); run > length {
+		if run = (run + 1) * One(differ[i%stride] == 0); i >= stride && run > length {
 			end, length = i+1, run
 		}
 	}
@@ -76,7 +78,7 @@ func quickFrame(buffer *[]byte, page []byte, r records, mayCode bool) (frame []b
 		}
 	}
 	coded = f.addUnmatched(page) || coded
-	*buffer, f.frame = append(f.frame, 1, 0, 0), nil // An empty block is marked as the last.
+	*buffer, f.frame = append(f.frame, frameEnd...), nil
 	return *buffer, coded
 }
 
@@ -100,27 +102,32 @@ func (f *framer) addRecords(data []byte, stride, shared int) (rest []byte, coded
 	// The first has a block to itself, and states the offset that the others repeat.
 	for count, offset := 1, stride+3; len(data) >= stride; count, offset = maxBlockBytes/stride-2, 1 {
 		count = min(count, len(data)/stride)
-		literals := Resize(&f.literals, count*own+8)
-		// Each word that is copied past a record's own bytes is overwritten by the next record's.
-		for i := range count {
-			from, to := data[i*stride:], literals[i*own:]
-			if own <= 8 {
-				binary.LittleEndian.PutUint64(to, binary.LittleEndian.Uint64(from))
-			} else {
-				copy(to, from[:own])
-			}
-		}
-		literals, data = literals[:count*own], data[count*stride:]
+		literals := padded(&f.literals, count*own)
+		takeOwn(literals, data[:count*stride], own, stride)
+		data = data[count*stride:]
 		start := f.startBlock()
 		if f.addCodedLiterals(literals) {
 			coded = true
 		} else {
 			f.frame = append(appendLittle(f.frame, rawKind|3<<2|uint64(len(literals))<<4, 3), literals...)
 		}
-		f.addSequences(count, own, shared, offset)
+		f.frame = appendSequences(f.frame, count, own, shared, offset)
 		f.endBlock(start, compressedKind)
 	}
 	return data, coded
+}
+
+// takeOwn joins the first bytes of each record. literals has padding.
+func takeOwn(literals, data []byte, own, stride int) {
+	if stride == 8 {
+		literals = literals[:len(literals)+8]
+		for to := 0; len(data) >= 8; data, to = data[8:], to+own {
+			*(*[8]byte)(literals[to : to+8]) = [8]byte(data)
+		}
+	}
+	for ; len(data) > 0; data, literals = data[stride:], literals[own:] {
+		copy(literals, data[:own])
+	}
 }
 
 // addCodedLiterals reports whether it added them.
@@ -135,10 +142,10 @@ func (f *framer) addCodedLiterals(literals []byte) bool {
 	return err == nil
 }
 
-// addSequences adds equal sequences. offset is as the format stores it: 1 repeats the last, and any other is 3 more than the distance.
-func (f *framer) addSequences(count, literals, match, offset int) {
+// appendSequences appends equal sequences. offset is as the format stores it: 1 repeats the last, and any other is 3 more than the distance.
+func appendSequences(to []byte, count, literals, match, offset int) []byte {
 	if count >= 128 {
-		f.frame = append(f.frame, byte(128+count>>8))
+		to = append(to, byte(128+count>>8))
 	}
 	code, extra, width := literals, 0, 0
 	for i := 0; literals >= literalLengths[i]; i++ {
@@ -147,14 +154,14 @@ func (f *framer) addSequences(count, literals, match, offset int) {
 	offsetCode := bits.Len(uint(offset)) - 1
 	extra, width = extra|(offset-1<<offsetCode)<<width, width+offsetCode
 	const eachHasOneCode = 0b01_01_01_00
-	f.frame = append(f.frame, byte(count), eachHasOneCode, byte(code), byte(offsetCode), byte(match-leastMatch))
+	to = append(to, byte(count), eachHasOneCode, byte(code), byte(offsetCode), byte(match-leastMatch))
 	waiting, waitingBits := 0, 0
 	for range count * One(width > 0) {
 		for waiting, waitingBits = waiting|extra<<waitingBits, waitingBits+width; waitingBits >= 8; waitingBits -= 8 {
-			f.frame, waiting = append(f.frame, byte(waiting)), waiting>>8
+			to, waiting = append(to, byte(waiting)), waiting>>8
 		}
 	}
-	f.frame = append(f.frame, byte(waiting|1<<waitingBits))
+	return append(to, byte(waiting|1<<waitingBits))
 }
 
 func (f *framer) startBlock() (start int) {

@@ -120,6 +120,17 @@ func (u *Usage) mayWrite(encoding footer.Encoding) bool {
 
 func (u *Usage) uses(encoding footer.Encoding) bool { return u.values[encoding] > 0 }
 
+func (u *Usage) items() int64 { return sum(u.values[:]) }
+
+func (u *Usage) bytesPerItem() float64 { return float64(sum(u.bytes[:])) / float64(max(u.items(), 1)) }
+
+func sum(counts []int64) (total int64) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
 func (u *Usage) entriesPerDictionary() int {
 	return int(min(u.entries/max(u.dictionaries, 1), dictionaryBytes/8))
 }

@@ -15,7 +15,7 @@ const (
 	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
 	pageItems = 1 << 16
 	pageBytes = 512 << 10
-	// A number takes several times the room in the plain encoding that it does in another.
+	// A number takes several times the room in the plain encoding that it does in another, unless compression makes up for it.
 	plainPageItems = 1 << 14
 	// Once its dictionary is this large, the rest of a chunk does without. One of texts may grow further while its
 	// entries are used usesPerEntry times each, since it joins those of all the inputs.
@@ -137,7 +137,8 @@ func (w *Writer) Write(v *Vector) error {
 }
 
 func (w *Writer) itemsPerPage() int {
-	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 {
+	shrinksWell := w.plan.habit.ratio > 0 && w.plan.habit.ratio*pageItems < plainPageItems
+	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !shrinksWell {
 		return plainPageItems
 	}
 	return pageItems
@@ -284,11 +285,13 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	if len(page) > maxPageBytes {
 		return Extent{}, errors.New("a row takes over 1 GiB in one column")
 	}
-	var h *habit
+	var stored []byte
+	var err error
 	if header.Type == footer.DataPage {
-		h = &w.plan.habit
+		stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
+	} else {
+		stored, err = compress(metadata.Codec, &w.packed, page)
 	}
-	stored, err := w.compress(page, h)
 	if err != nil {
 		return Extent{}, err
 	}
@@ -306,11 +309,12 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	return extent, err
 }
 
-func (w *Writer) compress(page []byte, h *habit) ([]byte, error) {
-	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd || h == nil {
-		return compress(codec, &w.packed, page)
+// compressPage is for a page of data, whose like took usual bytes in the inputs.
+func (w *Writer) compressPage(h *habit, usual float64) ([]byte, error) {
+	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd {
+		return compress(codec, &w.packed, w.page)
 	}
-	return h.compress(&w.packed, page, w.records)
+	return h.compress(&w.packed, w.page, w.records, usual), nil
 }
 
 func (w *Writer) writeAfter(header any, body []byte) (Extent, error) {

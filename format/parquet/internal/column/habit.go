@@ -1,0 +1,77 @@
+package column
+
+import "math"
+
+// An effort is a way to make a Zstandard frame. Each takes several times as long as the one before.
+type effort int
+
+const (
+	noCodes effort = iota
+	noSearch
+	fastSearch
+	thoroughSearch
+)
+
+const (
+	// A search must save this part of the frame. A fast one's time follows the page's size, so this part of that will do too.
+	leastSaving, leastSavingOfPage = 0.1, 0.03
+	// So many pages follow each trial. That doubles while trials agree.
+	leastPagesPerTrial, maxPagesPerTrial = 8, 32
+	leastTriedBytes                      = 4 << 10
+)
+
+// A habit is how much effort Zstandard gets for the pages of one column.
+type habit struct {
+	effort effort
+	// pages were to follow the last trial, and left of those are still to come.
+	pages, left int
+	// ratio is the size of the last trial's frame, over that of its page.
+	ratio float64
+}
+
+// compress returns a frame, which is in *buffer. If that would be over usual bytes, it may search thoroughly.
+func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) []byte {
+	if len(page) < leastTriedBytes {
+		return compressZstd(zstdEncoders, buffer, page)
+	}
+	switch h.left--; {
+	case h.left < 0:
+	case h.effort == fastSearch:
+		return compressZstd(zstdEncoders, buffer, page)
+	case h.effort == thoroughSearch:
+		return compressZstd(thoroughEncoders, buffer, page)
+	default:
+		// Another ratio means that the values have changed their nature.
+		if frame, _ := quickFrame(buffer, page, r, h.effort == noSearch); math.Abs(size(frame)/size(page)/h.ratio-1) < leastSaving {
+			return frame
+		}
+	}
+	best := tryEfforts(buffer, page, r, usual)
+	h.pages = min(max(2*h.pages*One(best == h.effort), leastPagesPerTrial), maxPagesPerTrial)
+	h.effort, h.left, h.ratio = best, h.pages, size(*buffer)/size(page)
+	return *buffer
+}
+
+// tryEfforts leaves the smallest frame in *buffer, and returns the most effort that paid.
+func tryEfforts(buffer *[]byte, page []byte, r records, usual float64) (best effort) {
+	if _, coded := quickFrame(buffer, page, r, true); coded {
+		best = noSearch
+	}
+	other := borrow()
+	defer giveBack(other)
+	try := func(e effort, frame []byte, mustSave float64) {
+		if size(*buffer)-size(frame) > mustSave {
+			best = e
+		}
+		if len(frame) < len(*buffer) {
+			*buffer = append((*buffer)[:0], frame...)
+		}
+	}
+	try(fastSearch, compressZstd(zstdEncoders, other, page), min(leastSaving*size(*buffer), leastSavingOfPage*size(page)))
+	if best == fastSearch && (1-leastSaving)*size(*buffer) > usual {
+		try(thoroughSearch, compressZstd(thoroughEncoders, other, page), leastSaving*size(*buffer))
+	}
+	return best
+}
+
+func size(data []byte) float64 { return float64(len(data)) }
