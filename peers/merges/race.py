@@ -26,31 +26,37 @@ def run_engine(name: str, inputs: Path, out: Path) -> float:
     return float(subprocess.check_output(command, preexec_fn=lambda: os.sched_setaffinity(0, {core})))
 
 
-def run_tamp(lab: str, inputs: Path, out: Path) -> float:
-    """Times a real worker, with its requests to a real store and its checks."""
+def run_tamp(args: argparse.Namespace, inputs: Path, out: Path) -> dict[str, float]:
+    """Times a real worker, with its requests to a store and its checks."""
     kept = out.with_name("kept")
     flags = ["--inputs", str(inputs), "--sort-by", ",".join(KEY), "--keep", str(kept), "--json"]
-    run = subprocess.run([lab, "bench", "merge", *flags], capture_output=True, text=True, check=False)
+    if args.distant:
+        flags += ["--store", "distant", "--backlog", str(args.distant)]
+    run = subprocess.run([args.lab, "bench", "merge", *flags], capture_output=True, text=True, check=False)
     if run.returncode != 0:
         sys.exit(run.stderr)
     (kept / "out").rename(out)
     shutil.rmtree(kept)
-    return float(json.loads(run.stdout)["worker_cpu_s"])
+    report = json.loads(run.stdout)
+    fields = {"tamp": "worker_cpu_s", "tamp-first": "first_job_cpu_s", "tamp-elapsed": "backlog_s_per_job"}
+    return {name: report[field] for name, field in fields.items() if field in report}
 
 
 def race(folder: Path, shape: str, order: str, args: argparse.Namespace) -> None:
     inputs, out = folder / "in", folder / "out"
     expected = make_inputs(inputs, shape, order, args.seed, args.scale)
     write(expected, folder / "plain.parquet")
-    seconds: dict[str, list[float]] = {name: [] for name in [*args.engines, "tamp"]}
+    seconds: dict[str, list[float]] = {}
     sizes = {}
     for _ in range(args.rounds):
-        for name, runs in seconds.items():
-            runs.append(run_tamp(args.lab, inputs, out) if name == "tamp" else run_engine(name, inputs, out))
+        for name in [*args.engines, "tamp"]:
+            took = run_tamp(args, inputs, out) if name == "tamp" else {name: run_engine(name, inputs, out)}
             files = sorted(out.iterdir())
             if not pa.concat_tables(pq.read_table(file).cast(expected.schema) for file in files).equals(expected):
                 sys.exit(f"{name} wrote other rows than were expected")
-            sizes[name] = sum(map(os.path.getsize, files)) / os.path.getsize(folder / "plain.parquet")
+            for line, run in took.items():
+                seconds.setdefault(line, []).append(run)
+                sizes[line] = sum(map(os.path.getsize, files)) / os.path.getsize(folder / "plain.parquet")
             shutil.rmtree(out)
     median = {name: statistics.median(runs) for name, runs in seconds.items()}
     best = min((median[name] for name in args.engines), default=median["tamp"])
@@ -67,6 +73,7 @@ def main() -> None:
     parser.add_argument("--orders", nargs="+", choices=ORDERS, default=ORDERS)
     parser.add_argument("--engines", nargs="*", choices=list(ENGINES), default=list(ENGINES))
     parser.add_argument("--lab", default="tamp-lab", help="the program built from cmd/tamp-lab")
+    parser.add_argument("--distant", type=int, metavar="JOBS", help="use the distant store, and add a backlog")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="multiplies the rows")
     parser.add_argument("--rounds", type=int, default=3)

@@ -186,6 +186,10 @@ func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err e
 	case footer.RLEDictionary:
 		width := bits.Len(uint(max(len(w.dictionary.keys), 1) - 1))
 		w.page = append(w.page, byte(width))
+		if page, fit := appendRuns(w.page, w.codes, width); fit {
+			w.page = page
+			return nil
+		}
 		w.encoded, err = (&rle.Encoding{BitWidth: width}).EncodeInt32(w.encoded, w.codes)
 	case footer.ByteStreamSplit:
 		w.encoded, err = new(bytestreamsplit.Encoding).EncodeFixedLenByteArray(w.encoded, w.data, w.leaf.Width)

@@ -66,38 +66,37 @@ var framers = sync.Pool{New: func() any {
 	return &framer{huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone, WantLogLess: 5}}
 }}
 
-// quickFrame returns a page as a Zstandard frame in *buffer, and whether any of it has Huffman codes.
-func quickFrame(buffer *[]byte, page []byte, r records, mayCode bool) (frame []byte, coded bool) {
+// quickFrame returns a page as a Zstandard frame in *buffer.
+func quickFrame(buffer *[]byte, page []byte, r records, mayCode bool) []byte {
 	f := framers.Get().(*framer)
 	defer framers.Put(f)
 	f.frame, f.codes = binary.LittleEndian.AppendUint32(append((*buffer)[:0], frameStart...), uint32(len(page))), mayCode
 	if start := len(page) - r.count*r.stride; start >= 0 && r.count > 2 && leastStride <= r.stride && r.stride <= maxStride {
 		if end, shared := sharedSpan(page[start:], r.stride); shared >= leastMatch {
 			f.addUnmatched(page[:start+end])
-			page, coded = f.addRecords(page[start+end:], r.stride, shared)
+			page = f.addRecords(page[start+end:], r.stride, shared)
 		}
 	}
-	coded = f.addUnmatched(page) || coded
+	f.addUnmatched(page)
 	*buffer, f.frame = append(f.frame, frameEnd...), nil
-	return *buffer, coded
+	return *buffer
 }
 
-func (f *framer) addUnmatched(data []byte) (coded bool) {
+func (f *framer) addUnmatched(data []byte) {
 	for len(data) > 0 {
 		block, start := data[:min(len(data), maxBlockBytes)], f.startBlock()
 		if data = data[len(block):]; f.addCodedLiterals(block) {
-			f.frame, coded = append(f.frame, 0), true // It has no sequences.
+			f.frame = append(f.frame, 0) // It has no sequences.
 			f.endBlock(start, compressedKind)
 		} else {
 			f.frame = append(f.frame, block...)
 			f.endBlock(start, rawKind)
 		}
 	}
-	return coded
 }
 
 // addRecords takes records whose last bytes are shared with those a stride before, and returns the part of one that is left over.
-func (f *framer) addRecords(data []byte, stride, shared int) (rest []byte, coded bool) {
+func (f *framer) addRecords(data []byte, stride, shared int) (rest []byte) {
 	own := stride - shared
 	// The first has a block to itself, and states the offset that the others repeat.
 	for count, offset := 1, stride+3; len(data) >= stride; count, offset = maxBlockBytes/stride-2, 1 {
@@ -106,15 +105,13 @@ func (f *framer) addRecords(data []byte, stride, shared int) (rest []byte, coded
 		takeOwn(literals, data[:count*stride], own, stride)
 		data = data[count*stride:]
 		start := f.startBlock()
-		if f.addCodedLiterals(literals) {
-			coded = true
-		} else {
+		if !f.addCodedLiterals(literals) {
 			f.frame = append(appendLittle(f.frame, rawKind|3<<2|uint64(len(literals))<<4, 3), literals...)
 		}
 		f.frame = appendSequences(f.frame, count, own, shared, offset)
 		f.endBlock(start, compressedKind)
 	}
-	return data, coded
+	return data
 }
 
 // takeOwn joins the first bytes of each record. literals has padding.

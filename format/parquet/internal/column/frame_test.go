@@ -43,7 +43,7 @@ func TestQuickFramesOfEveryLayoutAreZstandard(t *testing.T) {
 				most -= r.count * (min(shared, maxMatch) - 1)
 			}
 			for _, hint := range []records{r, {r.count / 2, stride + 1}, {r.count + 9, stride}} {
-				frame, _ := quickFrame(new([]byte), page, hint, random.IntN(4) > 0)
+				frame := quickFrame(new([]byte), page, hint, random.IntN(4) > 0)
 				if decoded, err := decodeByLibrary(frame, len(page)); err != nil || !bytes.Equal(decoded, page) {
 					t.Fatalf("%+v that share %d, given as %+v: the library reads other bytes: %v", r, shared, hint, err)
 				}
@@ -62,7 +62,7 @@ func FuzzUnframe(f *testing.F) {
 	for _, r := range []records{{100, 8}, {20, 36}, {300, 1}} {
 		for _, symbols := range []int{4, 256} {
 			page := pageOfRecords(rand.New(rand.NewPCG(1, 1)), r, 0, r.stride/2, symbols)
-			frame, _ := quickFrame(new([]byte), page, r, true)
+			frame := quickFrame(new([]byte), page, r, true)
 			f.Add(frame, uint16(len(page)))
 		}
 	}

@@ -13,10 +13,11 @@ const (
 )
 
 const (
-	// A search must save this part of the frame. A fast one's time follows the page's size, so this part of that will do too.
-	leastSaving, leastSavingOfPage = 0.1, 0.03
+	// A search must save this part of the frame. A fast one, like Huffman codes, also pays if it saves this part of what it reads.
+	leastSaving, leastSavingOfInput = 0.1, 0.03
 	// So many pages follow each trial. That doubles while trials agree.
 	leastPagesPerTrial, maxPagesPerTrial = 8, 32
+	goodRatio                            = 0.25
 	leastTriedBytes                      = 4 << 10
 )
 
@@ -28,6 +29,8 @@ type habit struct {
 	// ratio is the size of the last trial's frame, over that of its page.
 	ratio float64
 }
+
+func (h *habit) shrinksWell() bool { return h.ratio > 0 && h.ratio < goodRatio }
 
 // compress returns a frame, which is in *buffer. If that would be over usual bytes, it may search thoroughly.
 func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) []byte {
@@ -42,7 +45,7 @@ func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) 
 		return compressZstd(thoroughEncoders, buffer, page)
 	default:
 		// Another ratio means that the values have changed their nature.
-		if frame, _ := quickFrame(buffer, page, r, h.effort == noSearch); math.Abs(size(frame)/size(page)/h.ratio-1) < leastSaving {
+		if frame := quickFrame(buffer, page, r, h.effort == noSearch); math.Abs(size(frame)/size(page)/h.ratio-1) < leastSaving {
 			return frame
 		}
 	}
@@ -54,9 +57,7 @@ func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) 
 
 // tryEfforts leaves the smallest frame in *buffer, and returns the most effort that paid.
 func tryEfforts(buffer *[]byte, page []byte, r records, usual float64) (best effort) {
-	if _, coded := quickFrame(buffer, page, r, true); coded {
-		best = noSearch
-	}
+	quickFrame(buffer, page, r, false)
 	other := borrow()
 	defer giveBack(other)
 	try := func(e effort, frame []byte, mustSave float64) {
@@ -67,8 +68,10 @@ func tryEfforts(buffer *[]byte, page []byte, r records, usual float64) (best eff
 			*buffer = append((*buffer)[:0], frame...)
 		}
 	}
-	try(fastSearch, compressZstd(zstdEncoders, other, page), min(leastSaving*size(*buffer), leastSavingOfPage*size(page)))
-	if best == fastSearch && (1-leastSaving)*size(*buffer) > usual {
+	try(noSearch, quickFrame(other, page, r, true), leastSavingOfInput*size(*buffer))
+	try(fastSearch, compressZstd(zstdEncoders, other, page), min(leastSaving*size(*buffer), leastSavingOfInput*size(page)))
+	// A thorough search is far slower where it finds few repeats.
+	if best == fastSearch && size(*buffer) < goodRatio*size(page) && (1-leastSaving)*size(*buffer) > usual {
 		try(thoroughSearch, compressZstd(thoroughEncoders, other, page), leastSaving*size(*buffer))
 	}
 	return best

@@ -170,3 +170,19 @@ func (c *codeReader) unpack() {
 		bitpack.Unpack(c.unpacked, packed, c.width)
 	}
 }
+
+// appendRuns encodes codes as repeats alone, unless those turn out too short. parquet-go's encoder packs every eight codes
+// in which a run ends, which for a sorted column takes several times the room.
+func appendRuns(to []byte, codes []int32, width int) (_ []byte, fit bool) {
+	const usualRun, shortRuns = 24, 16
+	for start, end, runs := 0, 1, 1; start < len(codes); start, end, runs = end, end+1, runs+1 {
+		for end < len(codes) && codes[end] == codes[start] {
+			end++
+		}
+		if runs > min(end/usualRun+shortRuns, len(codes)/usualRun) {
+			return nil, false
+		}
+		to = appendLittle(binary.AppendUvarint(to, uint64(end-start)<<1), uint64(codes[start]), (width+7)/8)
+	}
+	return to, len(codes) > 0
+}

@@ -137,8 +137,7 @@ func (w *Writer) Write(v *Vector) error {
 }
 
 func (w *Writer) itemsPerPage() int {
-	shrinksWell := w.plan.habit.ratio > 0 && w.plan.habit.ratio*pageItems < plainPageItems
-	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !shrinksWell {
+	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !w.plan.habit.shrinksWell() {
 		return plainPageItems
 	}
 	return pageItems
