@@ -249,6 +249,42 @@ func TestWhatAWriterChoseSurvivesAMerge(t *testing.T) {
 	}
 }
 
+func TestRegularMetricsDoNotSwell(t *testing.T) {
+	type reading struct {
+		Series int64   `parquet:"series,dict"`
+		Time   int64   `parquet:"time,delta"`
+		Coded  float64 `parquet:"coded,dict"`
+		Plain  float64 `parquet:"plain"`
+	}
+	tb, random, walk := newTable("series", "time"), rand.New(rand.NewPCG(1, 1)), 500
+	var before, after [4]int64
+	count := func(sizes *[4]int64, data []byte) {
+		file, err := pq.OpenFile(bytes.NewReader(data), int64(len(data)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, chunk := range file.Metadata().RowGroups[0].Columns {
+			sizes[i] += chunk.MetaData.TotalCompressedSize
+		}
+	}
+	for run := range int64(2) {
+		var rows []reading
+		for i := range int64(100_000) {
+			walk += random.IntN(3) - 1
+			rows = append(rows, reading{i / 1000, 15_000 * (1000*run + i%1000), float64(i%1000) / 10, float64(walk) / 10})
+		}
+		data := fileWith(t, rows, pq.Compression(&pq.Zstd))
+		tb.mustIngest(t, data)
+		count(&before, data)
+	}
+	count(&after, tb.merge(t, 2)[0])
+	for i := range before {
+		if after[i] > before[i]*11/10 {
+			t.Errorf("column %d grew from %d bytes to %d", i, before[i], after[i])
+		}
+	}
+}
+
 func checkFilters(t *testing.T, chunks []pq.ColumnChunk, rows []metric) {
 	passes := func(column int, value any) bool {
 		ok, err := chunks[column].BloomFilter().Check(pq.ValueOf(value))

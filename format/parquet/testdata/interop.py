@@ -137,6 +137,15 @@ def write(root: Path) -> None:
     arrow_case("pyarrow-int96", "id", [["ts", "u32"]] * 3, use_deprecated_int96_timestamps=True, version="1.0")
     arrow_case("pyarrow-integer-decimals", "dec9", [["dec9"]] * 3, store_decimal_as_integer=True)
     arrow_case("pyarrow-large", "i64", [["i64", "bin", "fixed16", "dec38", "u64", "lists", "bool"]] * 3, n=60_000)
+    # Values that share some of their bytes get frames that no library wrote.
+    for path in case("pyarrow-shared-bytes", "id"):
+        rows = range(20_000)
+        columns = {
+            "id": pa.array(sorted(rng.getrandbits(40) for _ in rows)),
+            "count": pa.array([maybe(lambda: rng.getrandbits(20)) for _ in rows]),
+            "trace": pa.array([rng.randbytes(16).hex() for _ in rows]),
+        }
+        pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
     encodings = {"id": "DELTA_BINARY_PACKED", "i32": "DELTA_BINARY_PACKED", "i64": "DELTA_BINARY_PACKED", "bool": "RLE"}
     encodings |= {"str": "DELTA_BYTE_ARRAY", "fixed": "DELTA_BYTE_ARRAY", "bin": "DELTA_LENGTH_BYTE_ARRAY"}
     encodings |= dict.fromkeys(["f32", "f64", "u32", "u64", "dec38"], "BYTE_STREAM_SPLIT")
