@@ -51,7 +51,7 @@ func Chores(env chores.Env, shard Shard, guard Guard, desk *checks.Desk, open fu
 	c := &collector{env: env, shard: shard, guard: guard, desk: desk, open: open, log: log}
 	sweep := &fullSweep{collector: c, ended: env.Now()}
 	return []chores.Chore{
-		{Name: "condemning replaced files", Step: c.condemnDue, Idle: idleRest},
+		{Name: "condemning replaced files", Step: (&condemning{collector: c}).step, Idle: idleRest},
 		{Name: "deleting replaced files", Step: (&replaced{collector: c}).deleteDue, Idle: idleRest},
 		{Name: "retrying held files", Step: (&replaced{collector: c}).retryHeld, Idle: idleRest},
 		{Name: "sweeping suspect tables", Step: (&suspects{collector: c, visits: map[catalog.TableID]visit{}}).step, Idle: idleRest},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -11,9 +12,15 @@ import (
 // Garbage waits for two chores in turn, so the first looks a little more often than the others.
 const condemnRest = 400 * time.Millisecond
 
-// condemnDue is the chore that condemns the garbage which has fallen due. The next link carries that to the store.
+// condemning is the chore that condemns the garbage which has fallen due. The next link carries that to the store.
 // Condemning is final, so it waits while nothing could be deleted anyway.
-func (c *collector) condemnDue(ctx context.Context) (time.Duration, error) {
+type condemning struct {
+	*collector
+	// burstBegan is when it first condemned garbage, since it last left none.
+	burstBegan time.Time
+}
+
+func (c *condemning) step(ctx context.Context) (time.Duration, error) {
 	if !c.guard.InTurn() {
 		return condemnRest, nil
 	}
@@ -25,8 +32,27 @@ func (c *collector) condemnDue(ctx context.Context) (time.Duration, error) {
 	if err != nil || len(commands) == 0 {
 		return condemnRest, err
 	}
-	if _, err = c.shard.Log(ctx, shard, commands...); len(commands) == roundTables {
+	if c.burstBegan.IsZero() {
+		c.burstBegan = c.env.Now()
+	}
+	if _, err = c.shard.Log(ctx, shard, commands...); err != nil || len(commands) == roundTables {
 		return condemnRest / 10, err
 	}
-	return condemnRest, err
+	return condemnRest, c.endBurst(ctx, shard)
+}
+
+// endBurst asks for a link at once if no more garbage is coming to share one. A burst that was shorter than the time
+// between links gets none, or a trickle of jobs would cost a link each.
+func (c *condemning) endBurst(ctx context.Context, shard uint32) error {
+	ended, long := false, false
+	err := c.shard.Inspect(ctx, func(cat *catalog.Catalog) {
+		ended, long = cat.AllCondemned(), c.since(c.burstBegan).Milliseconds() >= int64(cat.Settings().GetShipEveryMs())
+	})
+	if err != nil || !ended {
+		return err
+	}
+	if c.burstBegan = (time.Time{}); long {
+		_ = chores.Settle(ctx, c.shard, shard) // The shipper reports its own trouble, and its next link will do.
+	}
+	return nil
 }

@@ -40,8 +40,9 @@ type bucket struct {
 	// Paths with this prefix cannot be asked for.
 	denied string
 	// The guard takes it for another cluster's, though it answers.
-	foreign bool
-	turn    string
+	foreign     bool
+	linksWanted int
+	turn        string
 	// This object has its size, and other bytes.
 	damaged string
 	// The store keeps no checksums.
@@ -266,7 +267,9 @@ func (r replica) Read(ctx context.Context, f func(*catalog.Catalog)) error { ret
 
 func (r replica) Log(_ context.Context, _ uint32, commands ...*wire.Command) (*wire.Outcome, error) {
 	for _, cmd := range commands {
-		r.apply(cmd)
+		if r.apply(cmd); cmd.GetChain().GetWant() {
+			r.with(func() { r.linksWanted++ })
+		}
 	}
 	r.settle()
 	return &wire.Outcome{}, nil

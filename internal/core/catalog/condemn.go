@@ -33,6 +33,17 @@ func (c *Catalog) Condemnations(limit int) (commands []*wire.Command) {
 	return commands
 }
 
+// AllCondemned reports whether no garbage is left to condemn, apart from that of tables which a pause or a pin holds up.
+func (c *Catalog) AllCondemned() bool {
+	all := true
+	c.dueGarbage.Reverse(func(head timed) bool {
+		t := c.tables.Get(TableID(head.id))
+		all = t.condemnedThrough() >= t.garbage.Last()
+		return all
+	})
+	return all
+}
+
 // mayCondemnMore is false while an earlier condemnation's link is on its way. Adding to that would keep it waiting for ever.
 func (c *Catalog) mayCondemnMore(t *Table) bool {
 	link := t.condemned.GetLink()
