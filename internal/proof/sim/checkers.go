@@ -13,6 +13,8 @@ type offer struct {
 	to      *server
 	checker *checks.Checker
 	closed  bool
+	// lingers says that the node will never find out if the worker dies.
+	lingers bool
 }
 
 // startChecking keeps an offer open at every node, as package client does.
@@ -31,7 +33,7 @@ func (c *client) startChecking() {
 }
 
 func (c *client) offerTo(s *server) *offer {
-	o := &offer{client: c, to: s}
+	o := &offer{client: c, to: s, lingers: c.oneIn(3)}
 	s.after(c.between(0, 2*ms), func() {
 		tables := pick(c.world, "", "", "", c.anyTable().GetName())
 		o.checker = s.desk.Offer(tables, pick(c.world, 1, 2, 16), o.grant)
@@ -42,7 +44,7 @@ func (c *client) offerTo(s *server) *offer {
 
 // watch ends the stream, by chance or some time after its worker has died.
 func (o *offer) watch() {
-	if o.closed = o.dead && o.oneIn(4) || o.misbehaves() && o.oneIn(10); o.closed {
+	if o.closed = o.dead && !o.lingers && o.oneIn(4) || o.misbehaves() && o.oneIn(10); o.closed {
 		o.checker.Leave()
 	} else {
 		o.to.after(500*ms, o.watch)
@@ -75,8 +77,8 @@ func (o *offer) grant(check *tampv1.Check) {
 }
 
 func (o *offer) delay(term time.Duration) time.Duration {
-	if o.misbehaves() && o.oneIn(3) {
-		return o.between(0, term)
+	if (o.plan.slowChecks && !o.weather.healed || o.misbehaves()) && o.oneIn(3) {
+		return o.between(0, pick(o.world, term/10, 2*term))
 	}
 	return o.between(0, pick(o.world, 2*ms, 50*ms))
 }

@@ -91,6 +91,9 @@ func (o *operator) rest() {
 		case o.plan.curated && !o.weather.healed && o.oneIn(4):
 			o.weather.operating++
 			o.curate(spec)
+		case o.plan.slowChecks && !o.weather.healed:
+			o.weather.operating++
+			o.pause(spec)
 		case o.misbehaves():
 			o.weather.operating++
 			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace, o.planJobs, o.releaseUnneeded)(spec)

@@ -18,8 +18,8 @@ type plan struct {
 	shipping                shipper.Config
 	// choreSpeed says how many times as fast as the world's the chores' clock runs. They rest for longer than most runs last.
 	choreSpeed int64
-	// checking says that workers offer to check outputs.
-	checking bool
+	// checking says that workers offer to check outputs, and slowChecks that many of those take about as long as their leases.
+	checking, slowChecks bool
 	// pageSize is that of the listings whose code leaves it to the store.
 	pageSize int
 	// ballast crowds every door, and lag slows what the first node sends.

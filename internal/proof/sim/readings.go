@@ -92,11 +92,15 @@ func (b hostBucket) judgeDeletion(paths []string) {
 	}
 	for _, input := range paths {
 		for _, output := range b.h.outputsOf[input] {
-			// An input that the catalog does not know goes as an orphan.
-			if live[output] != 0 && known[input] {
+			switch {
+			case live[output] == 0:
+			case known[input]:
 				b.demandReading(input, output)
+			case !b.deletedInputs[input]: // One that has come back goes as an orphan.
+				b.fail("Check: %v deletes %s as an orphan, so the catalog forgot it unchecked", b.h, input)
 			}
 		}
+		b.deletedInputs[input] = true
 	}
 }
 

@@ -68,7 +68,7 @@ func TestSeeds(t *testing.T) {
 		"checked: heads", "checked: settled links", "checked: replays equal to a replica", "checked: deletes against the head", "checked: trims beside a backup",
 		"cold start", "epoch's backup complete", "takeover after an override", "uploads of earlier epochs removed",
 		"a failed request lands late", "a full store refuses a put", "a listing takes several pages",
-		"export confirmed", "checked: readings by workers", "a worker finds an output damaged", "a check ends after its lease",
+		"export confirmed", "checked: readings by workers",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",

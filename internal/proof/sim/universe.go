@@ -30,6 +30,8 @@ type universe struct {
 	// wasFull is set once any of them has been.
 	wasFull bool
 	ledger
+	// deletedInputs has the inputs of jobs that any history has asked a store to delete.
+	deletedInputs map[string]bool
 	// verdicts are the checker's, of the histories that broke a promise.
 	verdicts []error
 	// routines holds all that were started, and running the one that has the turn, if any.
@@ -43,7 +45,7 @@ type universe struct {
 
 func newUniverse(seed uint64, trace io.Writer) *universe {
 	u := &universe{Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, digest: xxhash.New(), reached: map[string]int{}, trace: trace}
-	u.ledger = newLedger(u)
+	u.ledger, u.deletedInputs = newLedger(u), map[string]bool{}
 	return u
 }
 
