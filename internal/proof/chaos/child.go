@@ -150,7 +150,7 @@ func (c *child) work(ctx context.Context) (err error) {
 	config := worker.Config{Mergers: map[string]worker.Merger{c.Plan.Name: worker.MergerFunc(c.mergeDeclared)}, Slots: c.Plan.slots(), Name: c.name()}
 	if !c.Plan.Crowd {
 		config.Store = c.Plan.direct(recordedStore{c.store, c.history}) // A writer records its own puts, with their rows.
-		if c.Index > 0 { // The first worker checks no outputs, like an older build.
+		if c.Index > 0 {                                                // The first worker checks no outputs, like an older build.
 			config.Store = checkingStore{config.Store, c.bare}
 		}
 		config.Mergers = map[string]worker.Merger{c.Plan.Name: c.merger(sstable.Format), c.Plan.parquetName(): c.merger(parquet.Format)}

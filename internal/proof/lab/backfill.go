@@ -142,7 +142,7 @@ func (f *backfillRun) makeSeeds(ctx context.Context) error {
 func (f *backfillRun) feed(ctx context.Context, i int, due time.Time) error {
 	t, window := f.cellOf(i)
 	return f.inIngests(due, func(n, _ int, due time.Time) error {
-		ingest, err := f.cluster.client(i).BeginIngest(ctx, t.name)
+		ingest, err := f.beginIngest(ctx, f.cluster.client(i), t.name)
 		if err != nil {
 			return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
 		}

@@ -203,7 +203,7 @@ func (f *burstRun) feed(ctx context.Context, i int, due time.Time) error {
 // upload takes a lease, and writes n of the ith job's inputs under it.
 func (f *burstRun) upload(ctx context.Context, i, first, n int) (*client.Ingest, []*tampv1.Run, error) {
 	u := &f.uploads[i]
-	ingest, err := f.cluster.client(i).BeginIngest(ctx, u.table.name)
+	ingest, err := f.beginIngest(ctx, f.cluster.client(i), u.table.name)
 	if err != nil {
 		return nil, nil, fmt.Errorf("begin an ingest into %s: %w", u.table.name, err)
 	}

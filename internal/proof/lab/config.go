@@ -31,6 +31,7 @@ type config struct {
 
 	cluster                       string
 	coordinator                   string
+	noLanes                       bool
 	dir                           string
 	nodes, shards, replicas       int
 	syncDelay, deleteDelay, lease time.Duration
@@ -95,6 +96,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.StringVar(&c.login.CA, "ca", "", "`file` of the certificates to trust, with --credential (default: the system's)")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, with TLS and credentials")
 	f.StringVar(&c.coordinator, "coordinator", "", "run this `program`, another build of tamp, as the coordinators (default: the lab's own)")
+	f.BoolVar(&c.noLanes, "no-lanes", false, "name ingested files as the first three releases did, which their coordinators need")
 	f.StringVar(&c.dir, "dir", "", "keep the cluster's data and logs in this new `folder` (default: a temporary one)")
 	f.IntVar(&c.nodes, "nodes", c.nodes, "coordinators to start")
 	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")

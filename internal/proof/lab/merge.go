@@ -162,7 +162,7 @@ func runMerge(ctx context.Context, b *bench) error {
 
 // drainBacklog commits copies of the inputs to other cells, and times the worker until each has been merged.
 func (m *mergeRun) drainBacklog(ctx context.Context, worker *loneWorker, inputs []*tampv1.Run, r *mergeReport) (err error) {
-	if m.ingest, err = m.cluster.client(0).BeginIngest(ctx, m.spec.GetName()); err != nil {
+	if m.ingest, err = m.beginIngest(ctx, m.cluster.client(0), m.spec.GetName()); err != nil {
 		return err
 	}
 	_ = m.ingest.Location() // It is the meter's, and so leads to the same store.
@@ -207,7 +207,7 @@ func (m *mergeRun) upload(ctx context.Context, round int) (runs []*tampv1.Run, e
 	if _, err := c.CreateTable(ctx, m.spec); err != nil {
 		return nil, err
 	}
-	if m.ingest, err = c.BeginIngest(ctx, m.spec.GetName()); err != nil {
+	if m.ingest, err = m.beginIngest(ctx, c, m.spec.GetName()); err != nil {
 		return nil, err
 	}
 	m.sayf("uploading %d files", count)

@@ -70,7 +70,7 @@ func (b *bench) newWriter(i, runs int) writer {
 
 // ingest takes a lease and commits n runs of one window, once adjust has seen them.
 func (w writer) ingest(ctx context.Context, t *table, window int64, n int, adjust func(runs []*tampv1.Run)) error {
-	ingest, err := w.client.BeginIngest(ctx, t.name)
+	ingest, err := w.beginIngest(ctx, w.client, t.name)
 	if err != nil {
 		return fmt.Errorf("begin an ingest into %s: %w", t.name, err)
 	}

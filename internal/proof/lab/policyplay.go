@@ -105,7 +105,7 @@ type playRun struct {
 
 // write uploads runs, and returns the function that commits them.
 func (t *playTable) write(ctx context.Context, runs ...playRun) (commit func() error, err error) {
-	ingest, err := t.client.BeginIngest(ctx, t.spec.GetName())
+	ingest, err := t.beginIngest(ctx, t.client, t.spec.GetName())
 	if err != nil {
 		return nil, err
 	}
