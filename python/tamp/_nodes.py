@@ -178,9 +178,9 @@ class Nodes:
             self._addresses, self._preferred = addresses, random.randrange(max(len(set(staying + members)), 1))
 
     def _runs(self, address: str, process: str | None) -> bool:
-        """A copy of a cluster lists its original's addresses. A node of an earlier release names no processes."""
+        """A copy of a cluster lists its original's addresses."""
         own = self._list_addresses(address)
-        return own is not None and (process is None or own.get("process", process) == process)
+        return own is not None and own.get("process") == process
 
     def _list_addresses(self, address: str) -> Message | None:
         try:
@@ -294,9 +294,7 @@ def _cluster_of(status: Message) -> int:
 
 def _members_of(status: Message) -> list[str]:
     """Where the members are now, since an address that one has left may be another cluster's."""
-    # A node of an earlier release gives only its placement, or its genesis.
-    members = (status.get("placement") or status["genesis"])["members"]
-    return status.get("addresses") or [m["address"] for m in members if m.get("state") != "MEMBER_STATE_REMOVED"]
+    return list(status.get("addresses", []))
 
 
 def _count(status: Message, addresses: Sequence[str], found: dict[str, Message]) -> int:

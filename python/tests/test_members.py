@@ -11,7 +11,9 @@ STRAY, OWN = "stray:1", ["a:1", "b:1", "c:1"]
 
 def status(cluster: int, members: dict[str, str], **rest: object) -> _nodes.Message:
     listed = [{"address": address, "state": "MEMBER_STATE_" + state} for address, state in members.items()]
-    return {"genesis": {"cluster_id": str(cluster), "restored_from": ""}, "placement": {"members": listed}, **rest}
+    current = [address for address, state in members.items() if state != "REMOVED"]
+    genesis = {"cluster_id": str(cluster), "restored_from": ""}
+    return {"genesis": genesis, "placement": {"members": listed}, "addresses": current, **rest}
 
 
 def survey(monkeypatch: pytest.MonkeyPatch, addresses: list[str], answers: dict[str, _nodes.Message]) -> int:
