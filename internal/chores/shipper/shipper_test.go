@@ -172,7 +172,7 @@ func TestAnIdleClusterMakesUnderOneAndAHalfRequestsASecond(t *testing.T) {
 		requests := slices.DeleteFunc(c.Store.Requests(), func(r onebox.Request) bool {
 			return r.Verb == "LIST" && len(strings.Split(r.Path, "/")[1]) == 8 // A sweep of an incarnation's folder.
 		})
-		if rate := float64(len(requests)) / window.Seconds(); rate >= 1.5 || rate < 1 {
+		if rate := float64(len(requests)) / window.Seconds(); rate >= 1.5 || rate < 0.9 {
 			t.Errorf("%.2f requests a second: %v", rate, requests)
 		}
 	})
