@@ -80,15 +80,21 @@ The first eleven rows are from commit 6e628174, where three seeds stalled for ot
 Twelve bugs at first failed one seed or none. Half the runs now ship slowly, coordinators are cut off from the store while writers are not,
 seals and condemned files are checked as they happen, and four narrow tests each draw one disaster. The late links hid behind shard 0's beat, since the test's only table was there.
 
-**These still fail no fixed seed, so the simulator does not show that their rules are needed or kept:**
+Seven more failed no fixed seed, since they lose data only in races that few seeds draw. So the simulator now checks those rules themselves, in `rules.go`, and has narrow tests of going back and of links that rot.
 
-- The sweep deletes without waiting for a settled link.
-- The collector does not look at the store again before it deletes.
+| Bug | Seeds that fail |
+| --- | --- |
+| The sweep deletes without waiting for a settled link | 69 of 180 |
+| The collector does not look at the store again before it deletes | 173 of 180 |
+| A claim's turn need not exceed that of the last link named | 18 of 180 |
+| A cut is logged in a later term than it was made in | 5 of 180 |
+| A restore passes over links, where it should log a rewind | 3 of 20, narrow |
+| Reading back ignores damage | 26 of 40, narrow |
+
+**No fixed seed has been seen to fail for these two:**
+
 - A link of an earlier turn confirms a decision of this one.
-- A cut is logged in a later term than it was made in. This one did not run against `TestSeeds`.
-- A restore accepts a file that has been condemned.
-- A restore passes over links, where it should log a rewind. Two seeds caught this at 6e628174, and none later.
-- A claim's turn need not exceed that of the last link named. This one ran only at 6e628174.
+- A restore accepts a file that has been condemned. `TestGoingBackToACondemnedFileIsRefused` tests that rule.
 
 **One check never ran.** It compares each replayed link with the replica's state, byte for byte, but misread the log's entries and so had nothing to compare.
 The demand that every check be reached gave it away. A run with `-seeds` makes no such demand, so run the fixed seeds too.

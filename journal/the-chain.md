@@ -63,6 +63,12 @@ Holding each delete until the whole chain had been read again was rejected: it w
 | A model's comparison with the old tests | A rehearsal in a copy of the bucket could move back beside a stopped original, whose head it owned. Its epoch's backup was in the other bucket, so a table that it had dropped was gone. Beginning an epoch at each move would have tagged only the state after the drop. | A takeover in another store records its last link, and no move enters an unsealed store whose head is no later |
 | The same | An old backup that was missing at the upgrade expired, though only its lost mark could have said that it was exported | It counts as exported |
 | The same | A move did not look for the files of an old backup that the catalog had never held | It reads such backups |
+| Chaos, with 12 shards | In a restore, shard 0 opened while others were still empty, took their lack of tags as final, and marked every backup missing for good | Only a shard's settled answer counts |
+| Fresh seeds, one in 28,000 | An image committed the last entry on a leader's disk, which the original dropped. It was applied before the epoch began, so its retry was acknowledged at once, and the original swept the upload. | An epoch that begins with unsettled ingests holds such answers, and producers' sequences, until its first link |
+| Fresh seeds | A table that a restore had revived was dropped after its namesake. Running replicas kept the latest drop, and restarted ones the highest id, so their states parted at the next create. | Both keep the highest |
+| Fresh seeds | After a rollback, shard 0 promised an export whose tag another shard's chain had lost | Every shard settles its tag again first |
+| Fresh seeds | A shard had heard from another history that a backup was complete, so it never gave its part | It answers by the register's states |
+| Fresh seeds | After a takeover the log's age was ahead of the leader's, and quiet cells waited for that to catch up | The leader follows the log |
 
 ## What it costs
 
@@ -75,3 +81,5 @@ Holding each delete until the whole chain had been read again was rejected: it w
 - Objects that only a backup needs are not read back, so their damage shows only when the backup is read.
 - If replicas differ with no majority, and the leader's link has no parent, nothing breaks the tie. The shard ships nothing until an operator replaces the wrong members.
 - A worker of an earlier release repeats no hash of its inputs. For it, a bit that flips in the grant's message is caught only by the files' digests and checksums.
+- A rollback that takes an image's first link also takes the news that it committed one of its original's uploads, which the original then sweeps.
+- After a cold upgrade from the second release, an ingest under an earlier token waits about 40 s. That release stamps every 30 s, so no shorter watch can show that an original still runs.
