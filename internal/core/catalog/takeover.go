@@ -142,7 +142,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{
 		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
-		Left: req.GetLeft(),
+		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()),
 	})
 	if migrating {
 		c.enterPhase(chainstate.Migrating)
