@@ -46,10 +46,11 @@ func (s *store) checkHeadKnows(path string, by *world) {
 	}
 }
 
-// checkClaim precedes the put of an object in a shard's folder. A claim must be above all that its log has named.
+// checkClaim precedes the put of an object in a shard's folder. A claim must be above all that its log has named,
+// unless a takeover has replaced that log since the claim was chosen.
 func (b bucket) checkClaim(path string) {
 	shard, name, found := b.shardOfChainObject(path)
-	if r := b.w.running; r != nil && found && strings.HasSuffix(name, claimSuffix) {
+	if r := b.w.running; r != nil && found && strings.HasSuffix(name, claimSuffix) && b.w.adoptedAt < r.wokeAt {
 		for _, h := range b.w.hostsOf(b.w.groups[shard]) {
 			if named := h.chain.LastNamed(); h.process == r.process && h.leads() && named != "" && name[:16] <= named[:16] {
 				b.fail("Catalog: %v claims %s, having named %s", h, name, named)
