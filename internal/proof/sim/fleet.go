@@ -47,7 +47,12 @@ func (h *holder) workAtOwnPace(rows int, then func()) {
 	case fleet.life != 0 && took > fleet.life && fleet.killed:
 		h.after(fleet.life, h.die)
 	case fleet.life != 0 && took > fleet.life:
-		if len(job.GetInputs()) > 2 && job.GetAttempt() > 3 {
+		// The attempt's number also counts the grants that reached no worker.
+		key := jobKey{h.lease.GetTableId(), job.GetId()}
+		if h.outlasted == nil {
+			h.outlasted = map[jobKey]int{}
+		}
+		if h.outlasted[key]++; len(job.GetInputs()) > 2 && h.outlasted[key] > 3 {
 			h.fail("a job that outlasts its workers was not split: %v", h.lease)
 		}
 		h.after(fleet.life, func() { h.release(tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "") })

@@ -35,6 +35,7 @@ type world struct {
 	pausedSince map[uint64]time.Duration
 	// refusedForRoom holds the jobs of which the cluster has heard how much memory they need.
 	refusedForRoom map[jobKey]bool
+	outlasted      map[jobKey]int
 
 	// copied says that its data folders know that they are copies. takenOver is set once an operator has asked for a takeover.
 	copied, takenOver bool
