@@ -35,6 +35,8 @@ type group struct {
 	fullSince time.Duration
 	// adoptedThrough is the index by which it last took a state from a store.
 	adoptedThrough uint64
+	// adoptedAs is the incarnation that it then began, which tells a replay of that entry from another adoption.
+	adoptedAs uint32
 	// opened is set once a leader's chain has been open.
 	opened bool
 	// epoch is the latest that a replica has begun, and epochAt when.

@@ -52,7 +52,10 @@ func (b bucket) checkClaim(path string) {
 	shard, name, found := b.shardOfChainObject(path)
 	if r := b.w.running; r != nil && found && strings.HasSuffix(name, claimSuffix) && b.w.adoptedAt < r.wokeAt {
 		for _, h := range b.w.hostsOf(b.w.groups[shard]) {
-			if named := h.chain.LastNamed(); h.process == r.process && h.leads() && named != "" && name[:16] <= named[:16] {
+			named := h.chain.LastNamed()
+			// A leader that was paused may send a claim that it chose before that turn began.
+			earlier := b.links[b.chainFolder(shard)+named[:max(0, len(named)-len(claimSuffix))]+claimSuffix]
+			if h.process == r.process && h.leads() && earlier != nil && earlier.putAt < r.wokeAt && name[:16] <= named[:16] {
 				b.fail("Catalog: %v claims %s, having named %s", h, name, named)
 			}
 		}

@@ -88,7 +88,8 @@ func (h *host) inspectChain() {
 
 // noteAdoption follows the swap of a replica's state for a store's. Each replica comes to it in its own time.
 func (h *host) noteAdoption() {
-	if g := h.group; h.status.Applied > g.adoptedThrough && h.leads() {
+	if g := h.group; h.status.Applied > g.adoptedThrough && h.leads() && h.shard.Catalog().Incarnation() != g.adoptedAs {
+		g.adoptedAs = h.shard.Catalog().Incarnation()
 		g.adoptedThrough, g.epoch, h.adoptedAt = h.status.Applied, 0, h.now
 		h.loans = slices.DeleteFunc(h.loans, func(l loan) bool { return l.shard == g.id })
 	}
