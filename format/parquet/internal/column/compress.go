@@ -2,7 +2,6 @@ package column
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,19 +17,23 @@ import (
 
 // The options are constants that the library accepts, so making a coder cannot fail.
 var (
-	zstdEncoders = sync.Pool{New: func() any {
-		// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
-		return encoder
-	}}
-	zstdDecoders = sync.Pool{New: func() any {
+	zstdEncoders, thoroughEncoders = newZstdEncoders(zstd.SpeedFastest), newZstdEncoders(zstd.SpeedBetterCompression)
+	zstdDecoders                   = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return decoder
 	}}
 	gzipWriters   = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
 	brotliWriters = sync.Pool{New: func() any { return brotli.NewWriter(nil) }}
 )
+
+func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
+		return encoder
+	}}
+}
 
 // decompress fills page, which has spare capacity, and fails unless packed holds exactly that much.
 func decompress(codec footer.CompressionCodec, page, packed []byte) error {
@@ -48,6 +51,9 @@ func decompress(codec footer.CompressionCodec, page, packed []byte) error {
 func decode(codec footer.CompressionCodec, page, packed []byte) (int, error) {
 	switch codec {
 	case footer.Zstd:
+		if unframe(page, packed) {
+			return len(page), nil
+		}
 		decoder := zstdDecoders.Get().(*zstd.Decoder)
 		defer zstdDecoders.Put(decoder)
 		decoded, err := decoder.DecodeAll(packed, page[:0])
@@ -92,10 +98,7 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 	case footer.Uncompressed:
 		return page, nil
 	case footer.Zstd:
-		encoder := zstdEncoders.Get().(*zstd.Encoder)
-		defer zstdEncoders.Put(encoder)
-		*buffer = encoder.EncodeAll(page, (*buffer)[:0])
-		return *buffer, nil
+		return compressZstd(zstdEncoders, buffer, page), nil
 	case footer.Snappy:
 		return s2.EncodeSnappy(Resize(buffer, s2.MaxEncodedLen(len(page))), page), nil
 	case footer.Lz4Raw:
@@ -110,6 +113,13 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 	}
 }
 
+func compressZstd(encoders *sync.Pool, buffer *[]byte, page []byte) []byte {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	*buffer = encoder.EncodeAll(page, (*buffer)[:0])
+	return *buffer
+}
+
 func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, error) {
 	writer := writers.Get().(interface {
 		io.WriteCloser
@@ -122,22 +132,4 @@ func compressStream(writers *sync.Pool, buffer *[]byte, page []byte) ([]byte, er
 	err = errors.Join(err, writer.Close())
 	*buffer = packed.Bytes()
 	return *buffer, err
-}
-
-// rawZstdFrame returns a page as a Zstandard frame of blocks that are not compressed, as in section 3.1.1 of RFC 8878.
-func rawZstdFrame(buffer *[]byte, page []byte) []byte {
-	const (
-		// The magic number, and a header that says that one segment follows, whose size takes four bytes.
-		start      = "\x28\xb5\x2f\xfd\xa0"
-		blockBytes = 128 << 10
-	)
-	frame := binary.LittleEndian.AppendUint32(append((*buffer)[:0], start...), uint32(len(page)))
-	for last := false; !last; {
-		block := page[:min(len(page), blockBytes)]
-		page, last = page[len(block):], len(block) == len(page)
-		header := len(block)<<3 | One(last)
-		frame = append(append(frame, byte(header), byte(header>>8), byte(header>>16)), block...)
-	}
-	*buffer = frame
-	return frame
 }

@@ -15,7 +15,7 @@ const (
 	// A page ends at either of these. A seek reads a page of each column, and a smaller one compresses less well.
 	pageItems = 1 << 16
 	pageBytes = 512 << 10
-	// A number takes several times the room in the plain encoding that it does in another.
+	// A number takes several times the room in the plain encoding that it does in another, unless compression makes up for it.
 	plainPageItems = 1 << 14
 	// Once its dictionary is this large, the rest of a chunk does without. One of texts may grow further while its
 	// entries are used usesPerEntry times each, since it joins those of all the inputs.
@@ -42,8 +42,7 @@ type Plan struct {
 	decided            bool
 	// chunks numbers the chunks, from 1.
 	chunks uint32
-	// storeRaw is how many more pages go without trying Zstandard, which has just saved next to nothing.
-	storeRaw int
+	habit  habit
 }
 
 // Sink is where pages wait until their file is put together.
@@ -92,6 +91,8 @@ type Writer struct {
 	seen                  []byte
 	integers32            []int32
 	page, encoded, packed []byte
+	// records describes the end of page.
+	records records
 }
 
 // Start begins a chunk.
@@ -136,7 +137,7 @@ func (w *Writer) Write(v *Vector) error {
 }
 
 func (w *Writer) itemsPerPage() int {
-	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 {
+	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !w.plan.habit.shrinksWell() {
 		return plainPageItems
 	}
 	return pageItems
@@ -283,7 +284,13 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	if len(page) > maxPageBytes {
 		return Extent{}, errors.New("a row takes over 1 GiB in one column")
 	}
-	stored, err := w.compress(page, header.Type == footer.DataPage)
+	var stored []byte
+	var err error
+	if header.Type == footer.DataPage {
+		stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
+	} else {
+		stored, err = compress(metadata.Codec, &w.packed, page)
+	}
 	if err != nil {
 		return Extent{}, err
 	}
@@ -301,27 +308,12 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	return extent, err
 }
 
-// Bit-packed values often hardly compress. If a page shrinks by under this part, the next few are not tried.
-const (
-	leastSaving   = 0.04
-	pagesLeftRaw  = 7
-	leastRawBytes = 4 << 10
-)
-
-func (w *Writer) compress(page []byte, hasData bool) ([]byte, error) {
-	codec := w.chunk.Metadata.Codec
-	if codec != footer.Zstd || !hasData || len(page) < leastRawBytes {
-		return compress(codec, &w.packed, page)
+// compressPage is for a page of data, whose like took usual bytes in the inputs.
+func (w *Writer) compressPage(h *habit, usual float64) ([]byte, error) {
+	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd {
+		return compress(codec, &w.packed, w.page)
 	}
-	if w.plan.storeRaw > 0 {
-		w.plan.storeRaw--
-		return rawZstdFrame(&w.packed, page), nil
-	}
-	stored, err := compress(codec, &w.packed, page)
-	if float64(len(stored)) > (1-leastSaving)*float64(len(page)) {
-		w.plan.storeRaw = pagesLeftRaw
-	}
-	return stored, err
+	return h.compress(&w.packed, w.page, w.records, usual), nil
 }
 
 func (w *Writer) writeAfter(header any, body []byte) (Extent, error) {
