@@ -20,6 +20,8 @@ const (
 	trialValues = 4096
 	// A dictionary costs several times the processor time of deltas, so it must save this part of the bytes.
 	dictionaryHandicap = 1.05
+	// A dictionary that takes under this for a value has long runs, for which nothing is faster.
+	fewBytes = 0.25
 )
 
 func (l *Leaf) hasIntegers() bool { return l.Type == footer.Int32 || l.Type == footer.Int64 }
@@ -104,27 +106,29 @@ func (w *Writer) tryEncodings() error {
 	w.dictionary.reset(trialValues)
 	size, err := w.bytesPerValue(footer.RLEDictionary)
 	// A sample has too few values to show what a whole chunk's dictionary and codes take. The inputs' chunks show that.
+	// Nor should the estimate overrule what they really took, unless the sample has shown that the new order costs more.
+	most := max(size, inputs.bytesPerItem()*float64(w.items)/float64(len(w.numbers)))
 	size += float64(inputs.dictionaryBytes) / float64(inputs.values[footer.RLEDictionary])
 	moreEntries := float64(inputs.entriesPerDictionary()) / float64(len(w.dictionary.keys))
 	size += min(size, math.Log2(max(moreEntries, 1))/8)
-	if size*dictionaryHandicap < least {
+	if size*dictionaryHandicap < least || most < max(least, fewBytes) && inputs.items() == inputs.values[footer.RLEDictionary] {
 		plan.encoding = footer.RLEDictionary
 	}
 	return err
 }
 
 func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
-	w.page = w.page[:0]
+	w.page, w.records = w.page[:0], records{}
 	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
 		return 0, err
 	}
-	stored, err := compress(w.chunk.Metadata.Codec, &w.packed, w.page)
+	stored, err := w.compressPage(&habit{}, math.Inf(1))
 	return float64(len(stored)) / trialValues, err
 }
 
 // encodePage sets w.page to the current page's levels and values.
 func (w *Writer) encodePage() error {
-	w.page = w.page[:0]
+	w.page, w.records = w.page[:0], records{}
 	if err := w.appendLevels(w.repetitions, w.leaf.MaxRepetition); err != nil {
 		return err
 	}
@@ -149,7 +153,7 @@ func (w *Writer) appendLevels(levels []byte, most byte) (err error) {
 func (w *Writer) encodeNumbers(numbers []uint64, encoding footer.Encoding) (err error) {
 	switch {
 	case encoding == footer.Plain:
-		w.page = w.leaf.appendPlain(w.page, numbers)
+		w.page, w.records = w.leaf.appendPlain(w.page, numbers), records{len(numbers), w.leaf.Width}
 		return nil
 	case encoding == footer.RLE:
 		return w.appendLevels(narrow(&w.data, numbers), 1)
@@ -182,6 +186,10 @@ func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err e
 	case footer.RLEDictionary:
 		width := bits.Len(uint(max(len(w.dictionary.keys), 1) - 1))
 		w.page = append(w.page, byte(width))
+		if page, fit := appendRuns(w.page, w.codes, width); fit {
+			w.page = page
+			return nil
+		}
 		w.encoded, err = (&rle.Encoding{BitWidth: width}).EncodeInt32(w.encoded, w.codes)
 	case footer.ByteStreamSplit:
 		w.encoded, err = new(bytestreamsplit.Encoding).EncodeFixedLenByteArray(w.encoded, w.data, w.leaf.Width)
@@ -204,6 +212,9 @@ func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err e
 }
 
 func (w *Writer) appendPlainTexts(offsets []uint32) {
+	if count := len(offsets) - 1; count > 0 && len(w.data)%count == 0 {
+		w.records = records{count, len(w.data)/count + 4*One(w.leaf.Width == 0)}
+	}
 	if w.leaf.Width > 0 {
 		w.page = append(w.page, w.data...)
 		return
