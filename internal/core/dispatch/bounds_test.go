@@ -41,8 +41,8 @@ func TestCellsThatTheLeaderForgetsMergeWhenTheyFallQuiet(t *testing.T) {
 			r.mustKeep(50, 50)
 			r.ingest(names[i%tables], int64(i*7%cells), 1, 1)
 		}
-		for i := range time.Duration(cells) {
-			r.SetTime(quiet + i*time.Second - time.Millisecond)
+		for i := range cells {
+			r.SetTime(quiet + time.Duration(i)*time.Second - time.Millisecond)
 			early := r.drain()
 			if r.pass(time.Millisecond); early != 0 || r.drain() != 1 {
 				t.Fatalf("in %d tables, cell %d did not merge on time", tables, i)
@@ -98,7 +98,7 @@ func TestWritersWaitForNoCellThatTheLeaderHasForgotten(t *testing.T) {
 		r.mustKeep(0, 1)
 		r.ingest("t", window, 1, 1)
 	}
-	if r.start() == nil || r.start() == nil {
+	if first, second := r.start(), r.start(); first == nil || second == nil {
 		t.Fatal("only the last cell merges")
 	}
 }

@@ -25,8 +25,6 @@ func newCellTimers() cellTimers {
 	}}
 }
 
-func (ts *cellTimers) len() int { return ts.inOrder.len + ts.others.Len() }
-
 // first returns the cell that wakes next, or nil.
 func (ts *cellTimers) first() *cell {
 	a, b := ts.inOrder.front, ts.others.top()
