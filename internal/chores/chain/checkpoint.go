@@ -20,7 +20,7 @@ const (
 	// Each segment is a piece, and so is each pieceBytes of the rest. A piece takes one request to write.
 	pieceBytes = 8 << 20
 	// So many are written, or read, at once. A leader writes beside its other work.
-	parallelPuts, parallelGets = 2, 16
+	parallelPuts, parallelGets = 2, 8
 )
 
 // A Checkpoint is what is known of one whose manifest has been written or read.

@@ -84,17 +84,29 @@ func (r *rollCall) joinsCrowd(file string, bytes uint64) bool {
 // findCrowds takes their files out of a batch.
 func (r *rollCall) findCrowds(ctx context.Context, batch map[string]uint64) error {
 	files, counts := slices.Sorted(maps.Keys(batch)), map[string]int{}
+	var samples []string
 	for _, file := range files {
 		folder, _ := path.Split(file)
-		if counts[folder]++; counts[folder] != minCrowd || r.denied {
-			continue
+		if counts[folder]++; counts[folder] == minCrowd && !r.denied {
+			samples = append(samples, file)
 		}
-		switch _, err := r.store.List(ctx, folder, file); {
-		case errors.Is(err, fs.ErrPermission):
+	}
+	denied := make([]bool, len(samples))
+	err := chores.Each(r.env, len(samples), parallelChecks, func(i int) error {
+		folder, _ := path.Split(samples[i])
+		_, err := r.store.List(ctx, folder, samples[i])
+		if denied[i] = errors.Is(err, fs.ErrPermission); denied[i] {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for i, file := range samples {
+		if folder, _ := path.Split(file); denied[i] {
 			r.denied = true
-		case err != nil:
-			return err
-		default:
+		} else {
 			r.crowds[folder] = &crowd{first: file, last: file}
 		}
 	}

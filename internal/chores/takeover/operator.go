@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// So many shards' states are in memory at once.
-	parallelLoads = 2
+	// So many shards' states are loaded at once. Each takes up to about 250 MB of memory.
+	parallelLoads = 6
 	// So many shards look for their files at once.
 	parallelChecks = 16
 )

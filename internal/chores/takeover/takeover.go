@@ -94,7 +94,7 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 		// All stop first, so that no two of a cluster's shards serve from different sides of one takeover.
 		err := chores.Each(p.Env, len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
 		if err == nil {
-			err = chores.Each(p.Env, len(p.shards), parallelLoads, func(i int) error { return p.take(ctx, p.shards[i]) })
+			err = p.eachLoad(func(s *shardPlan) error { return p.take(ctx, s) })
 		}
 		if err != nil {
 			return err
@@ -107,10 +107,16 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 	return nil
 }
 
+// eachLoad takes the largest shards first, since the whole takes no less than they do.
+func (p *plan) eachLoad(do func(*shardPlan) error) error {
+	bytes := func(s *shardPlan) int64 { return s.head.Path.Checkpoint.Bytes() + s.head.Path.LogBytes() }
+	shards := slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shardPlan) int { return cmp.Compare(bytes(b), bytes(a)) })
+	return chores.Each(p.Env, len(shards), parallelLoads, func(i int) error { return do(shards[i]) })
+}
+
 // check refuses a store that lacks files of the states from which the shards would go on. It shows visit those that it loads.
 func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
-	return chores.Each(p.Env, len(p.shards), parallelLoads, func(i int) error {
-		s := p.shards[i]
+	return p.eachLoad(func(s *shardPlan) error {
 		state, err := p.load(ctx, s)
 		switch {
 		case err != nil:

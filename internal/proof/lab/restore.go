@@ -35,7 +35,7 @@ func (b *bench) loseDisks(ctx context.Context) (time.Duration, error) {
 	if err == nil {
 		_, err = c.local.Client.Init(ctx, client.InitOptions{
 			Replicas: c.genesis.GetReplicas(), Settings: &tampv1.Settings{Store: c.settings.GetStore(), Root: c.settings.GetRoot()},
-			Restore: "latest", KeepCredentials: true, Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true},
+			Restore: "latest", KeepCredentials: true, Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true, AllowMissing: !b.scenario.realFiles},
 		})
 	}
 	if err == nil {

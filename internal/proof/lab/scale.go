@@ -45,11 +45,15 @@ var scale = scenario{
 		f.IntVar(&c.bigFiles, "big-files", c.bigFiles, "those of them in the first table, which is also the hottest")
 		f.Float64Var(&c.cold, "cold", 0, "share of the jobs and listings that go to old cells, chosen evenly among all the tables'")
 		f.Float64Var(&c.scale, "scale", 1, "multiplies the tables, files, slots, rate and listings")
+		f.BoolVar(&c.restore, "lose-disks", false, "at the end, destroy every coordinator's disk, and restore from the store")
 		c.store.bindMadeUp(f)
 	},
 	check: func(c *config) error {
 		if c.store.kind == distantStore && c.workerProcesses > 0 {
 			return errors.New("--store distant needs the workers in the lab's own process")
+		}
+		if c.restore && c.store.kind != distantStore {
+			return errors.New("--lose-disks needs --store distant")
 		}
 		return needsFiles(c)
 	},
@@ -79,6 +83,7 @@ type scaleReport struct {
 	CatchUpS       float64 `json:"catch_up_s,omitempty"`
 	CatchUpStallMs float64 `json:"catch_up_stall_ms,omitempty"`
 	ColdRestartS   float64 `json:"cold_restart_s,omitempty"`
+	RestoredInS    float64 `json:"restored_in_s,omitempty"`
 }
 
 // fillTables lists the live set, and starts the tally afresh.
@@ -160,6 +165,11 @@ func runScale(ctx context.Context, b *bench) error {
 	}
 	if err := b.coldRestart(ctx, r); err != nil {
 		return fmt.Errorf("restart every node: %w", err)
+	}
+	if b.restore {
+		took, err := b.loseDisks(ctx)
+		r.RestoredInS = round(took.Seconds())
+		return err
 	}
 	return nil
 }
