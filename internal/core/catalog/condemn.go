@@ -63,7 +63,7 @@ func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
 func (c *Catalog) AllCondemned() bool {
 	all := true
 	c.dueGarbage.Reverse(func(head timed) bool {
-		t := c.tables.Get(TableID(head.id))
+		t := c.wakeBriefly(TableID(head.id))
 		all = t.condemnedThrough() >= t.garbage.Last()
 		return all
 	})
