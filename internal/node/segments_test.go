@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -38,17 +39,14 @@ func pagingCluster(t *testing.T, members uint32, change func(*testNode)) *testCl
 	return c
 }
 
-const filesPerImport = 50
+const filesPerImport, importedKey = 50, "the key of every imported file"
 
 // importFiles adds files to a partition of the first table.
 func (c *testCluster) importFiles(n *testNode, partition int) {
 	c.t.Helper()
-	req := &tampv1.ImportRequest{Table: c.acknowledged[0]}
-	c.eventually("the table is found", func() bool {
-		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { req.Id = uint64(state.Table(req.Table).ID()) }) == nil
-	})
+	req := &tampv1.ImportRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}
 	for i := range filesPerImport {
-		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte("a"), MaxKey: []byte("a")}
+		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte(importedKey), MaxKey: []byte(importedKey)}
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: fmt.Sprint(partition), Window: int64(i), Files: []*tampv1.File{file}})
 	}
 	if o := c.log(n, &wire.Command{Op: &wire.Command_Import{Import: req}}); o.GetRefusal() != nil {
@@ -204,4 +202,33 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 	full.Store(false)
 	c.start(n)
 	c.checkFiles(n, 1)
+}
+
+func TestAQuietShardGivesBackTheDiskOfADroppedTable(t *testing.T) {
+	c := pagingCluster(t, 1, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.segmentBytes = 32<<10, 0 })
+	n := c.nodes[0]
+	for partition := range 40 {
+		c.importFiles(n, partition)
+	}
+	c.writeUntilSnapshots(n, 1)
+	pages := func() (found int) {
+		for _, path := range c.pieces(n) {
+			data, _ := os.ReadFile(path) // It may have gone.
+			found += bytes.Count(data, []byte(importedKey))
+		}
+		return found
+	}
+	before := pages()
+	if before == 0 {
+		t.Fatal("no piece has the table")
+	}
+	c.log(n, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}}})
+	c.eventually("pieces of its runs leave the disk", func() bool { runtime.GC(); return pages() < before })
+}
+
+func (c *testCluster) firstTableID(n *testNode) (id uint64) {
+	c.eventually("the table is found", func() bool {
+		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { id = uint64(state.Table(c.acknowledged[0]).ID()) }) == nil
+	})
+	return id
 }

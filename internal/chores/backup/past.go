@@ -21,7 +21,7 @@ type Past struct {
 	lastCounter uint64
 }
 
-// LoadTable reads one table of a complete backup. That takes its whole shard into memory for a moment.
+// LoadTable reads one table of a complete backup. That reads its whole shard from the store.
 func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (Past, error) {
 	c, err := v.load(ctx, in, rules.ShardOf(name, in.Shards), true)
 	if err != nil {

@@ -69,6 +69,9 @@ func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo,
 	return Checkpoint{m, int64(len(object))}, f.put(ctx, link.Name.checkpoint(), object)
 }
 
+// ErrUnreadableState means that a checkpoint is not worth another try.
+var ErrUnreadableState = errors.New("the state for a checkpoint cannot be read")
+
 // An Upload is what the tries at one checkpoint share, so that each goes on where the last failed.
 type Upload struct {
 	// Reusable is from Folder.Reusable.
@@ -94,7 +97,7 @@ func (f Folder) putSegments(ctx context.Context, link Name, set *segment.Set, u 
 		}
 		plain, err := set.ReadSegment(infos[i].ID, nil)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrUnreadableState, err)
 		}
 		piece, err := f.putPiece(ctx, link.piece(i), plain)
 		if err == nil {

@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -77,6 +78,9 @@ func (s *Shipper) saveCheckpoint(ctx context.Context) (time.Duration, error) {
 		return checkpointRest, err
 	}
 	checkpoint, err := at.PutCheckpoint(ctx, f.link, f.state, f.upload)
+	if errors.Is(err, chain.ErrUnreadableState) {
+		s.unsaved.CompareAndSwap(f, nil)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -135,7 +135,10 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 			return cmp.Or[error](s.tell(ctx, v.GetTenure(), outbox.Referee{Link: d.count}), waiting{"a checkpoint waits for most replicas to have the same state", poll})
 		}
 		var err error
-		if first, err = at.PutCheckpoint(ctx, d.link, d.state, d.upload); err != nil {
+		if first, err = at.PutCheckpoint(ctx, d.link, d.state, d.upload); errors.Is(err, chain.ErrUnreadableState) {
+			s.endTurn()
+			return err
+		} else if err != nil {
 			return s.lookAfter(ctx, at, err)
 		}
 	} else if d.state != nil {

@@ -17,7 +17,7 @@ const (
 )
 
 // A referee is the chore that replays the chain when the replicas cannot say which state is right: two differ, or too
-// many are copies of another. It takes as much memory as the shard.
+// many are copies of another. It takes as much disk as the shard.
 type referee struct {
 	*Shipper
 	// The first link that it has seen waiting for agreement, and when.

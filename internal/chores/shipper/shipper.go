@@ -51,7 +51,7 @@ type Config struct {
 	// FilesAreThere fails unless the store has every file that the shard needs. It is asked before a turn in a store that is new
 	// to the shard, or has lost links.
 	FilesAreThere func(context.Context) error
-	// Replaying is shared by a node's shards, so that one at a time holds a second catalog in memory.
+	// Replaying is shared by a node's shards, so that one at a time holds a second catalog.
 	Replaying *atomic.Bool
 	// MayClaim, if it is set, is asked before each claim.
 	MayClaim func(context.Context) error
@@ -125,8 +125,8 @@ func (s *Shipper) Chores() []chores.Chore {
 		return nil
 	}
 	return []chores.Chore{
-		{Name: "shipping the log", Step: s.step, Idle: poll},
-		{Name: "saving a checkpoint", Step: s.saveCheckpoint, Idle: checkpointRest},
+		{Name: "shipping the log", Step: s.step, Idle: poll, Pause: s.dropDraft},
+		{Name: "saving a checkpoint", Step: s.saveCheckpoint, Idle: checkpointRest, Pause: func() { s.unsaved.Store(nil) }},
 		{Name: "replaying the chain to compare replicas", Step: (&referee{Shipper: s}).step, Idle: refereeRest},
 		{Name: "trimming the chain", Step: (&trimmer{Shipper: s}).step, Idle: trimRest},
 		{Name: "reading back the chain", Step: (&scrubber{Shipper: s}).step, Idle: scrubRest},

@@ -55,6 +55,13 @@ func (s *Shipper) endTurn() {
 	s.draft = nil
 }
 
+// dropDraft lets go of a state that would keep its files on the disk.
+func (s *Shipper) dropDraft() {
+	if s.draft != nil {
+		s.endTurn()
+	}
+}
+
 // A start is since when a shipper has been able to read the head, in some tenure.
 type start struct {
 	tenure uint64

@@ -29,6 +29,8 @@ type snapshots struct {
 	saved    uint64
 	// extraBytes sums what the machine's Apply has returned since the last was begun.
 	extraBytes uint64
+	// droppedBytes sums what Dropped has been given since then.
+	droppedBytes uint64
 	// requested says that the driver wants one, however little the log has grown.
 	requested bool
 	// logBudget is from SetLogBudget.
@@ -55,18 +57,24 @@ func (r *Replica) saveSnapshotIfDue() {
 	if s.requested {
 		gap = 1
 	}
+	if s.droppedBytes > max(r.cfg.SnapshotFloor/2, l.snapshot.GetSegmentBytes()/4) {
+		gap = 0
+	}
 	if s.saving != nil || grown < gap {
 		return
 	}
 	if snapshot, state := r.freeze(); state != nil {
 		s.saving, s.unwanted, s.requested, snapshot.File = snapshot, false, false, r.newFile()
-		s.extraBytes, snapshot.SegmentBytes = 0, segment.SetOf(state).Bytes()
+		s.extraBytes, s.droppedBytes, snapshot.SegmentBytes = 0, 0, segment.SetOf(state).Bytes()
 		r.chores = append(r.chores, func() { r.env.SaveSnapshot(snapshot.GetFile(), state) })
 	}
 }
 
 // SaveSnapshotSoon asks for a snapshot, so that the driver can free the stored log. One that is under way will do.
 func (r *Replica) SaveSnapshotSoon() { r.snapshots.requested = r.snapshots.saving == nil }
+
+// Dropped counts segments that the machine no longer needs. The last snapshot keeps them on the disk, so enough of them bring the next.
+func (r *Replica) Dropped(bytes uint64) { r.snapshots.droppedBytes += bytes }
 
 // freeze returns the machine's state and its place in the log. The state is nil until the machine is ready.
 func (r *Replica) freeze() (*wire.Snapshot, io.WriterTo) {
@@ -106,7 +114,7 @@ func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 }
 
 func (r *Replica) restartMachine(s *wire.Snapshot, state any) {
-	r.snapshots.unwanted, r.snapshots.extraBytes, r.mending.damaged = true, 0, false
+	r.snapshots.unwanted, r.snapshots.extraBytes, r.snapshots.droppedBytes, r.mending.damaged = true, 0, 0, false
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
 	a.copied, a.expected = s.GetCopied(), 0

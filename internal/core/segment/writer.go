@@ -22,8 +22,9 @@ type Writer struct {
 	now    Set
 	shared bool
 	// limits are the sizes at which the open segments are sealed.
-	limits [lanes]int
-	counts map[ID]*count
+	limits  [lanes]int
+	counts  map[ID]*count
+	dropped uint64
 }
 
 // count is what is live in a segment.
@@ -121,6 +122,7 @@ func (w *Writer) drop(id ID, lane Lane) {
 	if o := &w.now.open[lane]; o.id == id {
 		*o = openSegment{}
 	} else {
+		w.dropped += uint64(w.now.sealed[id].Bytes)
 		delete(w.ownSealed(), id)
 	}
 }
@@ -132,6 +134,12 @@ func (w *Writer) seal(lane Lane) {
 	}
 	info := Info{o.id, uint32(len(o.data)), xxhash.Sum64(o.data)}
 	w.ownSealed()[o.id], w.now.open[lane] = sealed{info, w.store.Create(info, o.data)}, openSegment{}
+}
+
+// TakeDropped returns the size of the sealed segments that have lost their last item since the last call.
+func (w *Writer) TakeDropped() (bytes uint64) {
+	bytes, w.dropped = w.dropped, 0
+	return bytes
 }
 
 // Has reports whether a segment has a live item.

@@ -56,6 +56,7 @@ func (s *Shard) clean() (more bool) {
 
 func (s *Shard) readVictim() {
 	c, disk := &s.cleaner, s.catalog.Pager().Writer()
+	s.replica.Dropped(disk.TakeDropped())
 	if c.victim, c.lane = disk.Victim(); c.victim == 0 {
 		c.restsUntil = s.now + cleanerRest
 		return

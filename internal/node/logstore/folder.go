@@ -6,6 +6,7 @@
 //	log/synced             with one replica, the number of the last record
 //	log/N.segment          checksummed records, in files that are reused
 //	shard-N/FILE.snapshot
+//	shard-N/ID.piece       package segstore's
 //	*.corrupt/             the last log or shard that was set aside
 //
 // The sync marker lives outside the folder, in memory-backed storage.
