@@ -232,3 +232,34 @@ func (c *testCluster) firstTableID(n *testNode) (id uint64) {
 	})
 	return id
 }
+
+func TestASegmentStaysWhileOnlyTheSnapshotOnDiskNeedsIt(t *testing.T) {
+	c := pagingCluster(t, 1, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.segmentBytes = 0, 0 })
+	n, imports := c.nodes[0], 1
+	c.importFiles(n, 0)
+	h := n.Node.member.Load().shard(0)
+	must(t, h.call(t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
+	c.eventually("a snapshot is saved", func() bool { return n.Status().Shards[0].Snapshots > 0 })
+	named := c.pieces(n)
+	for range 2 { // The second time, a boot has found the snapshot.
+		h = n.Node.member.Load().shard(0)
+		c.eventually("the state drops one of its segments", func() (dropped bool) {
+			c.importFiles(n, imports)
+			imports++
+			must(t, h.call(t.Context(), func(time.Duration) {
+				live := fmt.Sprint(h.shard.Segments().Segments())
+				dropped = slices.ContainsFunc(named, func(path string) bool {
+					return !strings.Contains(live, strings.TrimSuffix(filepath.Base(path), segstore.Suffix))
+				})
+			}))
+			return dropped
+		})
+		for range 5 {
+			runtime.GC()
+			must(t, h.segments.Sweep())
+		}
+		c.crash(n)
+		c.start(n)
+		c.checkFiles(n, imports)
+	}
+}
