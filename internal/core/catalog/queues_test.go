@@ -3,10 +3,14 @@ package catalog
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -206,5 +210,72 @@ func TestARemovalThatADoorHasLocatedReadsNoGarbageOnTheLoop(t *testing.T) {
 	}
 	if reads[0] < 100 || reads[1] > 2 {
 		t.Errorf("it took %d reads unlocated, and %d located", reads[0], reads[1])
+	}
+}
+
+// One of 24 shards' part in ten minutes of 20,000 jobs/s, with a checkpoint every 5 s. The heap has the tables, and not the segments.
+func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
+	const checkpoints, jobsEach, tables = 120, 4167, 2000
+	const jobs = checkpoints * jobsEach
+	var names []byte
+	for i := range uint64(10) {
+		names = garbage.AppendFile(names, Origin{Incarnation: 1, Counter: 1<<40 + i}, strings.Repeat("n", 32))
+	}
+	heap := func(r *coldReplica) (bytes float64) {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		for _, data := range r.store.Segments {
+			bytes -= float64(cap(data))
+		}
+		return bytes + float64(m.HeapAlloc)
+	}
+	for _, where := range []string{"memory", "disk"} {
+		b.Run(where, func(b *testing.B) {
+			r := &coldReplica{New(0, 1, nil), b, segment.NewMemory()}
+			before := heap(r)
+			if where == "disk" {
+				r.UseDisk(segment.NewWriter(r.store))
+			}
+			for i := range tables {
+				applyOne(r.Catalog, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
+			}
+			zipf, reports := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, tables-1), make([][tables]uint64, checkpoints)
+			start := time.Now()
+			for i := range reports {
+				for range jobsEach {
+					n := zipf.Uint64()
+					t := r.table(r.tableID(n + 1))
+					r.addGarbage(t, names, 10, 10, Successor{})
+					reports[i][n] = t.garbage.Last()
+					for range 11 {
+						r.lastCounter++
+						r.verdicts.record(r.lastCounter, committedVerdict(1, 1), 0)
+					}
+				}
+				r.sweep()
+			}
+			b.ReportMetric(float64(time.Since(start))/jobs, "ns-to-add/job")
+			b.ReportMetric((heap(r)-before)/jobs, "heap-B/job")
+			root, _ := r.Checkpoint().WriteTo(io.Discard)
+			b.ReportMetric(float64(root)/1e6, "root-MB")
+			start = time.Now()
+			for i := range reports {
+				entry := &wire.Entry{}
+				for n, through := range reports[i] {
+					report := &wire.Collected{Table: uint64(r.tableID(uint64(n) + 1)), Incarnation: 1, Through: through}
+					if through > 0 {
+						entry.Commands = append(entry.Commands, &wire.Command{Op: &wire.Command_Collected{Collected: report}})
+					}
+				}
+				r.replay(wire.EncodeEntry(entry))
+				r.sweep()
+			}
+			reads, _ := r.pager.Counts()
+			b.ReportMetric(float64(time.Since(start))/jobs, "ns-to-drop/job")
+			if b.ReportMetric(float64(reads)/jobs, "reads/job"); r.GarbageFiles() > 0 {
+				b.Fatal("garbage is left")
+			}
+		})
 	}
 }
