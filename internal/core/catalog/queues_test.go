@@ -279,3 +279,45 @@ func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 		})
 	}
 }
+
+func TestAFullPageOfVerdictsStaysInMemoryWhileABlockInItIsOpen(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp()
+	r := onDisk(t, c.Catalog)
+	take := func(count uint32) *tampv1.Token {
+		return c.do(&wire.Command{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: count}}}).GetLease().GetToken()
+	}
+	release := func(token *tampv1.Token) {
+		c.do(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: token}}})
+	}
+	for c.lastCounter < verdictsPerPage-2 {
+		release(take(1))
+	}
+	block := take(2)
+	release(&tampv1.Token{Incarnation: 1, Counter: verdictsPerPage, TableId: rules.MaxShards})
+	r.sweep()
+	release(block)
+	if _, stalls := r.pager.Counts(); stalls > 0 || len(c.verdicts.full) != 1 {
+		t.Errorf("there were %d stalls, and %d pages are full", stalls, len(c.verdicts.full))
+	}
+}
+
+func TestAReleaseOfManyStepsLooksAtEveryLingeringFile(t *testing.T) {
+	t.Parallel()
+	const files = 2 * releaseStepFiles
+	c := newBackedUp()
+	for range 2 {
+		for range files / 1024 {
+			c.do(c.beginIngest(1024))
+		}
+		c.do(c.backUp()...)
+	}
+	c.do(c.backUp()...)
+	c.dropAll()
+	c.finishTidying()
+	for i, want := range []uint64{0, files, 2 * files} {
+		if c.end(uint64(3 - i)); c.GarbageFiles() != want || c.Check() != nil {
+			t.Fatalf("once backup %d has ended, %d files are garbage, not %d: %v", 3-i, c.GarbageFiles(), want, c.Check())
+		}
+	}
+}
