@@ -294,10 +294,14 @@ func TestAFullPageOfVerdictsStaysInMemoryWhileABlockInItIsOpen(t *testing.T) {
 		release(take(1))
 	}
 	block := take(2)
-	release(&tampv1.Token{Incarnation: 1, Counter: verdictsPerPage, TableId: rules.MaxShards})
+	release(&tampv1.Token{Incarnation: 1, Counter: verdictsPerPage + 1, TableId: rules.MaxShards})
+	for c.lastCounter < 2*verdictsPerPage {
+		release(take(1))
+	}
+	r.Checkpoint()
 	r.sweep()
 	release(block)
-	if _, stalls := r.pager.Counts(); stalls > 0 || len(c.verdicts.full) != 1 {
+	if _, stalls := r.pager.Counts(); stalls > 0 || len(c.verdicts.full) != 2 {
 		t.Errorf("there were %d stalls, and %d pages are full", stalls, len(c.verdicts.full))
 	}
 }
