@@ -1,0 +1,42 @@
+# Sweeping, verifying and importing 50 million files
+
+## The problem
+
+The orphan sweep read a whole table for each 50,000 objects that it listed. For each batch with an orphan it also looked in the store for every live file. Checks of a store, of a backup and of a past state each held every path in a map,
+and `tamp verify` held the whole listing. The dashboard's picture read every run, again and again.
+
+A table gives its files by cell, and a store by name, so the two cannot simply be merged.
+
+| Option | Why not, or why |
+| --- | --- |
+| A Bloom filter, of about a byte a file | Its errors spare an orphan, which is harmless. But in the look for live files they would hide one that is missing. |
+| Sorting through temporary files | Exact, but a coordinator would need gigabytes of scratch space. |
+| **Sorted hashes, of 63 bits and a tick** | Chosen: `fileset`. One structure serves all of these, for 8 bytes a file. |
+
+The sweep uses the set only to spare objects. What passes is judged against a fresh read of the catalog, exactly as before, so the argument for safety has not changed.
+
+## Old against new
+
+One table in memory, a stand-in store that answers at once, and one shared core. Three runs of each, alternately.
+
+| | Files | Before | After |
+| --- | --- | --- | --- |
+| A sweep that finds nothing, s | 0.5 million | 1.2 to 1.7 | 0.4 to 0.5 |
+| | 5 million | 80 to 88 | 6.0 to 8.2 |
+| With an orphan for each 1,000 files, s | 0.5 million | 13 to 17, in 5,572 requests | 0.7 to 1.1, in 1,016 |
+| | 5 million | Not run | 12 to 13 |
+| Looking for every file, s | 5 million | 22 to 25, in 1,025 MB | 3.9 to 5.3, in 46 MB |
+
+The first rows are the gain of the sieve alone, and the last that of the roll call. The sweep that finds nothing now holds 47 MB, where it held 3.
+
+[On disk, and at ten times the size](../docs/performance.md#work-on-a-whole-table), requests and memory grow with the files, and the time for each file about doubles. The set then misses every cache, and the machine was busier too.
+That was not profiled, since a real store takes longer over a page than all of this.
+
+Importing slowed from 13 µs a file at first to about 40 at the end, and wrote 93 GB for a catalog of 7.6 GB. In a profile at about 40 million, [the ledger's](queues-on-disk.md#imported-paths) needs were 30% of the CPU, since they are tried
+at the leader, again as reads arrive, and at the gate. Applying was 23%.
+
+## What is left
+
+- `tamp import` holds its manifest in memory. A very large table can come in several manifests.
+- The cluster reads through a table for each 9,000 unlisted objects that `verify` asks about, if one of them is foreign or from an earlier epoch. Millions of those beside a huge table would be slow.
+- The picture covers a table's first million runs. Depths in the tree's index would let it cover all.
