@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -23,9 +24,22 @@ func appendEntry(b []byte, last Place, sum uint64, o *outline, at segment.Ref) [
 	return Frame(at.Append(o.append(b)), start)
 }
 
-// appendEntries unpacks a saved index.
-func appendEntries(nodes []node, item string) []node {
-	for rest := item[1:]; rest != ""; {
+// aroundEntry divides a saved index's entries in three. In the middle are the first that ends at or after a place, and
+// the one before it. Most walks need no others, and unpacking them all would take several times as long.
+func aroundEntry(item string, at *Place) (before, middle, after string) {
+	starts := make([]int, 0, maxFanOut+1)
+	for start := 1; start < len(item); start += len(firstRecord(item[start:]).s) {
+		starts = append(starts, start)
+	}
+	n := len(starts)
+	i := sort.Search(n, func(i int) bool { return !new(firstRecord(item[starts[i]:])).Place().Less(*at) })
+	starts = append(starts, len(item))
+	start, end := starts[max(i-1, 0)], starts[min(i+1, n)]
+	return item[1:start], item[start:end], item[end:]
+}
+
+func appendEntries(nodes []node, entries string) []node {
+	for rest := entries; rest != ""; {
 		r := firstRecord(rest)
 		rest = rest[len(r.s):]
 		nodes = append(nodes, node{page: page{last: r.Place(), data: r.s, sum: r.Fixed64()}, saved: true})
@@ -134,7 +148,7 @@ func OpenList(p *pager.Pager, root string) List {
 	l, r := NewList(p), Reader{s: root}
 	if root != "" {
 		l.highestWindow = r.Varint()
-		l.pages.root, l.pages.height = appendEntries(make([]node, 0, 1), r.Rest())[0], int(r.Rest()[0])
+		l.pages.root, l.pages.height = appendEntries(make([]node, 0, 1), r.Rest()[1:])[0], int(r.Rest()[0])
 		l.sum = l.pages.root.sum
 	}
 	return l

@@ -81,7 +81,7 @@ func (w *walk) pageOf(n *node) page {
 // nodesOf returns an index's nodes. It unpacks those of a saved one into buf.
 func (w *walk) nodesOf(n *node, buf []node) []node {
 	if n.saved {
-		return appendEntries(buf, w.read(n.ref()))
+		return appendEntries(buf, w.read(n.ref())[1:])
 	}
 	return n.index.nodes
 }
@@ -98,7 +98,9 @@ func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bo
 	for i := search(nodes, from); i < len(nodes) && more; i++ {
 		switch n := &nodes[i]; {
 		case height > 0 && n.saved:
-			more = w.ascend(w.nodesOf(n, make([]node, 0, maxFanOut)), height-1, from, yield)
+			_, near, after := aroundEntry(w.read(n.ref()), from)
+			more = w.ascend(appendEntries(make([]node, 0, 2), near), height-1, from, yield) &&
+				w.ascend(appendEntries(make([]node, 0, maxFanOut), after), height-1, from, yield)
 		case height > 0:
 			more = w.ascend(n.index.nodes, height-1, from, yield)
 		default:
@@ -135,7 +137,9 @@ func (w *walk) descend(nodes []node, height int, from *Place, inCell bool, yield
 		case before && inCell && n.last.Cell != from.Cell:
 			return false
 		case height > 0 && n.saved:
-			more = w.descend(w.nodesOf(n, make([]node, 0, maxFanOut)), height-1, from, inCell, yield)
+			earlier, near, _ := aroundEntry(w.read(n.ref()), from)
+			more = w.descend(appendEntries(make([]node, 0, 2), near), height-1, from, inCell, yield) &&
+				w.descend(appendEntries(make([]node, 0, maxFanOut), earlier), height-1, from, inCell, yield)
 		case height > 0:
 			more = w.descend(n.index.nodes, height-1, from, inCell, yield)
 		case before:
