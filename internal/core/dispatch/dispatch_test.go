@@ -139,8 +139,8 @@ func (r *rig) status() *tampv1.ShardStatus {
 }
 
 // setApart counts the suspected runs too.
-func (r *rig) setApart(table string) int {
-	_, _, n := r.catalog.Table(table).JobCounts()
+func (r *rig) setApart() int {
+	_, _, n := r.catalog.Table("t").JobCounts()
 	return n
 }
 

@@ -281,12 +281,12 @@ func (r *rig) mustHaveNoQuarantine() {
 // mustClearSuspects has a worker commit one job of a new cell. It must then be given every suspected run, with no wait.
 func (r *rig) mustClearSuspects() {
 	r.Helper()
-	if r.setApart("t") == 0 {
+	if r.setApart() == 0 {
 		r.Fatal("no run is suspected")
 	}
 	r.ingest("t", -100, ones(10)...)
-	if r.drain(); r.setApart("t") > 0 {
-		r.Fatalf("%d runs are still set apart", r.setApart("t"))
+	if r.drain(); r.setApart() > 0 {
+		r.Fatalf("%d runs are still set apart", r.setApart())
 	}
 }
 
@@ -364,7 +364,7 @@ func TestABadRunIsSetApartThoughEachWorkerDoesOneJob(t *testing.T) {
 			}
 		}
 	}
-	if n := r.setApart("t"); n != 1 {
+	if n := r.setApart(); n != 1 {
 		t.Errorf("%d runs are set apart", n)
 	}
 }
@@ -390,7 +390,7 @@ func TestABadRunIsSetApartThoughEachWorkerDoesOneJobInEachOfItsSlots(t *testing.
 			}
 		}
 	}
-	if n := r.setApart("t"); n != 1 {
+	if n := r.setApart(); n != 1 {
 		t.Errorf("%d runs are set apart", n)
 	}
 }

@@ -144,7 +144,7 @@ func TestASuspectedRunIsQuarantinedOnceASoundWorkerFailsOnIt(t *testing.T) {
 	for _, worker := range []string{"new1", "new2"} {
 		blameFirstFile(r, r.grant(r.plan(worker)))
 	}
-	if offers, _ := r.Offers(); r.quarantined() != 0 || r.setApart("t") != 1 || len(offers) != 1 || r.plan("new3") != nil {
+	if offers, _ := r.Offers(); r.quarantined() != 0 || r.setApart() != 1 || len(offers) != 1 || r.plan("new3") != nil {
 		t.Fatalf("%d runs are quarantined, and the offers are %v", r.quarantined(), offers)
 	}
 	r.explains("Suspected runs: 1")
