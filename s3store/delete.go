@@ -18,6 +18,13 @@ import (
 // Where objects must be deleted one by one, so many requests are in flight for each call.
 const singleDeletesAtOnce = 32
 
+type leastRateKey struct{}
+
+// DeletingAtLeast returns a context under which Delete tries so many keys a second, however much the store throttles.
+func DeletingAtLeast(ctx context.Context, keysPerSecond float64) context.Context {
+	return context.WithValue(ctx, leastRateKey{}, keysPerSecond)
+}
+
 // Delete removes objects, and returns the cause for each path that may still exist. Removing an
 // absent object succeeds.
 func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]error) {
@@ -49,6 +56,8 @@ func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]e
 func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed map[string]error, follows bool) error {
 	paths := slices.Sorted(maps.Keys(pending))
 	pace := s.pacers.find(deletes, sharedFolder(paths[0], paths[len(paths)-1]))
+	least, _ := ctx.Value(leastRateKey{}).(float64)
+	pace.setLeast(least)
 	c := call{verb: "deleting", path: paths[0], lane: deletes, pace: pace, follows: follows}
 	var part []string
 	choose := func() int {

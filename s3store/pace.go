@@ -79,6 +79,8 @@ type pacer struct {
 	mu sync.Mutex
 	// rate is the keys allowed in a second, or 0 for any number.
 	rate float64
+	// least is the latest caller's floor on it.
+	least float64
 	// next is the earliest time for another request.
 	next               time.Time
 	throttledAt, cutAt time.Time
@@ -141,6 +143,14 @@ func (p *pacer) advance(now time.Time) {
 	}
 }
 
+func (p *pacer) setLeast(rate float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.least = rate; p.rate > 0 {
+		p.rate = max(p.rate, rate)
+	}
+}
+
 // batchKeys returns how many keys one request may delete.
 func (p *pacer) batchKeys() int {
 	p.mu.Lock()
@@ -166,5 +176,5 @@ func (p *pacer) slowDown(asked time.Time) {
 	if p.rate > 0 && (p.rate < actual || p.next.After(now)) {
 		actual = p.rate
 	}
-	p.rate, p.cutAt = max(habits[p.lane].leastRate, habits[p.lane].cut*actual), now
+	p.rate, p.cutAt = max(p.least, habits[p.lane].leastRate, habits[p.lane].cut*actual), now
 }

@@ -183,3 +183,24 @@ func TestEveryDeleteThatThrottlingDelaysIsCheckedFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletesKeepTheLeastRateThatTheyAreGiven(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		folder := new(limitedFolder)
+		deleter, paths := openInProcess(t, folder.serve), hotPage()
+		for range 40 {
+			s := openInProcess(t, folder.serve)
+			defer repeat(t, 1, func(ctx context.Context) error { return put(ctx, s, "root/hot/a", nil) })()
+		}
+		defer repeat(t, 4, func(ctx context.Context) error {
+			return deleter.Delete(DeletingAtLeast(ctx, allowedWrites/2), paths)[paths[0]]
+		})()
+		time.Sleep(10 * time.Second)
+		folder.deleted.Store(0)
+		time.Sleep(30 * time.Second)
+		if share := float64(folder.deleted.Load()) / 30 / allowedWrites; share < 0.2 {
+			t.Errorf("deletes took %.2f of the limit", share)
+		}
+	})
+}

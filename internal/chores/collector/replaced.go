@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -200,7 +201,9 @@ func (r *replaced) checkAndDelete(ctx context.Context, round *openRound) (map[st
 		return nil, err
 	}
 	round.leaveOut(paused)
-	return r.deleteAll(ctx, store, round.Deletable(unsound))
+	// Deletes that always gave way would let garbage grow for as long as writers kept the store at its limit.
+	// So only a backlog does. Many of these tries are refused, which is why there are more.
+	return r.deleteAll(s3store.DeletingAtLeast(ctx, 2*round.mergedPerSecond()), store, round.Deletable(unsound))
 }
 
 // finish takes a round through its other steps. Without a store, every output counts as present.

@@ -32,6 +32,8 @@ type Garbage struct {
 type Removal struct {
 	// What wire.Collected calls it.
 	Number uint64
+	// When the files became garbage, in shard time.
+	RemovedMs int64
 	// Imported objects are left out, unless an operator has released them.
 	Paths []string
 	// The files that replaced them, if those are still live. Paths may go only if these exist.
@@ -209,7 +211,7 @@ func (g *Garbage) Held(yield func(Removal) bool) {
 }
 
 func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
-	removal := Removal{Number: number, Paths: make([]string, 0, defaultFanIn)}
+	removal := Removal{Number: number, RemovedMs: r.RemovedMs, Paths: make([]string, 0, defaultFanIn)}
 	for from, name := range r.Files {
 		if removal.Claimed == nil {
 			removal.Claimed = whyClaimed(g.claim, from.Counter)
