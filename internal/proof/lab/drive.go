@@ -194,8 +194,9 @@ func (b *bench) awaitDrain(ctx context.Context, allFed func() bool) error {
 			// The policy decides how many jobs a shared cell needs.
 			return t.quietFor() > drainedAfter+longest, nil
 		case b.overwrites():
-			// A cell that is fed often enough also merges its jobs' outputs.
-			return t.jobs.Load() >= t.fed.Load() && t.quietFor() > drainedAfter+longest, nil
+			// A cell that is fed often enough also merges its jobs' outputs. Under a backlog, one job may do for several.
+			quiet := t.quietFor() - longest
+			return (t.jobs.Load() >= t.fed.Load() && quiet > drainedAfter) || (t.jobs.Load() > 0 && quiet > 4*drainedAfter), nil
 		}
 		return t.jobs.Load() >= t.fed.Load(), nil
 	})
