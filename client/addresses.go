@@ -70,6 +70,11 @@ func (c *Client) AddNodes(ctx context.Context, addresses ...string) (*tampv1.Pla
 	return change(ctx, c, tampv1.TampClient.AddNodes, &tampv1.AddNodesRequest{Addresses: addresses})
 }
 
+// AddReplicas is AddNodes that also has every shard grow to so many replicas. Only three can grow, to five, and that cannot be undone.
+func (c *Client) AddReplicas(ctx context.Context, replicas uint32, addresses ...string) (*tampv1.Placement, error) {
+	return change(ctx, c, tampv1.TampClient.AddNodes, &tampv1.AddNodesRequest{Addresses: addresses, Replicas: replicas})
+}
+
 // RemoveNodes takes the named members out of the cluster, even dead ones. It returns once that is recorded.
 // They leave when their replicas have moved, and the placement in [Client.Status] is then Settled. It is safe to repeat.
 func (c *Client) RemoveNodes(ctx context.Context, names ...string) (*tampv1.Placement, error) {

@@ -63,6 +63,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Did that log survive a cut at any sync? |
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Vouchers](vouchers.md) | How does a recreated pod rejoin while another member is dead? |
+| [From three replicas to five](five-replicas.md) | How can a group grow if disks may forget? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
 | [Moving seats](moving-seats.md) | How does a replica move to another machine with no change of Raft's group? |

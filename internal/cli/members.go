@@ -26,14 +26,14 @@ type moveFlags struct {
 }
 
 type addNodeCmd struct {
-	Addresses addresses `arg:"" name:"addr" help:"Where members and clients can reach each new node."`
-	Replicas  uint32    `hidden:"" commandLineOnly:"" help:"It cannot be changed. The flag exists in order to say so."`
+	Addresses addresses `arg:"" optional:"" name:"addr" help:"Where members and clients can reach each new node."`
+	Replicas  uint32    `commandLineOnly:"" placeholder:"5" help:"Have shards of three replicas grow to five. That cannot be undone."`
 	moveFlags
 }
 
 func (*addNodeCmd) Help() string {
 	return `Start "tamp server" on each with an empty data folder first. Give all the new nodes at once, so that no replica moves twice. ` +
-		"Repeating the command is safe. It also keeps a member whose removal has not ended. The number of replicas stays as it is."
+		"Repeating the command is safe. It also keeps a member whose removal has not ended."
 }
 
 func (c *addNodeCmd) Run(ctx context.Context, out *console) error {
@@ -42,10 +42,7 @@ func (c *addNodeCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	return c.change(ctx, out, func(ctx context.Context, cl *connection) (*tampv1.Placement, error) {
-		if has := cl.node.Genesis.Replicas; c.Replicas != 0 && c.Replicas != has {
-			return nil, fmt.Errorf("nothing was changed: each shard keeps its %s, however many members there are. %s", plural(uint64(has), "replica"), placement.FixedReplicas)
-		}
-		p, err := cl.AddNodes(ctx, nodes...)
+		p, err := cl.AddReplicas(ctx, c.Replicas, nodes...)
 		for _, m := range p.Current() {
 			if slices.Contains(nodes, m.Address) {
 				fmt.Fprintf(out.stdout, "%s is member %s.\n", printable(m.Address), printable(m.Name))

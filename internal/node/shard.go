@@ -83,7 +83,7 @@ func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost
 	h.placement.Store(p)
 	h.narrator = narrator{logger: h.logger, member: m}
 	status := &tampv1.ShardStatus{Shard: id, State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING}
-	if seat.IsMoving() && seat.Holder == m.id {
+	if seat.IsMoving() && seat.Holder == m.id || seat.Growth == tampv1.Growth_GROWTH_LEARNING {
 		status.State = tampv1.ReplicaState_REPLICA_STATE_ARRIVING
 	}
 	h.view.Store(&view{status: status})

@@ -53,7 +53,7 @@ func (w *copyWatch) mayClaim(ctx context.Context) error {
 	if w.tenure != tenure || w.since.IsZero() {
 		w.tenure, w.since = tenure, time.Now()
 	}
-	seats := w.node.Placement().GetShards()[w.id].GetSeats()
+	seats := w.node.Placement().GetShards()[w.id].Voters()
 	switch copies, originals := countFolders(seats, w.service.Statuses(ctx)); {
 	case 2*originals > len(seats):
 		return nil

@@ -101,6 +101,27 @@ func keepWriting(t *testing.T, admin, writer *client.Client) (stopAndCheck func(
 	}
 }
 
+func TestThreeReplicasBecomeFiveUnderLoadAndThenOutliveTwoOfTheFirst(t *testing.T) {
+	t.Parallel()
+	nodes := servertest.Start(t, 3, 3, 3, nil)
+	c := connectTo(t, client.Config{}, nodes...)
+	stopAndCheck := keepWriting(t, c, c)
+	added := []string{servertest.StartNode(t).Address, servertest.StartNode(t).Address}
+	if _, err := c.AddReplicas(t.Context(), 5, added[0]); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+		t.Errorf("five replicas on four members gave %v", err)
+	}
+	for range 2 {
+		if p := settled(t, c)(c.AddReplicas(t.Context(), 5, added...)); len(p.Holders(2)) != 5 {
+			t.Fatalf("the placement is %v", p)
+		}
+	}
+	nodes[0].Stop()
+	nodes[1].Stop()
+	stopAndCheck()
+	_, err := c.Configure(t.Context(), &tampv1.Settings{LeaseMs: 12_345})
+	check(t, err)
+}
+
 func TestEveryMemberOfASecuredClusterIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, 3, client.InitOptions{Shards: 2})

@@ -435,7 +435,9 @@ type DiskState struct {
 	// The last that this replica left. It names no keeper once it is spent or given up.
 	Voucher *Voucher `protobuf:"bytes,210,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The latest that each other seat has left with this one.
-	KeptVouchers  []*Voucher `protobuf:"bytes,211,rep,name=kept_vouchers,json=keptVouchers,proto3" json:"kept_vouchers,omitempty"`
+	KeptVouchers []*Voucher `protobuf:"bytes,211,rep,name=kept_vouchers,json=keptVouchers,proto3" json:"kept_vouchers,omitempty"`
+	// A tamp.v1.Growth.
+	Growth        int32 `protobuf:"varint,212,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *DiskState) GetKeptVouchers() []*Voucher {
 		return x.KeptVouchers
 	}
 	return nil
+}
+
+func (x *DiskState) GetGrowth() int32 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
 }
 
 // Names a clean stop, and the one peer that can say whether any boot has run since.
@@ -841,6 +850,8 @@ type ReplicaMessage struct {
 	// The sender's tick, and the receiver's as far as the sender can tell. 0 if the message waited for a sync.
 	SentTick uint64 `protobuf:"varint,13,opt,name=sent_tick,json=sentTick,proto3" json:"sent_tick,omitempty"`
 	EchoTick uint64 `protobuf:"varint,14,opt,name=echo_tick,json=echoTick,proto3" json:"echo_tick,omitempty"`
+	// The latest tamp.v1.Growth that the sender knows.
+	Growth int32 `protobuf:"varint,212,opt,name=growth,proto3" json:"growth,omitempty"`
 	// The sender's ticks have been on time for a long while, so it would serve better than a leader that is short of CPU.
 	Punctual bool `protobuf:"varint,11,opt,name=punctual,proto3" json:"punctual,omitempty"`
 	// The latest generation that the sender knows of each seat, by rising id.
@@ -1034,6 +1045,13 @@ func (x *ReplicaMessage) GetSentTick() uint64 {
 func (x *ReplicaMessage) GetEchoTick() uint64 {
 	if x != nil {
 		return x.EchoTick
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetGrowth() int32 {
+	if x != nil {
+		return x.Growth
 	}
 	return 0
 }
@@ -1991,7 +2009,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x87\x04\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xa0\x04\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2006,7 +2024,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x1a\n" +
 	"\bhandover\x18\v \x01(\x06R\bhandover\x12-\n" +
 	"\avoucher\x18\xd2\x01 \x01(\v2\x12.tamp.wire.VoucherR\avoucher\x128\n" +
-	"\rkept_vouchers\x18\xd3\x01 \x03(\v2\x12.tamp.wire.VoucherR\fkeptVouchers\"\xa1\x01\n" +
+	"\rkept_vouchers\x18\xd3\x01 \x03(\v2\x12.tamp.wire.VoucherR\fkeptVouchers\x12\x17\n" +
+	"\x06growth\x18\xd4\x01 \x01(\x05R\x06growth\"\xa1\x01\n" +
 	"\aVoucher\x12%\n" +
 	"\x02of\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x02of\x12-\n" +
 	"\x06keeper\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x06keeper\x12\x16\n" +
@@ -2023,7 +2042,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x86\a\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x9f\a\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -2044,7 +2063,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\bR\treplaying\x12\x12\n" +
 	"\x04late\x18\x0f \x01(\bR\x04late\x12\x1b\n" +
 	"\tsent_tick\x18\r \x01(\x04R\bsentTick\x12\x1b\n" +
-	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x1a\n" +
+	"\techo_tick\x18\x0e \x01(\x04R\bechoTick\x12\x17\n" +
+	"\x06growth\x18\xd4\x01 \x01(\x05R\x06growth\x12\x1a\n" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
 	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12 \n" +
 	"\vballot_term\x18\xc9\x01 \x01(\x04R\n" +

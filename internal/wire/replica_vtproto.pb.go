@@ -272,6 +272,13 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Growth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.KeptVouchers) > 0 {
 		for iNdEx := len(m.KeptVouchers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeptVouchers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -647,6 +654,13 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Growth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BallotTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BallotTerm))
@@ -1913,6 +1927,9 @@ func (m *DiskState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Growth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Growth))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2037,6 +2054,9 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if m.BallotTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BallotTerm))
+	}
+	if m.Growth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Growth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3363,6 +3383,25 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			m.Growth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Growth |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4605,6 +4644,25 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ReplicaMessage_Vouched{Vouched: v}
 			}
 			iNdEx = postIndex
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			m.Growth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Growth |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

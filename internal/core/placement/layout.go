@@ -25,7 +25,7 @@ func plan(p *tampv1.Placement) {
 			}
 		}
 	}
-	wanted := nearest(current, layOut(members, len(p.Shards), len(p.Shards[0].Seats)), members)
+	wanted := nearest(current, layOut(members, len(p.Shards), p.ReplicasWanted()), members)
 	for i, shard := range p.Shards {
 		var entering []*tampv1.Member
 		for place, m := range members {
@@ -40,12 +40,16 @@ func plan(p *tampv1.Placement) {
 				vacated = append(vacated, seat)
 			}
 		}
-		setTargets(p, vacated, entering)
+		shard.Newcomers = nil
+		for _, m := range setTargets(p, vacated, entering) {
+			shard.Newcomers = append(shard.Newcomers, m.Id)
+		}
 	}
 }
 
 // setTargets keeps a seat within its zone where it can, so that the zones stay apart between one move and the next.
-func setTargets(p *tampv1.Placement, seats []*tampv1.Seat, entering []*tampv1.Member) {
+// It returns the members that are left without one.
+func setTargets(p *tampv1.Placement, seats []*tampv1.Seat, entering []*tampv1.Member) []*tampv1.Member {
 	for _, anyZone := range []bool{false, true} {
 		for _, seat := range seats {
 			i := slices.IndexFunc(entering, func(m *tampv1.Member) bool { return anyZone || sameZone(m, p.Member(seat.Holder)) })
@@ -55,6 +59,7 @@ func setTargets(p *tampv1.Placement, seats []*tampv1.Seat, entering []*tampv1.Me
 			}
 		}
 	}
+	return entering
 }
 
 func sameZone(a, b *tampv1.Member) bool { return a.Zone != "" && a.Zone == b.Zone }

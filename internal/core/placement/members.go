@@ -72,15 +72,12 @@ func Remove(p *tampv1.Placement, names []string) (*tampv1.Placement, error) {
 			m.State = tampv1.MemberState_MEMBER_STATE_LEAVING
 		}
 	}
-	if left, replicas := len(active(next)), len(p.Shards[0].Seats); left < replicas {
+	if left, replicas := len(active(next)), p.ReplicasWanted(); left < replicas {
 		return nil, fmt.Errorf("that would leave %d of the members, and each shard needs %d, one for each replica, so add a node first. %s",
 			left, replicas, FixedReplicas)
 	}
 	return replanned(p, next), nil
 }
-
-// FixedReplicas is what an operator is told who tries to change the number of replicas.
-const FixedReplicas = "The number of replicas is fixed at init; for another, restore a backup into a new cluster"
 
 // HasLeft reports whether a leaving member has no seat left. It then sends its clients elsewhere, and cannot be kept.
 func HasLeft(p *tampv1.Placement, member uint64) bool {

@@ -56,6 +56,7 @@ func (m *Mover) Next(now time.Duration, p *tampv1.Placement, statuses []*tampv1.
 		for _, seat := range r.Shards[shard].Seats {
 			r.follow(shard, seat)
 		}
+		r.followGrowth(shard)
 	}
 	if !paused {
 		r.startMoves()
@@ -177,7 +178,7 @@ func (r *round) startMoves() {
 	for _, shard := range r.Shards {
 		for _, seat := range shard.Seats {
 			for _, member := range seat.Claimants() {
-				if seat.IsMoving() {
+				if seat.IsMoving() || seat.Growth == tampv1.Growth_GROWTH_LEARNING {
 					busy[member]++
 				}
 			}
@@ -195,17 +196,18 @@ func (r *round) startMoves() {
 				assign(seat, seat.Target)
 			}
 		}
+		r.startGrowth(shard, busy)
 	}
 }
 
 // mayMove lets a live seat move only while all of its shard's are running. A dead member's seat moves only if an operator has
 // removed that member, and the others make a majority, since it is recovered from them.
 func (r *round) mayMove(shard uint32, seat *tampv1.Seat) bool {
-	seats, running := r.Shards[shard].Seats, 0
+	if slices.ContainsFunc(r.Shards[shard].Seats, (*tampv1.Seat).IsMoving) {
+		return false
+	}
+	seats, running := r.Shards[shard].Voters(), 0
 	for _, other := range seats {
-		if other.IsMoving() {
-			return false
-		}
 		if r.isRunning(shard, other) {
 			running++
 		}
@@ -213,5 +215,5 @@ func (r *round) mayMove(shard uint32, seat *tampv1.Seat) bool {
 	if r.dead[seat.Holder] {
 		return r.Member(seat.Holder).IsLeaving() && running > len(seats)/2
 	}
-	return running == len(seats)
+	return running == len(seats) && !r.Shards[shard].IsGrowing()
 }

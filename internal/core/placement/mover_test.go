@@ -44,9 +44,10 @@ func (f *fleet) take(next *tampv1.Placement, err error) {
 		return
 	}
 	for shard, after := range next.Shards {
-		hosts, moving := next.Hosts(uint32(shard)), 0
+		hosts, moving := []uint64{}, 0
 		for i, seat := range after.Seats {
-			if before := f.Shards[shard].Seats[i]; seat.Holder != before.Holder {
+			hosts = append(hosts, seat.Claimants()...)
+			if before := slices.Concat(f.Shards[shard].Seats, after.Seats[len(f.Shards[shard].Seats):])[i]; seat.Holder != before.Holder {
 				f.moves++
 				if seat.Epoch <= before.Epoch || !slices.Contains(seat.Former, before.Holder) {
 					f.Fatalf("%v became %v", before, seat)
@@ -84,6 +85,13 @@ func (f *fleet) runs(shard uint32, seat *tampv1.Seat) uint64 {
 	return f.sitting[key]
 }
 
+func (f *fleet) finished(shard uint32) tampv1.Growth {
+	if f.slow || slices.ContainsFunc(f.Shards[shard].Seats, func(s *tampv1.Seat) bool { return f.down[s.Holder] }) {
+		return tampv1.Growth_GROWTH_NONE
+	}
+	return f.Shards[shard].Growth()
+}
+
 func (f *fleet) run(rounds int) {
 	for range rounds {
 		var statuses []*tampv1.NodeStatus
@@ -91,7 +99,7 @@ func (f *fleet) run(rounds int) {
 			status := &tampv1.NodeStatus{Id: m.Id, Zone: f.zones[m.Id], Placement: f.Placement, Resources: f.resources}
 			for _, shard := range ShardsOf(f.Placement, m.Id) {
 				if seat := f.SeatOf(shard, m.Id); f.runs(shard, seat) == m.Id {
-					status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: shard, Seat: seat.Id, SeatEpoch: seat.Epoch, Leader: 1})
+					status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: shard, Seat: seat.Id, SeatEpoch: seat.Epoch, Leader: 1, FinishedGrowth: f.finished(shard)})
 				}
 			}
 			if !f.down[m.Id] {

@@ -1,6 +1,6 @@
 // Package placement decides which members hold each shard's replicas, and in what order seats move.
 //
-// A shard has fixed seats, so Raft is never reconfigured. A change of members (Add, Remove) gives some seats a target.
+// A shard has fixed seats, unless it grows from three to five (Grow). A change of members (Add, Remove) gives some seats a target.
 // The Mover then starts those moves a few at a time, and records the end of each. Every function here is pure: it
 // proposes the next version of the placement, and shard 0 accepts the first proposal for each version.
 //

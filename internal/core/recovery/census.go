@@ -12,6 +12,8 @@ import (
 type Census struct {
 	self    uint64
 	members []uint64
+	// A majority of these must have sound disks.
+	needed []uint64
 	// The latest reply of each member. The member's own disk is among them.
 	standings map[uint64]*wire.Standing
 	// round is that of the latest hellos, and since is what it was at each member's first reply.
@@ -33,7 +35,13 @@ type Proof struct {
 
 // NewCensus starts a census with the member's own standing.
 func NewCensus(self uint64, members []uint64, own *wire.Standing) *Census {
-	return &Census{self: self, members: members, standings: map[uint64]*wire.Standing{self: own}, since: map[uint64]uint64{}, dropped: map[uint64]int{}}
+	return &Census{self: self, members: members, needed: members, standings: map[uint64]*wire.Standing{self: own}, since: map[uint64]uint64{}, dropped: map[uint64]int{}}
+}
+
+// Among says whose majority every quorum includes, in a group that is growing. The census's own member need be in neither list.
+func (c *Census) Among(needed []uint64) *Census {
+	c.needed = needed
+	return c
 }
 
 // Ask begins a round of hellos.
@@ -44,6 +52,9 @@ func (c *Census) Ask() *wire.Hello {
 
 // Record takes a reply to this generation's Hello.
 func (c *Census) Record(from uint64, s *wire.Standing) {
+	if !slices.Contains(c.members, from) {
+		return
+	}
 	if c.standings[from] == nil {
 		c.since[from] = c.round
 	}
@@ -94,7 +105,7 @@ func (c *Census) Proof() (Proof, bool) {
 			}
 		}
 	}
-	binding := len(c.standings) - len(c.unwitnessed())
+	binding := len(c.members) - len(c.Missing()) - len(c.unwitnessed())
 	switch all := binding == len(c.members); {
 	case all && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
 		// A committed entry is on a majority, so on some intact disk, and the best log has it.
@@ -156,29 +167,29 @@ func (c *Census) Explain(name func(member uint64) string) string {
 			"which trusts the disks that replied and may lose acknowledged changes", missing, them)
 	case !c.complete():
 		return fmt.Sprintf("no reply from %s, and only %d of %d disks are known to hold data. "+
-			"Start %s, with an empty disk in place of any that is lost", missing, held, len(c.members), them)
+			"Start %s, with an empty disk in place of any that is lost", missing, held, len(c.needed), them)
 	case len(unwitnessed) > 0:
 		return fmt.Sprintf("%s is recovering too, and some members have not heard of that. Check that all of them run and reach each other", name(unwitnessed[0]))
 	case held > 0:
 		return fmt.Sprintf("%d of %d disks are empty, damaged or old copies, so acknowledged changes may be lost. "+
 			"Bring the right disks back, or override to go on with what is left",
-			len(c.members)-c.count(wire.Origin_ORIGIN_RECOVERED), len(c.members))
+			len(c.needed)-c.count(wire.Origin_ORIGIN_RECOVERED), len(c.needed))
 	default:
 		return "every member's disk is empty or damaged. Bring a disk back, or restore the cluster from its store"
 	}
 }
 
-func (c *Census) complete() bool { return len(c.standings) == len(c.members) }
+func (c *Census) complete() bool { return len(c.Missing()) == 0 }
 
-func (c *Census) majority() int { return len(c.members)/2 + 1 }
+func (c *Census) majority() int { return len(c.needed)/2 + 1 }
 
 // holding counts the disks that hold a log, however old.
 func (c *Census) holding() int { return c.count(wire.Origin_ORIGIN_RECOVERED, wire.Origin_ORIGIN_OLD) }
 
 func (c *Census) count(origins ...wire.Origin) int {
 	n := 0
-	for _, s := range c.standings {
-		if slices.Contains(origins, s.GetOrigin()) {
+	for id, s := range c.standings {
+		if slices.Contains(c.needed, id) && slices.Contains(origins, s.GetOrigin()) {
 			n++
 		}
 	}

@@ -152,4 +152,6 @@ type Status struct {
 	Syncs, Snapshots uint64
 	// LogBytes is the size of the log in memory.
 	LogBytes uint64
+	// FinishedGrowth is set on a leader once the next step of the group's growth may begin.
+	FinishedGrowth tampv1.Growth
 }

@@ -99,7 +99,7 @@ func (r *Replica) nextWrite() *Write {
 			Term: l.term, Vote: l.vote, Commit: l.commit, Snapshot: l.snapshot,
 			Origin: r.origin, Lives: slices.Clone(r.generations),
 			Seat: r.seat, Tenure: r.handover.tenure, Handover: r.handover.request,
-			Voucher: r.vouchers.own, KeptVouchers: r.vouchers.kept,
+			Voucher: r.vouchers.own, KeptVouchers: r.vouchers.kept, Growth: int32(l.growth),
 		},
 	}
 	// A marker would vouch for the disk at the next boot, so only one that is already trusted gets it.

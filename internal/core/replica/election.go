@@ -32,6 +32,7 @@ type election struct {
 	// Only on a leader: the ticks that Raft has had in this term, the term's first entry, and how its own disk keeps up.
 	raftTicks uint64
 	first     position
+	ofStep    uint64 // The index of an entry that it has proposed in this step of growth, or 0.
 	pace      pace
 }
 
@@ -61,7 +62,7 @@ func (r *Replica) placeInLine(leader *peer) uint64 {
 	if leader.place < r.self {
 		place--
 	}
-	return (uint64(place) + r.cfg.Spread) % uint64(len(r.peers))
+	return (uint64(place) + r.cfg.Spread) % uint64(len(r.log.voters())-1)
 }
 
 // syncAllowance is capped, because the last write may have been a stall that is over.
@@ -78,7 +79,7 @@ func (r *Replica) changeState(s *raft.SoftState) {
 	switch {
 	case s.RaftState == was:
 	case s.RaftState == raft.StateLeader:
-		e.raftTicks, e.first, e.pace = 0, r.log.last(), pace{since: r.ticks}
+		e.raftTicks, e.ofStep, e.first, e.pace = 0, 0, r.log.last(), pace{since: r.ticks}
 		// The first replies take about as long as the votes did.
 		e.repliesDue = r.ticks + r.roundTrip() + keepingUpTicks
 		for _, p := range r.peers {
@@ -143,13 +144,7 @@ func (r *Replica) campaignIfFirst() {
 func (r *Replica) HearsMajority() bool { return r.heardMajority(keepingUpTicks) }
 
 func (r *Replica) heardMajority(ticks uint64) bool {
-	heard := 1
-	for _, p := range r.peers {
-		if r.ticks-p.heardAt < ticks+r.slackFor(p) {
-			heard++
-		}
-	}
-	return heard > len(r.log.seats)/2
+	return r.isQuorum(true, func(p *peer) bool { return r.ticks-p.heardAt < ticks+r.slackFor(p) })
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
@@ -255,7 +250,7 @@ func (r *Replica) transferLeadership(fit func(*peer) bool) *peer {
 	}
 	var best, bestMatch uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := r.peer(id); p != nil && fit(p) && progress.Match > bestMatch {
+		if p := r.peer(id); p != nil && !progress.IsLearner && fit(p) && progress.Match > bestMatch {
 			best, bestMatch = id, progress.Match
 		}
 	})
@@ -270,7 +265,7 @@ func (r *Replica) transferLeadership(fit func(*peer) bool) *peer {
 // It allows them a slow sync or two, which a handover does not.
 func (r *Replica) KeepingUp() (members []uint64) {
 	for _, p := range r.peers {
-		if r.leads() && r.ticks-p.heardAt < timing.ResignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
+		if r.leads() && !r.log.learns(p.id) && r.ticks-p.heardAt < timing.ResignTicks && r.ticks-p.pace.since < handOverTicks && p.pace.prompt {
 			members = append(members, p.member)
 		}
 	}

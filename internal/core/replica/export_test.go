@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/quarrystone/tamp/internal/wire"
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // SettleForMajority weakens the census: once a majority has replied, the rest count as holding nothing.
 func (r *Replica) SettleForMajority() {
@@ -66,5 +70,15 @@ func (r *Replica) TrustMarkerOverVoucher() {
 func (r *Replica) ForgetClaims() {
 	for i, v := range r.vouchers.kept {
 		r.vouchers.kept[i] = &wire.Voucher{Of: v.GetOf(), Keeper: v.GetKeeper(), Number: v.GetNumber(), Name: v.GetName()}
+	}
+}
+
+// IgnoreOthersGrowth weakens a group: its messages carry no step of growth, so a member knows only that of its own disk.
+func (r *Replica) IgnoreOthersGrowth() {
+	for _, e := range slices.Concat(r.outbox, r.disk.current.messages, r.disk.next.messages) {
+		e.message.Growth = 0
+		if s := e.message.GetStanding(); s != nil && r.log.growth == grown {
+			s.Generations = s.Generations[:3]
+		}
 	}
 }

@@ -32,6 +32,8 @@ type storm struct {
 	overriding bool
 	// moving has seats move between members, with two to spare.
 	moving bool
+	// growing has a moving group of three grow to five, and moves fewer seats.
+	growing bool
 	// unrecorded keeps the ends of moves from being recorded.
 	unrecorded bool
 	// stopping has members stop cleanly too.

@@ -178,7 +178,7 @@ func (r *Replica) stranded() *recovery.Census {
 	if len(r.peers) > 0 || r.handover.tenure != wire.Tenure_TENURE_ARRIVING || r.ticks-r.handover.hopefulAt < replyTicks {
 		return nil
 	}
-	return recovery.NewCensus(r.seat, r.log.seats, r.standing())
+	return r.newCensus()
 }
 
 // awaitsGrantee reports whether a lone replica is owed the seat that it has granted. It keeps the grant until that is used or lost.
@@ -211,13 +211,16 @@ func (r *Replica) requestSeat() {
 	}
 }
 
-// runningPeers counts the other seats that have lately said that they are running.
-func (r *Replica) runningPeers() (count int) {
-	isRunning := func(member uint64) bool {
+// saysItRuns reports whether another seat has lately told this arriving replica so.
+func (r *Replica) saysItRuns(p *peer) bool {
+	return slices.ContainsFunc(r.placed(p.id).Claimants(), func(member uint64) bool {
 		return r.handover.replies[member].GetRunning() && r.ticks-r.outsider(member).heardAt < replyTicks
-	}
+	})
+}
+
+func (r *Replica) runningPeers() (count int) {
 	for _, p := range r.peers {
-		if slices.ContainsFunc(r.placed(p.id).Claimants(), isRunning) {
+		if r.saysItRuns(p) {
 			count++
 		}
 	}
@@ -232,7 +235,7 @@ func (r *Replica) mustRecoverSeat() bool {
 		reply := h.replies[member]
 		cannotGrant := reply.GetTenure() != wire.Tenure_TENURE_HOLDING && reply.GetGranted() != h.request && !h.isGranted(reply.GetPending())
 		silent := r.ticks-max(r.outsider(member).heardAt, h.beganAt) >= holderSilenceTicks
-		dispensable := silent && r.runningPeers() > len(r.seats)/2
+		dispensable := silent && r.isQuorum(false, r.saysItRuns)
 		if !cannotGrant && !dispensable {
 			return false
 		}

@@ -34,7 +34,7 @@ func (r *Replica) vouchedPredecessor() *wire.Generation {
 				agree++
 			}
 		}
-		if agree >= len(r.seats)/2 {
+		if agree >= len(r.seats)/2 && !r.log.grows() {
 			return p.vouchesFor
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type position = recovery.Position
@@ -21,6 +22,7 @@ const entryOverhead = 128
 //
 // Invariant: base.Index <= snapshot.Index <= commit <= last().Index.
 type memoryLog struct {
+	growth             tampv1.Growth
 	seats              []uint64
 	term, vote, commit uint64
 	// snapshot is the latest one, or nil.
@@ -121,13 +123,9 @@ func (l *memoryLog) dropThrough(index uint64) {
 	l.entries, l.sums, l.ends = l.entries[n:], l.sums[n:], l.ends[n:]
 }
 
-// InitialState implements raft.Storage. The seats are fixed, so they are never in the log.
+// InitialState implements raft.Storage. The seats are never in the log.
 func (l *memoryLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}, l.confState(), nil
-}
-
-func (l *memoryLog) confState() *pb.ConfState {
-	return pb.EnsureConfState(&pb.ConfState{Voters: slices.Clone(l.seats)})
 }
 
 // Entries implements raft.Storage.

@@ -23,12 +23,18 @@ func (w *world) addSpares(count int) (first *node) {
 // place records a change to one seat. Nobody has heard of it yet.
 func (w *world) place(changed *tampv1.Seat) {
 	seats := slices.Clone(w.seats())
-	seats[changed.Id-1] = changed
+	place := w.placeOf(changed.Id)
+	changed.Growth = max(changed.Growth, seats[place].Growth)
+	seats[place] = changed
 	w.placements = append(w.placements, seats)
 }
 
+func (w *world) placeOf(seat uint64) int {
+	return slices.IndexFunc(w.seats(), func(s *tampv1.Seat) bool { return s.Id == seat })
+}
+
 func (w *world) assign(seat, to uint64) {
-	old := w.seats()[seat-1]
+	old := w.seats()[w.placeOf(seat)]
 	former := slices.DeleteFunc(old.Claimants(), func(id uint64) bool { return id == to })
 	w.place(&tampv1.Seat{Id: seat, Holder: to, Epoch: old.Epoch + 1, Former: former})
 }
@@ -80,7 +86,7 @@ func (w *world) tellAll() {
 }
 
 func (w *world) movesAreOver() bool {
-	return !slices.ContainsFunc(w.seats(), (*tampv1.Seat).IsMoving) &&
+	return !slices.ContainsFunc(w.seats(), (*tampv1.Seat).IsMoving) && !w.grows() &&
 		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.version < len(w.placements)-1 })
 }
 
@@ -102,11 +108,16 @@ func (s *storm) startMoves() {
 		free := seatOf(s.seats(), to.id) == 0 || slices.Contains(seat.Former, to.id)
 		// A group of one has no census to fall back on, so its moves are left to finish.
 		allowed := !seat.IsMoving() || len(s.seats()) > 1 && s.chance(0.2)
-		if s.now < stormTime && free && allowed && (len(s.seats()) == 1 || s.mayLoseSeats(s.nodes[seat.Holder-1])) {
+		if s.growing && s.now > stormTime/8 && s.chance(spread) {
+			s.grow()
+		}
+		if s.now < stormTime && (!s.growing || !s.calm && s.chance(0.01)) && free && allowed && (len(s.seats()) == 1 || s.mayLoseSeats(s.nodes[seat.Holder-1])) {
 			s.assign(seat.Id, to.id)
 		}
 	}
-	s.addSpares(2)
+	if s.addSpares(2); s.growing {
+		s.addSpares(1)
+	}
 	step()
 }
 
@@ -128,6 +139,9 @@ func (s *storm) mayLoseSeats(n *node) bool {
 		if lost[seat.Id] {
 			count++
 		}
+	}
+	if s.grows() && len(slices.DeleteFunc(slices.Clone(s.seats()[:3]), func(seat *tampv1.Seat) bool { return !lost[seat.Id] })) > 1 {
+		return false
 	}
 	return count <= len(s.seats())/2 && len(s.seats()) > 1
 }

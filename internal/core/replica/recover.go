@@ -24,10 +24,10 @@ type copying struct {
 	askedAt, heardAt, wait uint64
 }
 
-// Generations returns the random name of each member's latest generation, as far as this replica knows.
+// Generations returns the random name of each voting member's latest generation, as far as this replica knows.
 func (r *Replica) Generations() []uint64 {
-	nonces := make([]uint64, len(r.generations))
-	for i, generation := range r.generations {
+	nonces := make([]uint64, len(r.log.voters()))
+	for i, generation := range r.generations[:len(nonces)] {
 		nonces[i] = generation.GetNonce()
 	}
 	return nonces
@@ -91,8 +91,8 @@ func (r *Replica) learn(p *peer, generation *wire.Generation) {
 // learnAll takes another member's word on the peers' seats. Every message brings it, and it is taken first. So a member learns
 // of a recovery before it counts a reply from one that knows of it, and before it stores its barrier, which every later leader has.
 func (r *Replica) learnAll(generations []*wire.Generation) {
-	if len(generations) == len(r.generations) {
-		for _, p := range r.peers {
+	for _, p := range r.peers {
+		if p.place < len(generations) {
 			r.learn(p, generations[p.place])
 		}
 	}
@@ -122,7 +122,7 @@ func (r *Replica) beginRecovery() {
 	r.generations.Begin(r.self, r.random.Uint64())
 	r.adoptEpoch()
 	r.disk.dirty = true
-	r.census = recovery.NewCensus(r.seat, r.log.seats, r.standing())
+	r.census = r.newCensus()
 	r.sendHellos()
 	r.copyIfProven()
 }
@@ -169,7 +169,7 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
 	// In a group of three, a barrier would need both of the others, as the census does.
-	if r.leads() && len(r.peers) > 2 && p.barrier.Term != r.log.term && r.propose(nil) {
+	if r.leads() && len(r.log.firstSeats()) > 3 && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
 	}
 }

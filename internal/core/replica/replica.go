@@ -106,6 +106,8 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 		cfg.SnapshotFloor = defaultSnapshotFloor
 	}
 	state := boot.State
+	growth := max(tampv1.Growth(state.GetGrowth()), tampv1.GrowthOf(cfg.Seats))
+	cfg.Seats = withAddedSeats(cfg.Seats, growth)
 	var seats []uint64
 	for _, seat := range cfg.Seats {
 		seats = append(seats, seat.GetId())
@@ -116,7 +118,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 		random:      rand.New(rand.NewPCG(cfg.Seed, cfg.ID)),
 		generations: recovery.NewGenerations(ordered, state.GetLives()),
 		origin:      state.GetOrigin(),
-		log:         memoryLog{seats: seats, term: state.GetTerm(), vote: state.GetVote()},
+		log:         memoryLog{seats: seats, growth: growth, term: state.GetTerm(), vote: state.GetVote()},
 	}
 	r.seat = r.claimedSeat(cfg.ID).GetId()
 	for place, id := range ordered {
@@ -177,6 +179,7 @@ func (r *Replica) Tick(now time.Duration) {
 	r.tickArrival()
 	r.tickLateHandover()
 	r.tickSeats()
+	r.tickGrowth()
 	r.tickSnapshots()
 	switch {
 	case r.raft == nil:
@@ -189,6 +192,7 @@ func (r *Replica) Tick(now time.Duration) {
 
 // Receive takes a message from another member.
 func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) {
+	r.growTo(tampv1.Growth(m.GetGrowth()))
 	if m.GetFrom() == nil {
 		r.receiveFromOutside(from, m)
 		return
@@ -230,7 +234,9 @@ func (r *Replica) Flush(_ time.Duration) {
 	w := r.nextWrite()
 	// A leader's appends leave before its own write starts, so that the syncs overlap.
 	for _, e := range r.outbox {
-		r.env.Send(e.to, e.message)
+		if e.to != 0 { // An added seat's holder may not be known yet.
+			r.env.Send(e.to, e.message)
+		}
 	}
 	if w != nil {
 		r.env.Write(w)
@@ -248,7 +254,7 @@ func (r *Replica) Status() Status {
 		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.memberIn(r.election.leader),
 		Seat: r.seat, Epoch: r.generations[r.self].GetEpoch(),
 		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
-		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0),
+		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0), FinishedGrowth: r.finishedStep(),
 	}
 	switch {
 	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
@@ -280,6 +286,9 @@ func (r *Replica) Status() Status {
 	default:
 		s.State = tampv1.ReplicaState_REPLICA_STATE_CANDIDATE
 	}
+	if r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.log.learns(r.seat) {
+		s.State = tampv1.ReplicaState_REPLICA_STATE_ARRIVING
+	}
 	return s
 }
 
@@ -303,6 +312,7 @@ func (r *Replica) peer(id uint64) *peer {
 
 // address binds a message to the two generations as they are now, however long it then waits for the disk.
 func (r *Replica) address(p *peer, m *wire.ReplicaMessage) envelope {
+	m.Growth = int32(r.log.growth)
 	if !p.outside {
 		m.From, m.To, m.Replaying = r.generations[r.self], r.generations[p.place], r.replaying(r.log.last().Index)
 		m.Punctual, m.Late, m.Generations = r.lateness.Punctual(), r.lateness.Late(), slices.Clone(r.generations)

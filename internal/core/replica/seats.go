@@ -13,6 +13,8 @@ import (
 
 // SetSeats takes a newer placement of the group. The member must still be a claimant of the same seat.
 func (r *Replica) SetSeats(seats []*tampv1.Seat) {
+	r.growTo(tampv1.GrowthOf(seats))
+	seats = withAddedSeats(seats, r.log.growth)
 	if seats[slices.Index(r.log.seats, r.seat)].GetEpoch() != r.placed(r.seat).GetEpoch() {
 		clear(r.handover.replies)
 	}
@@ -28,10 +30,10 @@ func (r *Replica) SetSeats(seats []*tampv1.Seat) {
 	}
 }
 
-// Holders returns the member in each seat, as far as this replica knows.
+// Holders returns the member in each voting seat, as far as this replica knows.
 func (r *Replica) Holders() []uint64 {
-	holders := make([]uint64, len(r.log.seats))
-	for i, seat := range r.log.seats {
+	holders := make([]uint64, len(r.log.voters()))
+	for i, seat := range r.log.voters() {
 		holders[i] = r.memberIn(seat)
 	}
 	return holders

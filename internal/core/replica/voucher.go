@@ -176,16 +176,12 @@ func (r *Replica) tickVouchers() {
 // censusServesBetter reports whether the voucher is void, or a majority answers while its keeper does not.
 // A census then needs nobody else than the claim does, and it allows a barrier or an override.
 func (r *Replica) censusServesBetter() bool {
-	keeper, answering := r.keeper(), 1
+	keeper := r.keeper()
 	if recovery.CompareGenerations(r.vouchers.own.GetKeeper(), r.generations[keeper.place]) != 0 {
 		return true
 	}
-	for _, p := range r.peers {
-		if p != keeper && p.vouched != nil && r.ticks-p.vouchedAt < keeperTicks {
-			answering++
-		}
-	}
-	return r.ticks-r.vouchers.began >= keeperTicks && answering > len(r.seats)/2
+	answers := func(p *peer) bool { return p != keeper && p.vouched != nil && r.ticks-p.vouchedAt < keeperTicks }
+	return r.ticks-r.vouchers.began >= keeperTicks && r.isQuorum(true, answers)
 }
 
 func (r *Replica) explainVoucher() string {

@@ -60,10 +60,10 @@ type lineage struct {
 	count  uint64
 }
 
-type tally struct{ reads, saves, fetches, losses, powerCuts, overrides, moves int }
+type tally struct{ reads, saves, fetches, losses, powerCuts, overrides, moves, growths int }
 
 func (t *tally) add(u tally) {
-	*t = tally{t.reads + u.reads, t.saves + u.saves, t.fetches + u.fetches, t.losses + u.losses, t.powerCuts + u.powerCuts, t.overrides + u.overrides, t.moves + u.moves}
+	*t = tally{t.reads + u.reads, t.saves + u.saves, t.fetches + u.fetches, t.losses + u.losses, t.powerCuts + u.powerCuts, t.overrides + u.overrides, t.moves + u.moves, t.growths + u.growths}
 }
 
 type violation string

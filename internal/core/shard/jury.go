@@ -94,7 +94,7 @@ func (l *leader) judge(index uint64) {
 
 // rightAmong returns a ballot with the right digest, or nil.
 func (l *leader) rightAmong(heard map[uint64]*wire.Ballot) *wire.Ballot {
-	replicas, referee := int(l.cfg.Genesis.GetReplicas()), l.jury.referee
+	replicas, referee := len(l.replica.Holders()), l.jury.referee
 	votes, all := map[uint64]int{}, map[uint64]int{}
 	for _, b := range heard {
 		if all[b.GetDigest()]++; !b.GetVoteless() {
@@ -122,7 +122,7 @@ func (l *leader) rightAmong(heard map[uint64]*wire.Ballot) *wire.Ballot {
 
 // nameTheWrong logs any news of who differs. A member stays named until it has been compared again, or has given up its seat.
 func (l *leader) nameTheWrong(index uint64, heard map[uint64]*wire.Ballot, right *wire.Ballot, holders []uint64) {
-	j, replicas := &l.jury, int(l.cfg.Genesis.GetReplicas())
+	j, replicas := &l.jury, len(l.replica.Holders())
 	if index < j.namedAt || right == nil && 2*len(heard) <= replicas {
 		return
 	}

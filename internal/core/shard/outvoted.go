@@ -17,7 +17,7 @@ var errOutvoted = fmt.Errorf(`this node's replica differs from the others, see "
 
 func (s *Shard) outvoted() bool {
 	named := s.catalog.Diverged()
-	return s.agreement.damaged || slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < int(s.cfg.Genesis.GetReplicas())
+	return s.agreement.damaged || slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < len(s.replica.Holders())
 }
 
 // With no leader for so long, the other disks may be lost, and an override has no better state to go on from.

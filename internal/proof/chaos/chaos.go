@@ -252,6 +252,9 @@ func (r *run) load(ctx context.Context) error {
 	defer stop()
 	group.Go(func() error { return r.read(loading) })
 	tracks := r.tracks()
+	if r.grows {
+		tracks = append(tracks, r.grow)
+	}
 	if r.resizes {
 		tracks = append(tracks, r.resize)
 	}

@@ -42,7 +42,7 @@ type config struct {
 
 	nextRelease    string
 	triesNextLevel bool
-	resizes        bool
+	resizes, grows bool
 	movesStore     bool
 	disasters      int
 }
@@ -50,7 +50,7 @@ type config struct {
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "move-store", "tls", "disasters"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "grow", "move-store", "tls", "disasters"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -83,6 +83,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.BoolVar(&c.movesStore, "move-store", false, "keep moving the store to new addresses")
 	f.IntVar(&c.disasters, "disasters", 0, "in the place of all else, run this many `rounds` of images, copies, takeovers, restores, moves and rollbacks")
 	f.BoolVar(&c.resizes, "resize", false, "keep adding and removing members, live and dead, and break nodes while their seats move")
+	f.BoolVar(&c.grows, "grow", false, "have the shards grow from three replicas to five, and break nodes meanwhile")
 	f.BoolVar(&c.tls, "tls", false, "secure the cluster, and keep making and revoking credentials")
 	f.DurationVar(&c.lease, "lease", 5*time.Second, "length of a lease")
 	f.DurationVar(&c.deleteDelay, "delete-delay", 3*time.Second, "how long replaced files stay")
@@ -145,6 +146,8 @@ func (c config) check() error {
 		return errors.New("--python and --lines-merger need real files, and --crowd has none")
 	case c.movesStore && (c.crowd || c.noise != nil):
 		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
+	case c.grows && (c.nodes < 5 || c.replicas != 3):
+		return errors.New("--grow needs --replicas 3, and 5 nodes or more")
 	case c.resizes && c.nextRelease != "":
 		return errors.New("--resize adds nodes of this release, so it cannot go with --next-release")
 	case c.periods != "" && !c.external() && c.judge == "":

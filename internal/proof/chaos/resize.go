@@ -57,6 +57,26 @@ func (r *run) resize(ctx, loading context.Context) error {
 	return nil
 }
 
+// grow too is recorded as no fault.
+func (r *run) grow(ctx, loading context.Context) error {
+	sleep(loading, startDelay+r.duration/8)
+	return r.betweenEpisodes(ctx, func() error {
+		r.sayf("grow to five replicas")
+		if _, err := r.cluster.inspector.AddReplicas(ctx, 5); err != nil {
+			return err
+		}
+		z := &resizing{run: r, random: r.plan.random(streamFaults, 0, 4), nodes: r.cluster.Nodes}
+		if err := z.awaitMoves(ctx); err != nil {
+			return err
+		}
+		r.sayf("every shard has five replicas")
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.facts.Replicas = 5
+		return nil
+	})
+}
+
 func (z *resizing) play(ctx context.Context, replaced *local.Process) error {
 	spares := z.nodes[len(z.cluster.Nodes):]
 	if err := z.add(ctx, spares...); err != nil {

@@ -24,7 +24,7 @@ func (h *host) inspectEpoch(number uint64) {
 		return
 	}
 	h.reach("cold start")
-	for _, seat := range h.placement.Shards[g.id].Seats {
+	for _, seat := range h.placement.Shards[g.id].Voters() {
 		// A loss just before the last epoch's entry was applied may have come too late for it.
 		if !slices.ContainsFunc(seat.Claimants(), func(id uint64) bool { return h.world.node(id).forgotAt > max(0, since-epochSlack) }) {
 			h.fail("%v begins epoch %d, although node %d has kept its marker since %v", h, number, seat.Holder, since)

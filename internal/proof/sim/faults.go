@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -209,13 +208,7 @@ func (w *world) override(lost *node) func() {
 // A member that has never recovered counts among them.
 func (w *world) mayForget(n *node, earlier *tampv1.Placement) bool {
 	for _, g := range w.groups {
-		forgetful := 0
-		for _, seat := range w.placement.Shards[g.id].Seats {
-			if w.mayHaveForgotten(g, seat, n, earlier) {
-				forgetful++
-			}
-		}
-		if 2*forgetful >= len(g.members) {
+		if !isQuorum(w.placement.Shards[g.id], func(seat *tampv1.Seat) bool { return !w.mayHaveForgotten(g, seat, n, earlier) }) {
 			return false
 		}
 	}
@@ -441,7 +434,11 @@ func (w *world) hasMajority(g *group, without func(*host) bool) bool {
 		return without(h) || !h.recovered || h.status.State == tampv1.ReplicaState_REPLICA_STATE_RECOVERING || h.pauses > 0 || h.status.Epoch < g.epochs[h.seat]
 	})
 	for set := range uint(1) << len(hosts) {
-		together := 2*bits.OnesCount(set) > len(g.members)
+		seats := map[uint64]bool{}
+		for i, h := range hosts {
+			seats[h.seat] = seats[h.seat] || set>>i&1 != 0
+		}
+		together := isQuorum(w.placement.Shards[g.id], func(seat *tampv1.Seat) bool { return seats[seat.Id] })
 		for i, a := range hosts {
 			for j, b := range hosts[:i] {
 				together = together && (set>>i&1 == 0 || set>>j&1 == 0 || a.seat != b.seat && w.connected(a.node.id, b.node.id))

@@ -134,7 +134,7 @@ func (h *host) inspectDurable(index uint64) {
 			copies++
 		}
 	}
-	if 2*copies <= len(h.group.members) {
+	if 2*copies <= len(h.group.members) || h.placement.Shards[h.group.id].Growth() == tampv1.Growth_GROWTH_DONE && copies < 3 {
 		h.fail("%v applied entry %d, which only %d disks hold", h, index, copies)
 	}
 }

@@ -44,7 +44,10 @@ func (s *server) changeMembers() {
 	p := s.node.placement
 	member := pick(s.world, p.Current()...)
 	next, _ := placement.Remove(p, []string{member.Name})
+	grown, _ := placement.Grow(p, 5)
 	switch {
+	case grown != nil:
+		next = grown
 	case member.IsLeaving():
 		next, _ = placement.Add(p, []*tampv1.Member{member})
 	case (next == nil || s.oneIn(3)) && len(p.Members) < maxNodes:
@@ -111,7 +114,7 @@ func (s *server) statuses() (statuses []*tampv1.NodeStatus) {
 		for _, h := range n.server.hosts {
 			if h != nil {
 				r := h.status
-				status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: h.group.id, State: r.State, Leader: r.Leader, Seat: r.Seat, SeatEpoch: r.Epoch})
+				status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: h.group.id, State: r.State, Leader: r.Leader, Seat: r.Seat, SeatEpoch: r.Epoch, FinishedGrowth: r.FinishedGrowth})
 			}
 		}
 		statuses = append(statuses, status)
@@ -151,8 +154,12 @@ func (w *world) noteDecided(p *tampv1.Placement) {
 	}
 	w.logf("placement: %v", p)
 	for shard, after := range p.Shards {
-		for i, seat := range after.Seats {
-			if before := w.placement.Shards[shard].Seats[i]; slices.Contains(before.Former, seat.Holder) {
+		if after.Growth() != w.placement.Shards[shard].Growth() {
+			w.reach(after.Growth().String())
+			defer w.reviewOutage()
+		}
+		for i, before := range w.placement.Shards[shard].Seats {
+			if i < len(after.Seats) && slices.Contains(before.Former, after.Seats[i].Holder) {
 				w.reach("move cancelled")
 			}
 		}
@@ -231,6 +238,14 @@ func (h *host) inspectMove(before replica.Status) {
 		h.reach("seat handed over")
 		h.trip("handover")
 	}
+}
+
+// isQuorum reports whether some of a shard's seats make one.
+func isQuorum(s *tampv1.ShardPlacement, counts func(*tampv1.Seat) bool) bool {
+	isMajority := func(seats []*tampv1.Seat) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(seats), counts)) < len(seats)
+	}
+	return isMajority(s.Voters()) && (!s.IsGrowing() || isMajority(s.Seats[:3]))
 }
 
 // mayHaveForgotten reports whether a seat counts among those that have lost state, if a node now forgets

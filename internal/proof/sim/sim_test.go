@@ -73,7 +73,7 @@ func TestSeeds(t *testing.T) {
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
 		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
 		"checked: timely job starts beside a failing table",
-		"the balancer moves a leader", "seat handed over", "seat recovered without a handover", "crash during a move", "member removed",
+		"the balancer moves a leader", "seat handed over", "seat recovered without a handover", "crash during a move", "member removed", "GROWTH_DONE",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
 	}
 	for _, kind := range faultKinds() {

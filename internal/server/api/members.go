@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +30,11 @@ func conflict(format string, args ...any) error {
 
 // AddNodes implements tampv1.TampServer. The members are recorded before they are invited, and get no seat until they answer.
 func (s *Service) AddNodes(ctx context.Context, req *tampv1.AddNodesRequest) (*tampv1.Placement, error) {
-	genesis, err := s.genesis()
-	if err != nil {
+	if _, err := s.genesis(); err != nil {
 		return nil, err
 	}
-	if req.Replicas != 0 && req.Replicas != genesis.Replicas {
-		return nil, conflict("the cluster's number of replicas is %d, however many members it has. %s", genesis.Replicas, placement.FixedReplicas)
+	if len(req.Addresses) == 0 && req.Replicas == 0 || len(req.Addresses) > placement.MaxMembers {
+		return nil, badRequest(fmt.Errorf("give 1 to %d addresses", placement.MaxMembers))
 	}
 	nodes, err := s.describeNodes(ctx, req.Addresses)
 	if err != nil {
@@ -47,7 +47,15 @@ func (s *Service) AddNodes(ctx context.Context, req *tampv1.AddNodesRequest) (*t
 				return nil, err
 			}
 		}
-		return placement.Add(p, members)
+		added, err := placement.Add(p, members)
+		if err != nil {
+			return nil, err
+		}
+		grown, err := placement.Grow(cmp.Or(added, p), req.Replicas)
+		if grown != nil {
+			grown.Version = p.Version + 1 // A proposal that skipped a version would overwrite another's.
+		}
+		return cmp.Or(grown, added), err
 	})
 	if err != nil {
 		return nil, err
@@ -65,9 +73,6 @@ func (s *Service) AddNodes(ctx context.Context, req *tampv1.AddNodesRequest) (*t
 
 // describeNodes refuses unless every address has a node of its own, which is empty or of this cluster.
 func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]*wire.NodeDescription, error) {
-	if len(addresses) == 0 || len(addresses) > placement.MaxMembers {
-		return nil, badRequest(fmt.Errorf("give 1 to %d addresses", placement.MaxMembers))
-	}
 	nodes := make([]*wire.NodeDescription, 0, len(addresses))
 	for _, address := range addresses {
 		if host, port, _ := net.SplitHostPort(address); host == "" || port == "" || net.ParseIP(host).IsUnspecified() || len(address) > maxAddressBytes {

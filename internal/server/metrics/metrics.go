@@ -41,7 +41,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		s.gauge("leader", "1 if this node leads the shard.", one(leads))
 		s.replica(shard, status.Id)
 		if leads {
-			s.leader(shard, status.Genesis.Replicas)
+			s.leader(shard, len(status.Placement.Holders(shard.Shard)))
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (s sink) replica(shard *tampv1.ShardStatus, member uint64) {
 }
 
 // leader gives what only the leader reports, so that a plain sum is the cluster's figure.
-func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
+func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("level", "The level in force. It is below the known one until an upgrade is finished.", float64(shard.Level))
 	s.gauge("tables", "Tables.", float64(shard.Tables))
 	s.gauge("files", "Live files.", float64(shard.Files))
@@ -151,7 +151,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas uint32) {
 		one(slices.Contains([]tampv1.ChainPhase{chainstate.Lost, chainstate.Halted, chainstate.Copy}, chain.GetPhase())))
 	s.gauge("unsalvaged_ingests", "Acknowledged ingests that a takeover has left out, and that wait for a salvage.", float64(shard.UnsalvagedIngests))
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
-	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(int(replicas)-1-len(shard.KeepingUp)))
+	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(replicas-1-len(shard.KeepingUp)))
 	for _, ready := range shard.Ready {
 		s.with("format", ready.Format).gauge("ready_jobs", "About how many jobs of this format wait only for a slot. Absent if none does.", float64(ready.Jobs))
 		s.with("format", ready.Format).gauge("ready_bytes", "About how many bytes those jobs will read.", float64(ready.Bytes))

@@ -54,7 +54,7 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 // holders returns the member in each of a shard's seats. A move may be over before the placement says so.
 func (c *cluster) holders(shard uint32) []uint64 {
 	holders := c.Placement.Holders(shard)
-	for i, seat := range c.Placement.Shards[shard].Seats {
+	for i, seat := range c.Placement.Shards[shard].Voters() {
 		if c.replica(seat.Holder, shard) != nil {
 			holders[i] = seat.Holder
 		}
@@ -88,6 +88,9 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 	}
 	if !leads(leader) {
 		return "cannot be judged without a leader"
+	}
+	if c.Placement.Shards[leader.Shard].Growth() == tampv1.Growth_GROWTH_JOINT {
+		return "must first finish gaining replicas"
 	}
 	var unsound []string
 	var sound []uint64

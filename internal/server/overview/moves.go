@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ func (c *cluster) describeMoves() string {
 		}
 	}
 	for shard := range uint32(len(p.Shards)) {
+		if why := c.whyNotGrowing(shard); why != "" && !slices.Contains(blocked, why) {
+			blocked = append(blocked, why)
+		}
 		for _, seat := range p.Shards[shard].Seats {
 			if seat.IsMoving() {
 				underWay = append(underWay, c.describeMove(shard, seat))
@@ -37,6 +41,9 @@ func (c *cluster) describeMoves() string {
 	}
 	moving, waiting := p.Moves()
 	reason := "to even out the members and their zones"
+	if slices.ContainsFunc(p.Shards, func(s *tampv1.ShardPlacement) bool { return s.IsGrowing() || len(s.Newcomers) > 0 }) {
+		reason = "to give each shard five replicas"
+	}
 	if len(leaving) > 0 {
 		reason = "to remove " + english.WordSeries(leaving, "and")
 	}
@@ -66,19 +73,38 @@ func (c *cluster) describeMove(shard uint32, seat *tampv1.Seat) string {
 
 // whyNotMoving names what an operator could do something about. It is empty if the seat only waits its turn, or has no target.
 func (c *cluster) whyNotMoving(shard uint32, seat *tampv1.Seat) string {
+	if seat.Target == 0 {
+		return ""
+	}
+	return c.whyNotTo(shard, seat.Target)
+}
+
+// whyNotGrowing is whyNotMoving for the seats that a shard is to gain.
+func (c *cluster) whyNotGrowing(shard uint32) (why string) {
+	s := c.Placement.Shards[shard]
+	for _, member := range s.Newcomers {
+		why = cmp.Or(why, c.whyNotTo(shard, member))
+	}
+	for _, seat := range s.Seats {
+		if s.IsGrowing() && statusOf(c.ClusterStatus, seat.Holder) == nil {
+			why = cmp.Or(why, c.whyNotTo(shard, seat.Holder))
+		}
+	}
+	return why
+}
+
+func (c *cluster) whyNotTo(shard uint32, target uint64) string {
 	p := c.Placement
 	switch {
-	case seat.Target == 0:
-		return ""
 	case !leads(find(c.Shards, catalog.ClusterShard)):
 		return "no move starts while shard 0 has no leader"
 	case c.Balancer.GetPaused():
 		return `no move starts until "tamp balancer resume"`
 	}
-	if resource := placement.ShortOf(statusOf(c.ClusterStatus, seat.Target)); resource != "" {
-		return fmt.Sprintf("some wait for %s, which is short of %s", p.Name(seat.Target), resource)
+	if resource := placement.ShortOf(statusOf(c.ClusterStatus, target)); resource != "" {
+		return fmt.Sprintf("some wait for %s, which is short of %s", p.Name(target), resource)
 	}
-	for _, member := range append(p.Holders(shard), seat.Target) {
+	for _, member := range append(p.Holders(shard), target) {
 		switch {
 		case statusOf(c.ClusterStatus, member) != nil:
 		case !p.Member(member).IsLeaving():

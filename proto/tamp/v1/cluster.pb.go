@@ -829,10 +829,12 @@ type ShardStatus struct {
 	// The level in force, which says what the shard may log and store. 0 while the replica loads.
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// The replica's seat, and the latest epoch in which it knows the seat to have been held.
-	Seat          uint64 `protobuf:"varint,140,opt,name=seat,proto3" json:"seat,omitempty"`
-	SeatEpoch     uint64 `protobuf:"varint,141,opt,name=seat_epoch,json=seatEpoch,proto3" json:"seat_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seat      uint64 `protobuf:"varint,140,opt,name=seat,proto3" json:"seat,omitempty"`
+	SeatEpoch uint64 `protobuf:"varint,141,opt,name=seat_epoch,json=seatEpoch,proto3" json:"seat_epoch,omitempty"`
+	// From a leader: the step of growth that all five replicas have finished, if any.
+	FinishedGrowth Growth `protobuf:"varint,340,opt,name=finished_growth,json=finishedGrowth,proto3,enum=tamp.v1.Growth" json:"finished_growth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -1318,6 +1320,13 @@ func (x *ShardStatus) GetSeatEpoch() uint64 {
 		return x.SeatEpoch
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetFinishedGrowth() Growth {
+	if x != nil {
+		return x.FinishedGrowth
+	}
+	return Growth_GROWTH_NONE
 }
 
 type ReadyWork struct {
@@ -2633,7 +2642,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xae\x12\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xe9\x12\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2709,7 +2718,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x13\n" +
 	"\x04seat\x18\x8c\x01 \x01(\x04R\x04seat\x12\x1e\n" +
 	"\n" +
-	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpochJ\x04\bd\x10eJ\x04\b<\x10=\"M\n" +
+	"seat_epoch\x18\x8d\x01 \x01(\x04R\tseatEpoch\x129\n" +
+	"\x0ffinished_growth\x18\xd4\x02 \x01(\x0e2\x0f.tamp.v1.GrowthR\x0efinishedGrowthJ\x04\bd\x10eJ\x04\b<\x10=\"M\n" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
@@ -2893,11 +2903,12 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
 	(*Member)(nil),         // 20: tamp.v1.Member
 	(*ChainStatus)(nil),    // 21: tamp.v1.ChainStatus
-	(*Credential)(nil),     // 22: tamp.v1.Credential
-	(*History)(nil),        // 23: tamp.v1.History
-	(*BalancerStatus)(nil), // 24: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 25: tamp.v1.Placement
-	(*Table)(nil),          // 26: tamp.v1.Table
+	(Growth)(0),            // 22: tamp.v1.Growth
+	(*Credential)(nil),     // 23: tamp.v1.Credential
+	(*History)(nil),        // 24: tamp.v1.History
+	(*BalancerStatus)(nil), // 25: tamp.v1.BalancerStatus
+	(*Placement)(nil),      // 26: tamp.v1.Placement
+	(*Table)(nil),          // 27: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -2910,42 +2921,43 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	21, // 7: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
 	7,  // 8: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
 	9,  // 9: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	6,  // 10: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	22, // 11: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 12: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	8,  // 13: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	23, // 14: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 15: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 16: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	24, // 17: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	25, // 18: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 19: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	15, // 20: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	26, // 21: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	14, // 22: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	14, // 23: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	14, // 24: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	16, // 25: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	13, // 26: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	26, // 27: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 28: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 29: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 30: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 31: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	25, // 32: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 33: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 34: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 35: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	26, // 36: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	23, // 37: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 38: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	24, // 39: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 40: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	22, // 10: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
+	6,  // 11: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	23, // 12: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 13: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	8,  // 14: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	24, // 15: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 16: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 17: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	25, // 18: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	26, // 19: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 20: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	15, // 21: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	27, // 22: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 23: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 24: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 25: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 26: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 27: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	27, // 28: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 29: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 30: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 31: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 32: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	26, // 33: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 34: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 35: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 36: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	27, // 37: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	24, // 38: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 39: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	25, // 40: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 41: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }

@@ -559,6 +559,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.FinishedGrowth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedGrowth))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.EarlierUploadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierUploadBytes))
 		i--
@@ -2714,6 +2721,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.EarlierUploadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierUploadBytes))
+	}
+	if m.FinishedGrowth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedGrowth))
 	}
 	if m.GarbageLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
@@ -5958,6 +5968,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierUploadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedGrowth", wireType)
+			}
+			m.FinishedGrowth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishedGrowth |= Growth(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,19 +37,19 @@ func (p *Placement) Name(id uint64) string {
 	return fmt.Sprint("member ", id)
 }
 
-// Holders returns the member that holds each of a shard's seats. A seat that is moving counts as its earlier holder's.
+// Holders returns the member that holds each of a shard's voting seats. A seat that is moving counts as its earlier holder's.
 func (p *Placement) Holders(shard uint32) []uint64 {
 	var holders []uint64
-	for _, seat := range p.Shards[shard].Seats {
+	for _, seat := range p.Shards[shard].Voters() {
 		holders = append(holders, seat.Claimants()[0])
 	}
 	return holders
 }
 
-// Hosts returns every member that may have a replica of a shard.
+// Hosts returns every member that may have a voting replica of a shard.
 func (p *Placement) Hosts(shard uint32) []uint64 {
 	var hosts []uint64
-	for _, seat := range p.Shards[shard].Seats {
+	for _, seat := range p.Shards[shard].Voters() {
 		hosts = append(hosts, seat.Claimants()...)
 	}
 	return hosts
@@ -65,9 +65,12 @@ func (p *Placement) SeatOf(shard uint32, member uint64) *Seat {
 	return nil
 }
 
-// Moves counts the seats that are moving, and those that wait their turn.
+// Moves counts the seats that are moving or being added, and those that wait their turn.
 func (p *Placement) Moves() (moving, waiting int) {
 	for _, shard := range p.GetShards() {
+		if waiting += len(shard.Newcomers); shard.IsGrowing() {
+			moving += len(AddedSeats())
+		}
 		for _, seat := range shard.Seats {
 			if seat.IsMoving() {
 				moving++

@@ -72,6 +72,61 @@ func (MemberState) EnumDescriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{0}
 }
 
+// The steps in which a shard grows from three replicas to five.
+type Growth int32
+
+const (
+	Growth_GROWTH_NONE Growth = 0
+	// The two new replicas copy the others, and count for nothing.
+	Growth_GROWTH_LEARNING Growth = 1
+	// A change needs two of the first three, and three of the five.
+	Growth_GROWTH_JOINT Growth = 2
+	Growth_GROWTH_DONE  Growth = 3
+)
+
+// Enum value maps for Growth.
+var (
+	Growth_name = map[int32]string{
+		0: "GROWTH_NONE",
+		1: "GROWTH_LEARNING",
+		2: "GROWTH_JOINT",
+		3: "GROWTH_DONE",
+	}
+	Growth_value = map[string]int32{
+		"GROWTH_NONE":     0,
+		"GROWTH_LEARNING": 1,
+		"GROWTH_JOINT":    2,
+		"GROWTH_DONE":     3,
+	}
+)
+
+func (x Growth) Enum() *Growth {
+	p := new(Growth)
+	*p = x
+	return p
+}
+
+func (x Growth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Growth) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_tamp_v1_placement_proto_enumTypes[1].Descriptor()
+}
+
+func (Growth) Type() protoreflect.EnumType {
+	return &file_proto_tamp_v1_placement_proto_enumTypes[1]
+}
+
+func (x Growth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Growth.Descriptor instead.
+func (Growth) EnumDescriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_placement_proto_rawDescGZIP(), []int{1}
+}
+
 // A coordinator.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +217,9 @@ type Placement struct {
 	// By id, removed members included.
 	Members []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// By shard.
-	Shards        []*ShardPlacement `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardPlacement `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// 5 once the shards have been told to grow from three replicas, and otherwise 0.
+	Replicas      uint32 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,10 +282,19 @@ func (x *Placement) GetShards() []*ShardPlacement {
 	return nil
 }
 
+func (x *Placement) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type ShardPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each replica. Their number, order and ids never change.
-	Seats         []*Seat `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
+	// One for each replica. Their order and ids never change.
+	Seats []*Seat `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The members for which it has yet to gain seats.
+	Newcomers     []uint64 `protobuf:"varint,2,rep,packed,name=newcomers,proto3" json:"newcomers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,10 +336,17 @@ func (x *ShardPlacement) GetSeats() []*Seat {
 	return nil
 }
 
+func (x *ShardPlacement) GetNewcomers() []uint64 {
+	if x != nil {
+		return x.Newcomers
+	}
+	return nil
+}
+
 // One replica's place in its shard's Raft group. Members take turns at holding it.
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its id in Raft, which is that of the member that held it at init.
+	// Its id in Raft, which is that of the member that held it at init, if any did.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The member that holds it or, during a move, is taking it.
 	Holder uint64 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -282,7 +355,9 @@ type Seat struct {
 	// Set during a move: the members that may still have the replica, earliest first.
 	Former []uint64 `protobuf:"varint,4,rep,packed,name=former,proto3" json:"former,omitempty"`
 	// The member to which it has yet to start moving, or 0.
-	Target        uint64 `protobuf:"varint,5,opt,name=target,proto3" json:"target,omitempty"`
+	Target uint64 `protobuf:"varint,5,opt,name=target,proto3" json:"target,omitempty"`
+	// Set on the two seats that a shard has gained, which come last.
+	Growth        Growth `protobuf:"varint,6,opt,name=growth,proto3,enum=tamp.v1.Growth" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,11 +427,18 @@ func (x *Seat) GetTarget() uint64 {
 	return 0
 }
 
+func (x *Seat) GetGrowth() Growth {
+	if x != nil {
+		return x.Growth
+	}
+	return Growth_GROWTH_NONE
+}
+
 type AddNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes that are running, with empty data folders. Members and clients must be able to reach them there.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// The number of replicas cannot change, so any but 0 and the cluster's own is refused.
+	// 5 has shards of three replicas grow to five, and then there need be no addresses. Any other change is refused.
 	Replicas      uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -595,20 +677,23 @@ const file_proto_tamp_v1_placement_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12*\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x14.tamp.v1.MemberStateR\x05state\"\x97\x01\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x14.tamp.v1.MemberStateR\x05state\"\xb3\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tamp.v1.MemberR\amembers\x12/\n" +
-	"\x06shards\x18\x04 \x03(\v2\x17.tamp.v1.ShardPlacementR\x06shards\"5\n" +
+	"\x06shards\x18\x04 \x03(\v2\x17.tamp.v1.ShardPlacementR\x06shards\x12\x1a\n" +
+	"\breplicas\x18\x05 \x01(\rR\breplicas\"S\n" +
 	"\x0eShardPlacement\x12#\n" +
-	"\x05seats\x18\x01 \x03(\v2\r.tamp.v1.SeatR\x05seats\"t\n" +
+	"\x05seats\x18\x01 \x03(\v2\r.tamp.v1.SeatR\x05seats\x12\x1c\n" +
+	"\tnewcomers\x18\x02 \x03(\x04R\tnewcomers\"\x9d\x01\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06former\x18\x04 \x03(\x04R\x06former\x12\x16\n" +
-	"\x06target\x18\x05 \x01(\x04R\x06target\"K\n" +
+	"\x06target\x18\x05 \x01(\x04R\x06target\x12'\n" +
+	"\x06growth\x18\x06 \x01(\x0e2\x0f.tamp.v1.GrowthR\x06growth\"K\n" +
 	"\x0fAddNodesRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"*\n" +
@@ -626,7 +711,12 @@ const file_proto_tamp_v1_placement_proto_rawDesc = "" +
 	"\vMemberState\x12\x17\n" +
 	"\x13MEMBER_STATE_ACTIVE\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_LEAVING\x10\x01\x12\x18\n" +
-	"\x14MEMBER_STATE_REMOVED\x10\x02B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x14MEMBER_STATE_REMOVED\x10\x02*Q\n" +
+	"\x06Growth\x12\x0f\n" +
+	"\vGROWTH_NONE\x10\x00\x12\x13\n" +
+	"\x0fGROWTH_LEARNING\x10\x01\x12\x10\n" +
+	"\fGROWTH_JOINT\x10\x02\x12\x0f\n" +
+	"\vGROWTH_DONE\x10\x03B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_placement_proto_rawDescOnce sync.Once
@@ -640,29 +730,31 @@ func file_proto_tamp_v1_placement_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_placement_proto_rawDescData
 }
 
-var file_proto_tamp_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_proto_tamp_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_tamp_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_tamp_v1_placement_proto_goTypes = []any{
 	(MemberState)(0),             // 0: tamp.v1.MemberState
-	(*Member)(nil),               // 1: tamp.v1.Member
-	(*Placement)(nil),            // 2: tamp.v1.Placement
-	(*ShardPlacement)(nil),       // 3: tamp.v1.ShardPlacement
-	(*Seat)(nil),                 // 4: tamp.v1.Seat
-	(*AddNodesRequest)(nil),      // 5: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),   // 6: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil), // 7: tamp.v1.ListAddressesRequest
-	(*AddressList)(nil),          // 8: tamp.v1.AddressList
+	(Growth)(0),                  // 1: tamp.v1.Growth
+	(*Member)(nil),               // 2: tamp.v1.Member
+	(*Placement)(nil),            // 3: tamp.v1.Placement
+	(*ShardPlacement)(nil),       // 4: tamp.v1.ShardPlacement
+	(*Seat)(nil),                 // 5: tamp.v1.Seat
+	(*AddNodesRequest)(nil),      // 6: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),   // 7: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil), // 8: tamp.v1.ListAddressesRequest
+	(*AddressList)(nil),          // 9: tamp.v1.AddressList
 }
 var file_proto_tamp_v1_placement_proto_depIdxs = []int32{
 	0, // 0: tamp.v1.Member.state:type_name -> tamp.v1.MemberState
-	1, // 1: tamp.v1.Placement.members:type_name -> tamp.v1.Member
-	3, // 2: tamp.v1.Placement.shards:type_name -> tamp.v1.ShardPlacement
-	4, // 3: tamp.v1.ShardPlacement.seats:type_name -> tamp.v1.Seat
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 1: tamp.v1.Placement.members:type_name -> tamp.v1.Member
+	4, // 2: tamp.v1.Placement.shards:type_name -> tamp.v1.ShardPlacement
+	5, // 3: tamp.v1.ShardPlacement.seats:type_name -> tamp.v1.Seat
+	1, // 4: tamp.v1.Seat.growth:type_name -> tamp.v1.Growth
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_placement_proto_init() }
@@ -675,7 +767,7 @@ func file_proto_tamp_v1_placement_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_placement_proto_rawDesc), len(file_proto_tamp_v1_placement_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
