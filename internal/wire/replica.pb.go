@@ -436,6 +436,10 @@ type DiskState struct {
 	Voucher *Voucher `protobuf:"bytes,210,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The latest that each other seat has left with this one.
 	KeptVouchers []*Voucher `protobuf:"bytes,211,rep,name=kept_vouchers,json=keptVouchers,proto3" json:"kept_vouchers,omitempty"`
+	// While a census stands in for a handover, the tenure is stored as arriving. These are its generations so far.
+	NeverRan []*Generation `protobuf:"bytes,213,rep,name=never_ran,json=neverRan,proto3" json:"never_ran,omitempty"`
+	// Once departed: the generation in which it stopped, if that was with no grant.
+	Unclaimed *Generation `protobuf:"bytes,214,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
 	// A tamp.v1.Growth.
 	Growth        int32 `protobuf:"varint,212,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -559,6 +563,20 @@ func (x *DiskState) GetVoucher() *Voucher {
 func (x *DiskState) GetKeptVouchers() []*Voucher {
 	if x != nil {
 		return x.KeptVouchers
+	}
+	return nil
+}
+
+func (x *DiskState) GetNeverRan() []*Generation {
+	if x != nil {
+		return x.NeverRan
+	}
+	return nil
+}
+
+func (x *DiskState) GetUnclaimed() *Generation {
+	if x != nil {
+		return x.Unclaimed
 	}
 	return nil
 }
@@ -1418,7 +1436,9 @@ func (x *SnapshotOffer) GetIndex() uint64 {
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each round of hellos in a generation.
-	Round         uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Earlier generations of the sender that are known never to have started Raft.
+	NeverRan      []*Generation `protobuf:"bytes,2,rep,name=never_ran,json=neverRan,proto3" json:"never_ran,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1478,13 @@ func (x *Hello) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *Hello) GetNeverRan() []*Generation {
+	if x != nil {
+		return x.NeverRan
+	}
+	return nil
 }
 
 // The reply to a Hello. All of it is on the sender's disk.
@@ -1799,6 +1826,8 @@ func (x *Resign) GetTerm() uint64 {
 // From an arriving replica to all the others: say what you hold.
 type SeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Hello.
+	NeverRan []*Generation `protobuf:"bytes,213,rep,name=never_ran,json=neverRan,proto3" json:"never_ran,omitempty"`
 	// The epoch at which the placement gives the sender its seat.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The random name of the request.
@@ -1842,6 +1871,13 @@ func (x *SeatRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
 func (*SeatRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SeatRequest) GetNeverRan() []*Generation {
+	if x != nil {
+		return x.NeverRan
+	}
+	return nil
 }
 
 func (x *SeatRequest) GetEpoch() uint64 {
@@ -2009,7 +2045,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xa0\x04\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x8b\x05\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2024,7 +2060,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\x0e2\x11.tamp.wire.TenureR\x06tenure\x12\x1a\n" +
 	"\bhandover\x18\v \x01(\x06R\bhandover\x12-\n" +
 	"\avoucher\x18\xd2\x01 \x01(\v2\x12.tamp.wire.VoucherR\avoucher\x128\n" +
-	"\rkept_vouchers\x18\xd3\x01 \x03(\v2\x12.tamp.wire.VoucherR\fkeptVouchers\x12\x17\n" +
+	"\rkept_vouchers\x18\xd3\x01 \x03(\v2\x12.tamp.wire.VoucherR\fkeptVouchers\x123\n" +
+	"\tnever_ran\x18\xd5\x01 \x03(\v2\x15.tamp.wire.GenerationR\bneverRan\x124\n" +
+	"\tunclaimed\x18\xd6\x01 \x01(\v2\x15.tamp.wire.GenerationR\tunclaimed\x12\x17\n" +
 	"\x06growth\x18\xd4\x01 \x01(\x05R\x06growth\"\xa1\x01\n" +
 	"\aVoucher\x12%\n" +
 	"\x02of\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x02of\x12-\n" +
@@ -2092,9 +2130,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05offer\x18\v \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"=\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1d\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"Q\n" +
 	"\x05Hello\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\xe5\x02\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x122\n" +
+	"\tnever_ran\x18\x02 \x03(\v2\x15.tamp.wire.GenerationR\bneverRan\"\xe5\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.tamp.wire.PositionR\x04last\x12)\n" +
@@ -2119,8 +2158,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04Hold\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\x1c\n" +
 	"\x06Resign\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"\xd7\x01\n" +
-	"\vSeatRequest\x12\x14\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x8c\x02\n" +
+	"\vSeatRequest\x123\n" +
+	"\tnever_ran\x18\xd5\x01 \x03(\v2\x15.tamp.wire.GenerationR\bneverRan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bhandover\x18\x02 \x01(\x06R\bhandover\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x127\n" +
@@ -2194,47 +2234,51 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	0,  // 5: tamp.wire.DiskState.tenure:type_name -> tamp.wire.Tenure
 	7,  // 6: tamp.wire.DiskState.voucher:type_name -> tamp.wire.Voucher
 	7,  // 7: tamp.wire.DiskState.kept_vouchers:type_name -> tamp.wire.Voucher
-	5,  // 8: tamp.wire.Voucher.of:type_name -> tamp.wire.Generation
-	5,  // 9: tamp.wire.Voucher.keeper:type_name -> tamp.wire.Generation
-	7,  // 10: tamp.wire.Vouch.voucher:type_name -> tamp.wire.Voucher
-	7,  // 11: tamp.wire.Vouched.asked:type_name -> tamp.wire.Voucher
-	5,  // 12: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
-	5,  // 13: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
-	13, // 14: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	15, // 15: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	16, // 16: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	17, // 17: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	18, // 18: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	19, // 19: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	20, // 20: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
-	21, // 21: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
-	22, // 22: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	12, // 23: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
-	8,  // 24: tamp.wire.ReplicaMessage.vouch:type_name -> tamp.wire.Vouch
-	9,  // 25: tamp.wire.ReplicaMessage.vouched:type_name -> tamp.wire.Vouched
-	5,  // 26: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
-	2,  // 27: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 28: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	14, // 29: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	3,  // 30: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	1,  // 31: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	5,  // 32: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	3,  // 33: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	5,  // 34: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
-	3,  // 35: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 36: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	14, // 37: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 38: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
-	5,  // 39: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
-	0,  // 40: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	16, // 41: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 42: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	21, // 43: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 8: tamp.wire.DiskState.never_ran:type_name -> tamp.wire.Generation
+	5,  // 9: tamp.wire.DiskState.unclaimed:type_name -> tamp.wire.Generation
+	5,  // 10: tamp.wire.Voucher.of:type_name -> tamp.wire.Generation
+	5,  // 11: tamp.wire.Voucher.keeper:type_name -> tamp.wire.Generation
+	7,  // 12: tamp.wire.Vouch.voucher:type_name -> tamp.wire.Voucher
+	7,  // 13: tamp.wire.Vouched.asked:type_name -> tamp.wire.Voucher
+	5,  // 14: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
+	5,  // 15: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
+	13, // 16: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
+	15, // 17: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	16, // 18: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	17, // 19: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	18, // 20: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	19, // 21: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	20, // 22: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	21, // 23: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
+	22, // 24: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
+	12, // 25: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
+	8,  // 26: tamp.wire.ReplicaMessage.vouch:type_name -> tamp.wire.Vouch
+	9,  // 27: tamp.wire.ReplicaMessage.vouched:type_name -> tamp.wire.Vouched
+	5,  // 28: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
+	2,  // 29: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 30: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	14, // 31: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 32: tamp.wire.Hello.never_ran:type_name -> tamp.wire.Generation
+	3,  // 33: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 34: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 35: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 36: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	5,  // 37: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 38: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 39: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	14, // 40: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 41: tamp.wire.SeatRequest.never_ran:type_name -> tamp.wire.Generation
+	5,  // 42: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 43: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 44: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	16, // 45: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 46: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	21, // 47: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -11,14 +11,11 @@ If those that name the old holder's make a majority with the seat, no other cens
 
 **Rejected.** Waiting longer for the old holder only moves the window. Counting its log as one more reply to the census could give the seat another log than the one that a leader believes it to hold.
 
-**Limits.** The evidence is kept in memory, so no stored format changes. If the new holder restarts during its census, or the old one after it has stopped, the shard waits for the third member as before. So it does with an earlier release in either part.
-That is still open: `TestAMajorityCommitsThoughANewHolderRestartsInItsCensus` is the expected failure. A fix would have to store the evidence, and was not tried.
+**Restarts.** At first the evidence was only in memory, so a restart of either holder left the shard waiting. Storing it is not enough: a disk that says "in a census" may be a rollback from after that generation ran.
+So such a census keeps a sync marker, by storing its tenure as arriving. With the marker, the next boot tells the others that the last generation never ran. The old holder stores that it gave its state to nobody, under its marker too.
+After a reboot of either, the shard still waits, as for any reboot beside a dead member. `TestAMajorityCommitsThoughTheHoldersRestartDuringALateHandover`.
 
-**Why waiting is safe.** After the restart, nothing shows that the old holder's state is the seat's latest. A generation in between may have acknowledged an entry with the third member, which alone would now have it.
-To go on from the old holder's log could lose that entry. Waiting acknowledges and discards nothing, and the test shows that the shard commits again once the third member is back. Only an override, which says that it may lose data, goes on without it.
-This shows that waiting is right for what is stored today, not that no fix is possible.
-
-**Cost.** Three fields in peers' messages.
+**Cost.** A few fields in peers' messages and on the disk.
 
 **Tests.** `TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember`. `TestAHolderThatMissedAGenerationCannotHandOver` and `TestNothingAppliedIsLostInLateHandovers` guard its safety.
 The latter passed 4,000 seeds, but is weak: with the majority's word left out, only 2 of them lost an entry.

@@ -99,11 +99,14 @@ func (r *Replica) nextWrite() *Write {
 			Term: l.term, Vote: l.vote, Commit: l.commit, Snapshot: l.snapshot,
 			Origin: r.origin, Lives: slices.Clone(r.generations),
 			Seat: r.seat, Tenure: r.handover.tenure, Handover: r.handover.request,
-			Voucher: r.vouchers.own, KeptVouchers: r.vouchers.kept, Growth: int32(l.growth),
+			Voucher: r.vouchers.own, KeptVouchers: r.vouchers.kept, Growth: int32(l.growth), Unclaimed: r.handover.unclaimed,
 		},
 	}
+	if earlier := r.handover.neverRan; r.handover.standsIn {
+		w.State.Tenure, w.State.NeverRan = wire.Tenure_TENURE_ARRIVING, append([]*wire.Generation{r.generations[r.self]}, earlier[:min(len(earlier), maxNeverRan)]...)
+	}
 	// A marker would vouch for the disk at the next boot, so only one that is already trusted gets it.
-	if r.census == nil && (d.marker != nil || !r.vouchers.owesClaim()) {
+	if r.handover.standsIn || r.census == nil && (d.marker != nil || !r.vouchers.owesClaim()) {
 		w.State.Marker, w.State.PreviousMarker = &wire.SyncMarker{Boot: d.boot, Syncs: d.syncs + 1}, d.marker
 	}
 	if l.handed < d.last {

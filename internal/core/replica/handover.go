@@ -41,6 +41,9 @@ type handover struct {
 	// unclaimed is the generation in which a departed replica stopped without a grant. lateRequest names a census's request for it.
 	unclaimed   *wire.Generation
 	lateRequest uint64
+	// standsIn says that a census is in the place of a handover, and neverRan lists the generations in which earlier boots began it.
+	standsIn bool
+	neverRan []*wire.Generation
 
 	// The rest is only for an arriving replica. replies holds each member's latest.
 	replies  map[uint64]*wire.SeatReply
@@ -54,6 +57,13 @@ type handover struct {
 
 // resumeHandover boots a replica that was arriving or had departed.
 func (r *Replica) resumeHandover(state *wire.DiskState, trusted bool) {
+	if trusted {
+		r.handover.neverRan, r.handover.unclaimed = state.GetNeverRan(), state.GetUnclaimed()
+	}
+	if len(state.GetNeverRan()) > 0 {
+		r.recoverSeat()
+		return
+	}
 	if state.GetTenure() == wire.Tenure_TENURE_ARRIVING {
 		r.beginArrival()
 	} else {
@@ -90,6 +100,7 @@ func (r *Replica) depart(successor *wire.Generation, granted uint64) {
 	r.dropFetch()
 	r.dropVoucher()
 	r.census, r.copying = nil, nil
+	r.handover.standsIn, r.handover.neverRan = false, nil
 	r.generations[r.self] = successor
 	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_DEPARTED, granted
 	r.disk.dirty = true
@@ -168,7 +179,7 @@ func (r *Replica) tickArrival() {
 }
 
 func (r *Replica) recoverSeat() {
-	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_HOLDING, 0
+	r.handover.tenure, r.handover.request, r.handover.standsIn = wire.Tenure_TENURE_HOLDING, 0, len(r.peers) > 0
 	r.beginRecovery()
 }
 

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -14,8 +16,17 @@ import (
 //     The rest is an ordinary handover.
 //
 // No generation between the two can have run, or ever will, since its census needs a reply from one of those members. The
-// census's own has not, or it would be over. So the holder's state is the seat's latest. All of this is kept only in memory,
-// and a member that has forgotten it leaves the census to wait.
+// census's own has not, or it would be over. So the holder's state is the seat's latest.
+//
+// A new holder that restarts begins another generation. Its sync marker shows that the last never ran, so the others look past
+// that one, and a grant to it is void. A holder without its marker, or a member that has restarted, leaves the census to wait.
+
+// A census remembers this many of its earlier generations.
+const maxNeverRan = 16
+
+func isAmong(generation *wire.Generation, some []*wire.Generation) bool {
+	return slices.ContainsFunc(some, func(other *wire.Generation) bool { return recovery.SameGeneration(generation, other) })
+}
 
 // departUnasked leaves the group on a peer's word that another member has the seat.
 func (r *Replica) departUnasked(successor *wire.Generation) {
@@ -55,15 +66,15 @@ func (r *Replica) tickLateHandover() {
 	if h.lateRequest == 0 {
 		h.lateRequest = r.random.Uint64() | 1
 	}
-	request := &wire.SeatRequest{Epoch: seat.GetEpoch(), Handover: h.lateRequest, Predecessor: predecessor, Successor: r.generations[r.self]}
+	request := &wire.SeatRequest{Epoch: seat.GetEpoch(), Handover: h.lateRequest, Predecessor: predecessor, Successor: r.generations[r.self], NeverRan: h.neverRan}
 	for _, member := range seat.GetFormer() {
 		r.sendSynced(r.outsider(member), &wire.ReplicaMessage{Body: &wire.ReplicaMessage_SeatRequest{SeatRequest: request}})
 	}
 }
 
 func (r *Replica) grantLate(m *wire.SeatRequest) {
-	if h := &r.handover; m.GetSuccessor().GetSeat() == r.seat && recovery.SameGeneration(h.unclaimed, m.GetPredecessor()) {
-		h.unclaimed = nil
+	ungranted := r.handover.request == 0 || isAmong(r.generations[r.self], m.GetNeverRan())
+	if ungranted && m.GetSuccessor().GetSeat() == r.seat && recovery.SameGeneration(r.handover.unclaimed, m.GetPredecessor()) {
 		r.depart(m.GetSuccessor(), m.GetHandover())
 	}
 }

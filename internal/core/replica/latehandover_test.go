@@ -64,6 +64,30 @@ func TestAMajorityCommitsAfterAPausedHolderAndThenADeadMember(t *testing.T) {
 	}
 }
 
+func TestAMajorityCommitsThoughTheHoldersRestartDuringALateHandover(t *testing.T) {
+	for seed := range uint64(100) {
+		w := running(t, seed, 3)
+		old, third := w.followers()[0], w.followers()[1]
+		wakes := w.now + 4*time.Second
+		old.pausedUntil = wakes
+		to := w.beginCensus(t, old)
+		third.crash()
+		for _, after := range []time.Duration{500 * ms, wakes - w.now - 500*ms + w.about(60*ms), w.about(60 * ms), w.about(10 * ms)} {
+			w.run(after)
+			n := to
+			if w.now > wakes {
+				n = pick(w, to, old)
+			}
+			n.crash()
+			n.start()
+		}
+		before := w.lineage(0).count
+		if !w.runUntil(5*time.Second, func() bool { return w.lineage(0).count > before }) {
+			t.Fatalf("seed %d: a minority is down and no disk is lost, but nothing commits: %s", seed, w.describe())
+		}
+	}
+}
+
 // Every seat's first generation is the same, so only the seat tells whose state is asked for.
 func TestASeatIsNotGrantedLateToARequestForAnother(t *testing.T) {
 	w := running(t, 1, 3)
@@ -82,14 +106,16 @@ func TestASeatIsNotGrantedLateToARequestForAnother(t *testing.T) {
 	}
 }
 
-// The new holder recovers the seat, commits with one other member, and loses its disk. The old holder lacks those entries.
+// The new holder recovers the seat, commits with one other member, and loses its disk, or goes back to the one of its census. The old holder lacks those entries.
 // The third member has answered its census, or has missed it, so that the old holder has handed over once already.
 func TestAHolderThatMissedAGenerationCannotHandOver(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(48) {
 		w := running(t, seed, 3)
 		leader, old, third := w.leader(), w.followers()[0], w.followers()[1]
 		old.pausedUntil = w.now + 4*time.Second
 		to := w.beginCensus(t, old)
+		w.runUntil(time.Second, func() bool { return len(to.disk.state.GetNeverRan()) > 0 })
+		inCensus := to.disk.clone()
 		if seed%2 == 0 && !w.runUntil(time.Second, func() bool { return to.replica.Status().Leader != 0 }) {
 			t.Fatalf("the census has not ended: %s", w.describe())
 		}
@@ -100,7 +126,10 @@ func TestAHolderThatMissedAGenerationCannotHandOver(t *testing.T) {
 			t.Fatalf("the new holder commits nothing: %s", w.describe())
 		}
 		leader.crash()
-		to.loseDisk(fakeDisk{version: to.disk.version})
+		to.loseDisk([]fakeDisk{{version: to.disk.version}, inCensus, inCensus}[seed/16])
+		if seed/16 == 2 {
+			to.reboot()
+		}
 		to.start()
 		w.heal()
 		w.run(10 * time.Second)
@@ -143,6 +172,7 @@ func newLateHandoverStorm(seed uint64) *storm {
 			state := n.replica.Status().State
 			if was := states[n]; state != was && state == tampv1.ReplicaState_REPLICA_STATE_RECOVERING {
 				s.after(s.about(pick(s.world, ms, 20*ms)), func() { s.cutOffMinority(n) })
+				s.after(s.about(10*ms), func() { s.copies[n.id] = append(s.copies[n.id], n.disk.clone()) })
 			} else if state != was && state == tampv1.ReplicaState_REPLICA_STATE_FOLLOWER && s.chance(0.5) {
 				s.after(s.about(700*ms), func() { s.loseNewHolder(n) })
 			}

@@ -74,7 +74,7 @@ func (r *Replica) isStillHolder(known *wire.Generation) bool {
 func (r *Replica) learn(p *peer, generation *wire.Generation) {
 	if known := r.generations[p.place]; r.generations.Learn(p.place, generation) {
 		r.disk.dirty, p.barrier, p.owed = true, position{}, nil
-		p.predecessor, p.vouchesFor = nil, nil
+		p.beforePredecessor, p.predecessor, p.vouchesFor = p.predecessor, nil, nil
 		if r.raft != nil {
 			p.predecessor = known
 		}
@@ -146,6 +146,7 @@ func (r *Replica) standing() *wire.Standing {
 
 func (r *Replica) sendHellos() {
 	hello := r.census.Ask()
+	hello.NeverRan = r.handover.neverRan
 	for _, p := range r.peers {
 		r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hello{Hello: hello}})
 	}
@@ -168,6 +169,9 @@ func (r *Replica) tickRecovery() {
 
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
+	if isAmong(p.predecessor, hello.GetNeverRan()) {
+		p.predecessor, p.beforePredecessor = p.beforePredecessor, nil
+	}
 	// In a group of three, a barrier would need both of the others, as the census does.
 	if r.leads() && len(r.log.firstSeats()) > 3 && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
@@ -286,5 +290,6 @@ func (r *Replica) finishCopy() {
 		return
 	}
 	r.origin, r.census = wire.Origin_ORIGIN_RECOVERED, nil
+	r.handover.standsIn, r.handover.neverRan = false, nil
 	r.startAfterWrite()
 }

@@ -75,7 +75,7 @@ type peer struct {
 	// trusted is the peer's generation that this member's override covered.
 	trusted *wire.Generation
 	// predecessor is the seat's generation before its latest, if this replica was running when it heard of that.
-	predecessor *wire.Generation
+	predecessor, beforePredecessor *wire.Generation
 	// vouchesFor is what the peer's latest generation has called the predecessor of this replica's census.
 	vouchesFor *wire.Generation
 	// vouched is its latest reply to this replica's roll call or voucher, which came at tick vouchedAt.
