@@ -53,3 +53,4 @@ Rolling reboots had done the same all along. A leader now logs a recovery as soo
 - A pod that is killed, or whose machine loses power, beside a dead member still waits. Nothing was left that could vouch for it.
 - The first recreation of a pod in a whole cluster leaves no voucher, so it waits if a member dies while it is down. Later ones wait only if that member is the keeper.
 - A boot without a marker that dies between the grant and its next sync has spent its voucher.
+- If the two others both lose their markers, a member that has left a voucher recovers too, marker or not. That is a cold start.

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // stopCleanly ends a node's process as SIGTERM does, or as the kill that follows if that takes too long. It then calls done.
@@ -12,6 +14,12 @@ func (w *world) stopCleanly(n *node, done func()) {
 	poll = func() {
 		if s == nil || s.dead || w.now >= giveUp || !slices.ContainsFunc(s.hosts, func(h *host) bool { return h != nil && !h.shard.Replica().Stopped() }) {
 			w.crash(n, false)
+			// Its marker is no use without the keeper, so it may be part of a cold start.
+			if slices.ContainsFunc(n.disks, func(d *disk) bool {
+				return d != nil && decode[wire.DiskState](w, d.state).GetVoucher().GetKeeper() != nil
+			}) {
+				n.forgotAt = w.now
+			}
 			done()
 			return
 		}
