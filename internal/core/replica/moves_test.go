@@ -108,7 +108,7 @@ func (s *storm) startMoves() {
 		free := seatOf(s.seats(), to.id) == 0 || slices.Contains(seat.Former, to.id)
 		// A group of one has no census to fall back on, so its moves are left to finish.
 		allowed := !seat.IsMoving() || len(s.seats()) > 1 && s.chance(0.2)
-		if s.growing && s.now > stormTime/8 && s.chance(spread) {
+		if s.growing && s.now > stormTime/8 && (s.now < stormTime || s.grows()) && s.chance(spread) {
 			s.grow()
 		}
 		if s.now < stormTime && (!s.growing || !s.calm && s.chance(0.01)) && free && allowed && (len(s.seats()) == 1 || s.mayLoseSeats(s.nodes[seat.Holder-1])) {
