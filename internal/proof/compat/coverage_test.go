@@ -36,6 +36,9 @@ var leftOut = []protoreflect.FullName{
 	"tamp.legacy.level2.TableHeader.level1_version",
 	// Level 3 added this, and has no fixture until it is released.
 	"tamp.wire.Snapshot.copied",
+	// So it is with these.
+	"tamp.wire.DiskState.voucher", "tamp.wire.DiskState.kept_vouchers", "tamp.wire.DiskState.growth",
+	"tamp.wire.DiskState.never_ran", "tamp.wire.DiskState.unclaimed",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }
