@@ -81,25 +81,32 @@ func (t *sideTable) mendRot(ctx context.Context) error {
 		return errors.Join(t.retryQuarantined(ctx), fmt.Errorf("%s is still merging", t.spec.GetName()))
 	}
 	for _, run := range listing.GetRuns() {
-		output := run.GetFiles()[0]
-		if err := t.store.Verify(ctx, output.GetPath(), int64(output.GetBytes()), output.GetChecksum()); err == nil {
-			continue
-		} else if !errors.Is(err, s3store.ErrDiffers) {
-			return err
-		}
-		for _, input := range t.cells[run.GetWindow()] {
-			path := input.GetFiles()[0].GetPath()
-			if _, err := t.store.Stat(ctx, path); errors.Is(err, fs.ErrNotExist) {
-				return found(11, "input of a damaged output deleted", "%s is gone, and %s is damaged", path, output.GetPath())
-			} else if err != nil {
+		// A merge moves an input that overlaps no other, so the damaged file need not be the first.
+		for _, file := range run.GetFiles() {
+			if err := t.mendOutput(ctx, file, t.cells[run.GetWindow()]); err != nil {
 				return err
 			}
 		}
-		if err := flipFirstBit(ctx, t.store, output); err != nil {
+	}
+	return nil
+}
+
+func (t *sideTable) mendOutput(ctx context.Context, output *tampv1.File, inputs []*tampv1.Run) error {
+	if err := t.store.Verify(ctx, output.GetPath(), int64(output.GetBytes()), output.GetChecksum()); !errors.Is(err, s3store.ErrDiffers) {
+		return err
+	}
+	for _, input := range inputs {
+		path := input.GetFiles()[0].GetPath()
+		if _, err := t.store.Stat(ctx, path); errors.Is(err, fs.ErrNotExist) {
+			return found(11, "input of a damaged output deleted", "%s is gone, and %s is damaged", path, output.GetPath())
+		} else if err != nil {
 			return err
 		}
-		t.facts.DamagedOutputs++
 	}
+	if err := flipFirstBit(ctx, t.store, output); err != nil {
+		return err
+	}
+	t.facts.DamagedOutputs++
 	return nil
 }
 
