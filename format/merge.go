@@ -69,17 +69,27 @@ type merge struct {
 	// ledger is told of the rows that are dropped.
 	ledger *merging.Ledger
 	// turn is for its budget.
-	turn chan struct{}
+	turn    chan struct{}
+	cursors []cursor
 }
 
 // run passes to emit, in key order, each row that the table's merge rule keeps. runs are oldest first.
 func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) error {
+	defer m.close()
+	if err := m.open(runs); err != nil {
+		return err
+	}
+	defer m.task.Compute(m.ctx)()
+	return m.finish(emit)
+}
+
+// open reads the first row of each run. Call close, also if it fails.
+func (m *merge) open(runs []*tampv1.Run) error {
 	if len(runs) == 0 {
 		return nil
 	}
 	m.windowBytes = windowFor(len(runs))
 	m.budget = &budget{ctx: m.ctx, task: m.task, turn: m.turn, base: readingBytes(runs)}
-	defer m.budget.close()
 	if err := m.budget.grow(0, 0); err != nil {
 		return err
 	}
@@ -95,18 +105,26 @@ func (m *merge) run(runs []*tampv1.Run, emit func(row *Row, hash uint64) error) 
 	for i, run := range runs {
 		*cursorOf(i) = cursor{source: &m.source, files: run.Files}
 	}
-	defer func() {
-		for i := range cursors {
-			cursors[i].close()
-		}
-	}()
-	if err := start(m.ctx, cursors, m.width); err != nil {
-		return err
+	m.cursors = cursors
+	return start(m.ctx, cursors, m.width)
+}
+
+func (m *merge) close() {
+	for i := range m.cursors {
+		m.cursors[i].close()
 	}
-	defer m.task.Compute(m.ctx)()
-	err := m.drain(cursors, emit)
+	if m.budget != nil {
+		m.budget.close()
+	}
+}
+
+func (m *merge) finish(emit func(row *Row, hash uint64) error) error {
+	if len(m.cursors) == 0 {
+		return nil
+	}
+	err := m.drain(m.cursors, emit)
 	if errors.Is(err, ErrEnough) {
-		return cmp.Or(verifyOpen(cursors), err)
+		return cmp.Or(verifyOpen(m.cursors), err)
 	}
 	return err
 }

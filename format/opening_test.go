@@ -2,7 +2,9 @@ package format_test
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +51,36 @@ func TestRunsAreOpenedTogetherOnlyFromADistantStore(t *testing.T) {
 			}
 			if waits := int(time.Since(began) / job.delay); waits != job.waits {
 				t.Errorf("a job waited %d times for a store that was %s, want %d", waits, job.store, job.waits)
+			}
+		}
+	})
+}
+
+func TestAScanOpensCellsAheadButKeepsTheirOrderAndTheirFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cells, lost, delay = 300, 290, 30 * time.Millisecond
+		tb := newTable(newestWins, 1<<20)
+		for window := range int64(cells) {
+			tb.ingest(t, []format.Row{{Key: []byte("k")}})
+			tb.runs[window].Window = window
+		}
+		tb.runs[lost].Files[0].Path += "-lost"
+		for _, wanted := range []int64{1, lost, cells} {
+			began, rows := time.Now(), int64(0)
+			err := format.Scan(t.Context(), slowGets{tb.memory, delay}, sstable.Format, tb.spec, tb.runs, func(cell *tampv1.Run, _ *format.Row) error {
+				if cell.Window != rows {
+					t.Fatalf("row %d is from window %d", rows, cell.Window)
+				}
+				if rows++; rows == wanted {
+					return format.ErrEnough
+				}
+				return nil
+			})
+			if rows != min(wanted, lost) || errors.Is(err, format.ErrEnough) != (wanted <= lost) || errors.Is(err, fs.ErrNotExist) != (wanted > lost) {
+				t.Errorf("a scan for %d rows gave %d, and %v", wanted, rows, err)
+			}
+			if waits := time.Since(began) / delay; waits > 10 {
+				t.Errorf("a scan of %d cells waited %d times", rows, waits)
 			}
 		}
 	})

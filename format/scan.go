@@ -35,18 +35,14 @@ func ScanRange(ctx context.Context, store worker.Store, f Format, table *tampv1.
 	if err != nil {
 		return err
 	}
-	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)
-	from := source{ctx: ctx, task: task, codec: codec, rule: merging.RuleOf(table, nil), distance: &distance{}, keys: keys}
-	for len(runs) > 0 {
-		cell, n := runs[0], 1
-		for n < len(runs) && runs[n].Partition == cell.Partition && runs[n].Window == cell.Window {
-			n++
-		}
-		err := from.scanCell(overlapping(runs[:n], keys), func(row *Row) error { return visit(cell, row) })
-		if err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	cells := &cellQueue{runs: runs, store: store, from: source{ctx: ctx, codec: codec, rule: merging.RuleOf(table, nil), distance: &distance{}, keys: keys}}
+	defer cells.close()
+	defer cancel()
+	for cell := cells.next(); cell != nil; cell = cells.next() {
+		if err := cell.scan(func(row *Row) error { return visit(cell.first, row) }); err != nil {
 			return err
 		}
-		runs = runs[n:]
 	}
 	return nil
 }
@@ -75,14 +71,21 @@ func (s source) scanCell(runs []*tampv1.Run, emit func(*Row) error) error {
 }
 
 func (s source) scanRuns(runs []*tampv1.Run, dropTombstones bool, emit func(*Row) error) error {
+	return s.newScan(dropTombstones).run(runs, s.onlyWanted(emit))
+}
+
+func (s source) newScan(dropTombstones bool) *merge {
 	s.rule.DropsTombstones = dropTombstones
-	m := merge{source: s, width: maxOpening, ledger: &merging.Ledger{}}
-	return m.run(runs, func(row *Row, _ uint64) error {
+	return &merge{source: s, width: maxOpening, ledger: &merging.Ledger{}}
+}
+
+func (s source) onlyWanted(emit func(*Row) error) func(*Row, uint64) error {
+	return func(row *Row, _ uint64) error {
 		if !s.keys.Overlaps(row.Key, row.Key) {
 			return nil
 		}
 		return emit(row)
-	})
+	}
 }
 
 // overlapping leaves out the files that have no key in the range.

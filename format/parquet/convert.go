@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -131,7 +133,11 @@ func (w *Writer) convert(ctx context.Context, file io.ReaderAt, size int64, name
 	if err != nil {
 		return nil, err
 	}
-	outputs := 0
+	outputs, uploader := 0, w.background
+	if uploader == nil {
+		uploader = newSmallUploader(ctx)
+		defer uploader.Close()
+	}
 	c, err := w.newConversion(ctx, file, size)
 	if err == nil {
 		err = c.run(func(cell Cell, described *tampv1.File, data *io.SectionReader) error {
@@ -139,11 +145,10 @@ func (w *Writer) convert(ctx context.Context, file io.ReaderAt, size int64, name
 			if err != nil {
 				return err
 			}
-			stored, err := w.task.Upload(ctx, next, data, data.Size())
-			if err != nil {
-				return fmt.Errorf("storing it: %w", err)
+			if err := w.store(ctx, uploader, next, described, data); err != nil {
+				return err
 			}
-			described.Path, described.Bytes, described.Checksum, outputs = stored.Path, stored.Bytes, stored.Checksum, outputs+1
+			outputs++
 			if last := len(runs) - 1; last < 0 || cell != (Cell{runs[last].Partition, runs[last].Window}) {
 				runs = append(runs, &tampv1.Run{Partition: cell.Partition, Window: cell.Window})
 			}
@@ -151,8 +156,41 @@ func (w *Writer) convert(ctx context.Context, file io.ReaderAt, size int64, name
 			return nil
 		})
 	}
+	if err == nil && w.background == nil {
+		err = uploader.Wait()
+	}
 	if after, readErr := worker.Checksum(io.NewSectionReader(file, 0, size)); readErr != nil || after != before {
 		return nil, errors.Join(errChanged, readErr)
 	}
 	return runs, w.refusal(err)
+}
+
+// An output of up to smallFileBytes is mostly waited for, so this many are stored at once.
+const smallUploads = 64
+
+func newSmallUploader(ctx context.Context) *merging.Uploader {
+	uploader := merging.NewUploader(ctx, "")
+	uploader.Limit = smallUploads
+	return uploader
+}
+
+// store completes a file's description: at once, or if it is small by the time that the uploader has been waited for.
+func (w *Writer) store(ctx context.Context, small *merging.Uploader, name string, described *tampv1.File, data *io.SectionReader) error {
+	size, body := data.Size(), io.ReadSeeker(data)
+	upload := func(ctx context.Context) (*tampv1.File, error) {
+		stored, err := w.task.Upload(ctx, name, body, size)
+		if err != nil {
+			return nil, fmt.Errorf("storing it: %w", err)
+		}
+		return stored, nil
+	}
+	if size > smallFileBytes {
+		return merging.NewUploader(ctx, "").Finish(described, upload)
+	}
+	copied := make([]byte, size)
+	if err := column.ReadAt(data, copied, 0); err != nil {
+		return err
+	}
+	body = bytes.NewReader(copied)
+	return small.Start(described, upload)
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -87,6 +88,8 @@ type Writer struct {
 	// needed has the columns of the admitted files, and any that only stored files have told.
 	needed map[string]bool
 	must   bool
+	// background is nil unless uploads may outlast Upload.
+	background *merging.Uploader
 }
 
 // NewWriter takes an ingest's task, and its table as [WithStoredColumns] returns it.
@@ -147,6 +150,13 @@ func (w *Writer) Declare(ctx context.Context, c *client.Client, id uint64) error
 		w.table, err = columns.Load(answer)
 	}
 	return err
+}
+
+// UploadInBackground lets small files upload while the next are converted. Upload's files are then complete, and in the store,
+// only once wait has returned nil. End ctx to abandon them.
+func (w *Writer) UploadInBackground(ctx context.Context) (wait func() error) {
+	w.background = newSmallUploader(ctx)
+	return w.background.Wait
 }
 
 // Upload stores a file's rows as a run for each cell, in files whose names start with name.

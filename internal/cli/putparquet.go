@@ -42,13 +42,19 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 			return nil, err
 		}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	uploaded := w.UploadInBackground(ctx)
 	var runs []*tampv1.Run
 	err = c.eachParquet(func(file io.ReaderAt, size int64) error {
 		own, err := w.Upload(ctx, strconv.Itoa(len(runs)), file, size)
 		runs = append(runs, own...)
 		return err
 	})
-	return runs, err
+	if err != nil {
+		return nil, err
+	}
+	return runs, uploaded()
 }
 
 func (c *putCmd) eachParquet(visit func(file io.ReaderAt, size int64) error) error {

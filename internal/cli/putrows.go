@@ -161,7 +161,7 @@ func (b *rowBatch) checkDeletes(ctx context.Context, conn *connection) error {
 }
 
 // A put into many cells would otherwise spend its time waiting for the store, once for each.
-const uploadsAtOnce = 16
+const uploadsAtOnce = 64
 
 // upload writes one run for each cell that has rows.
 func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {

@@ -184,7 +184,7 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer snapshot.Close()
-		if err := c.printRows(ctx, out, newReadAhead(store, snapshot.Runs), snapshot); err != nil || c.Guard == "" {
+		if err := c.printRows(ctx, out, store, snapshot); err != nil || c.Guard == "" {
 			return err
 		}
 		return writeGuard(c.Guard, snapshot, c.cells(), &c.printed)

@@ -32,7 +32,7 @@ const (
 	restoreBatchFiles    = 500
 	restoreBatchBytes    = 8 << 30
 	restoreBatchMetadata = 512 << 10
-	parallelCopies       = 16
+	parallelCopies       = 64
 	// A run is copied as several if its new paths could take it past what one commit holds.
 	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
 )

@@ -1,4 +1,4 @@
-package cli
+package format
 
 import (
 	"bytes"
@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// A scan reads one cell after another, so with small files it would mostly wait for the store.
+	// A scan reads a run's files one after another, so with small files it would mostly wait for the store.
 	// It fetches this many ahead of the one that it reads, and keeps as many behind it.
 	filesAhead = 16
 	// For a larger file the transfer takes longer than the wait, and a scan may need only a part of it.
 	smallFileBytes = 256 << 10
 )
 
-// readAhead is a store that fetches a listing's small files shortly before a scan asks for them.
+// readAhead is a store that fetches a cell's small files shortly before a scan asks for them.
 type readAhead struct {
 	worker.Store
 	small []*tampv1.File
@@ -84,7 +84,7 @@ func (r *readAhead) advance(ctx context.Context, path string) func() []byte {
 }
 
 func (r *readAhead) fetch(ctx context.Context, file *tampv1.File) func() []byte {
-	wait := sync.OnceValue(func() []byte {
+	return begin(func() []byte {
 		body, err := r.Store.Get(ctx, file.Path, 0, int64(file.Bytes))
 		if err != nil {
 			return nil
@@ -96,6 +96,15 @@ func (r *readAhead) fetch(ctx context.Context, file *tampv1.File) func() []byte 
 		}
 		return content
 	})
-	go wait()
-	return wait
+}
+
+// begin starts work in the background. wait may be called any number of times.
+func begin[T any](work func() T) (wait func() T) {
+	var result T
+	var running sync.WaitGroup
+	running.Go(func() { result = work() })
+	return func() T {
+		running.Wait()
+		return result
+	}
 }
