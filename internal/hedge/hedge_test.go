@@ -24,11 +24,11 @@ func TestEachAnswerIsReturnedOrDiscarded(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var calls atomic.Int32
-			var contexts [2]context.Context
+			var ended [2]func() error
 			var discarded []int
 			got, err := race(t.Context(), &Budget{}, time.Second, func(ctx context.Context) (int, error) {
 				i := calls.Add(1) - 1
-				contexts[i] = ctx
+				ended[i] = ctx.Err
 				if time.Sleep(time.Duration(c.seconds[i]) * time.Second); c.answers[i] == 0 {
 					return 0, errors.New("refused")
 				}
@@ -39,7 +39,7 @@ func TestEachAnswerIsReturnedOrDiscarded(t *testing.T) {
 			if got != c.want || (err != nil) != (got == 0) || !slices.Equal(discarded, c.discarded) {
 				t.Fatalf("%s: got %d and %v, and discarded %v", name, got, err, discarded)
 			}
-			if got != 0 && (contexts[got-1].Err() != nil || contexts[2-got].Err() == nil) {
+			if got != 0 && (ended[got-1]() != nil || ended[2-got]() == nil) {
 				t.Errorf("%s: the winner's context has ended, or the loser's has not", name)
 			}
 		})

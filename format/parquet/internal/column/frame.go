@@ -78,7 +78,8 @@ func quickFrame(buffer *[]byte, page []byte, r records, mayCode bool) []byte {
 		}
 	}
 	f.addUnmatched(page)
-	*buffer, f.frame = append(f.frame, frameEnd...), nil
+	f.frame = append(f.frame, frameEnd...)
+	*buffer, f.frame = f.frame, nil
 	return *buffer
 }
 

@@ -12,7 +12,7 @@ import (
 
 // pageOfRecords has a few bytes of levels, and records that share some bytes from the offset at on.
 func pageOfRecords(random *rand.Rand, r records, at, shared, symbols int) []byte {
-	page := make([]byte, random.IntN(12))
+	page := bytes.Repeat([]byte{0}, random.IntN(12))
 	for i := range r.count * r.stride {
 		if (i+r.stride-at)%r.stride < shared {
 			page = append(page, byte(200+i%r.stride))
