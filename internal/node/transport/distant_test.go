@@ -57,8 +57,8 @@ func connectOver(t *testing.T, roundTrip time.Duration) (err error) {
 }
 
 func TestMembersConnectWithTLSOverLongRoundTrips(t *testing.T) {
-	for _, ms := range []time.Duration{380, 450, 600} {
-		if err := connectOver(t, ms*time.Millisecond); err != nil {
+	for _, ms := range []int{380, 450, 600} {
+		if err := connectOver(t, time.Duration(ms)*time.Millisecond); err != nil {
 			t.Error(err)
 		}
 	}

@@ -3,7 +3,7 @@ package tampv1
 import "slices"
 
 // AddedSeats returns the ids of the seats that a shard of three replicas can gain. They are above any member's.
-func AddedSeats() [2]uint64 { return [2]uint64{1_000_004, 1_000_005} }
+func AddedSeats() []uint64 { return []uint64{1_000_004, 1_000_005} }
 
 // GrowthOf returns the step that a shard with these seats is in.
 func GrowthOf(seats []*Seat) Growth { return seats[len(seats)-1].GetGrowth() }
