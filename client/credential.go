@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/secret"
@@ -20,25 +19,29 @@ import (
 // Credential lets a client into a secured cluster. It is sent only over TLS, and printing it shows no secret.
 type Credential struct {
 	bearer bearer
-	tls    *tls.Config
+	tls    func() *tls.Config
 }
 
 // LoadCredential reads a file that "tamp credential create" wrote. caFile holds the certificates to
-// trust; if it is empty, the system's are.
+// trust; if it is empty, the system's are. It is read again for each connection, so an authority can be replaced with no restart.
 func LoadCredential(file, caFile string) (*Credential, error) {
 	text, err := secret.Read(file)
 	if err != nil {
 		return nil, fmt.Errorf("cannot load the credential: %w", err)
 	}
-	roots, err := secret.ReadPool(caFile)
+	config, err := secret.Trusting(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("cannot load the certificates to trust: %w", err)
 	}
-	return NewCredential(text, &tls.Config{RootCAs: roots})
+	return newCredential(text, config)
 }
 
 // NewCredential is for a secret that is kept elsewhere than in a file. A nil config trusts the system's certificates.
 func NewCredential(text string, config *tls.Config) (*Credential, error) {
+	return newCredential(text, config.Clone)
+}
+
+func newCredential(text string, config func() *tls.Config) (*Credential, error) {
 	if err := secret.Check(text); err != nil {
 		return nil, err
 	}
@@ -53,14 +56,14 @@ func (c *Credential) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.Header.Set("Authorization", c.bearer())
-	return (&http.Transport{TLSClientConfig: c.tls.Clone(), DisableKeepAlives: true}).RoundTrip(request)
+	return (&http.Transport{TLSClientConfig: c.tls(), DisableKeepAlives: true}).RoundTrip(request)
 }
 
 func (c *Credential) dialOptions(received *atomic.Int64) []grpc.DialOption {
 	if c == nil {
 		return nil
 	}
-	return []grpc.DialOption{grpc.WithTransportCredentials(directSockets{credentials.NewTLS(c.tls), received}), grpc.WithPerRPCCredentials(c.bearer)}
+	return []grpc.DialOption{grpc.WithTransportCredentials(directSockets{secret.DialWith(c.tls), received}), grpc.WithPerRPCCredentials(c.bearer)}
 }
 
 // bearer is a function so that no formatting verb or encoder can reach the secret.

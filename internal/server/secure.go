@@ -67,10 +67,20 @@ func (s security) accept(conn net.Conn) (_ net.Conn, member bool, err error) {
 	return secured, access.IsMember(secured.ConnectionState()), conn.SetDeadline(time.Time{})
 }
 
+func certificateOf(secrets *access.Secrets) func() api.Certificate {
+	if secrets == nil {
+		return api.NoCertificate
+	}
+	return func() api.Certificate {
+		expiry, file := secrets.Expiry()
+		return api.Certificate{Expiry: expiry, File: file, Trouble: secrets.Trouble()}
+	}
+}
+
 // announceExpiry logs a warning every hour once a certificate is about to expire.
-func announceExpiry(ctx context.Context, certificate api.Certificate, log *slog.Logger) {
+func announceExpiry(ctx context.Context, certificate func() api.Certificate, log *slog.Logger) {
 	for {
-		if warning := certificate.Warning(time.Now()); warning != "" {
+		if warning := certificate().Warning(time.Now()); warning != "" {
 			log.Warn("this node " + warning)
 		}
 		select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -30,6 +32,7 @@ import (
 type secured struct {
 	t         *testing.T
 	folder    access.Folder
+	keys      *access.Secrets
 	tls       *tls.Config
 	nodes     []*servertest.Node
 	addresses []string
@@ -55,12 +58,17 @@ func newFolder(t *testing.T) (access.Folder, *access.Secrets) {
 
 func startSecured(t *testing.T, members int, options client.InitOptions) *secured {
 	t.Helper()
+	return startLogged(t, members, options, nil)
+}
+
+func startLogged(t *testing.T, members int, options client.InitOptions, log *slog.Logger) *secured {
+	t.Helper()
 	folder, keys := newFolder(t)
 	roots, err := secret.ReadPool(folder.CA())
 	check(t, err)
-	s := &secured{t: t, folder: folder, tls: &tls.Config{RootCAs: roots}, secrets: map[string]string{"stranger": secret.New()}}
+	s := &secured{t: t, folder: folder, keys: keys, tls: &tls.Config{RootCAs: roots}, secrets: map[string]string{"stranger": secret.New()}}
 	for range members {
-		n := servertest.Run(t, server.Config{Secrets: keys})
+		n := servertest.Run(t, server.Config{Secrets: keys, Node: node.Config{Logger: log}})
 		s.nodes, s.addresses = append(s.nodes, n), append(s.addresses, n.Address)
 	}
 	s.secrets["root"], err = secret.Read(folder.Root())

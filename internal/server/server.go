@@ -79,10 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	var certificate api.Certificate
-	if cfg.Secrets != nil {
-		certificate.Expiry, certificate.File = cfg.Secrets.Expiry()
-	}
+	certificate := certificateOf(cfg.Secrets)
 	service := api.New(n, certificate, log)
 	service.CopiedFolder.Store(copied)
 	handler, err := newHandler(n, service, self)
@@ -120,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { service.Watch(collecting) })
 	if cfg.Secrets != nil {
 		serving.Go(func() { service.EndLostCredentials(collecting) })
+		serving.Go(func() { cfg.Secrets.Watch(collecting, log) })
 	}
 	serving.Go(func() { announceExpiry(collecting, certificate, log) })
 	log.Info("listening", "address", listener.Addr(), "secured", cfg.Secrets != nil)

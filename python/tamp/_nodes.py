@@ -19,6 +19,7 @@ from ._arguments import name
 from ._errors import Error, NoVerdictError, RefusedError
 from ._forks import refuse_a_fork
 from ._hosts import Host
+from ._trust import Trust
 
 Message = dict[str, Any]
 
@@ -73,7 +74,7 @@ class Nodes:
         self._tls = None
         if credential:
             self._headers["Authorization"] = "Bearer " + _read_secret(credential)
-            self._tls = ssl.create_default_context(cafile=ca)
+            self._tls = Trust(ca)
         # The cluster's id, which every call names so that another cluster refuses it. 0 until it is known.
         self._cluster = 0
         # The ids, in hex, of the clusters that it has been in and of those that they were restored from.
@@ -277,14 +278,14 @@ class Nodes:
 
     def _connect(self, address: str, connection: http.client.HTTPConnection, patience: float) -> socket.socket:
         sock = self._hosts.setdefault(address, Host()).connect(connection.host, connection.port, patience)
-        return self._tls.wrap_socket(sock, server_hostname=connection.host) if self._tls else sock
+        return self._tls.context().wrap_socket(sock, server_hostname=connection.host) if self._tls else sock
 
     def _connection(self, address: str) -> http.client.HTTPConnection:
         with self._lock:
             if idle := self._idle.get((os.getpid(), address)):
                 return idle.pop()
         if self._tls:
-            return http.client.HTTPSConnection(address, context=self._tls)
+            return http.client.HTTPSConnection(address, context=self._tls.context())
         return http.client.HTTPConnection(address)
 
 

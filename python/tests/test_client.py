@@ -274,6 +274,18 @@ def test_roles_and_certificates(client: tamp.Client, command: Command, events: s
             plain.sequence(events, "p")
 
 
+def test_the_trusted_certificates_follow_their_file(command: Command, events: str, tmp_path: Path) -> None:
+    assert "failed" not in command("secure", str(tmp_path), "--hosts", "127.0.0.1")
+    ca, right = tmp_path / "ca.crt", Path(os.environ["TAMP_CA"]).read_text()
+    with tamp.Client(ca=ca) as client:
+        with pytest.raises(tamp.Error, match="not trusted"):
+            client.sequence(events, "p")
+        for text in (right, "half of a copy"):
+            ca.write_text(text)
+            client._nodes.close()
+            assert not client.sequence(events, "p")
+
+
 @pytest.mark.parametrize(
     ("host", "region"),
     [

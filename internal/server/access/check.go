@@ -31,8 +31,10 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 	}
 	// Looking up a hash tells a timing observer nothing of any secret.
 	sum := sha256.Sum256([]byte(secret))
-	if subtle.ConstantTimeCompare(sum[:], k.root[:]) == 1 {
-		return context.WithValue(ctx, callerKey{}, callerWith(sum, rules.RootName, tampv1.Role_ROLE_ADMIN)), func() {}, nil
+	if now := k.secrets.keys.Load(); subtle.ConstantTimeCompare(sum[:], now.root[:]) == 1 {
+		ctx, end := context.WithCancelCause(context.WithValue(ctx, callerKey{}, callerWith(sum, rules.RootName, tampv1.Role_ROLE_ADMIN)))
+		unwatch := context.AfterFunc(now.rootValid.ctx, func() { end(errRootReplaced) })
+		return ctx, func() { unwatch(); end(nil) }, nil
 	}
 	needsFresh := r&inOutage == 0
 	v, err := k.find(ctx, sum, needsFresh)
@@ -73,15 +75,19 @@ func (k *Keyring) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(refuse), grpc.ChainStreamInterceptor(k.checkStream)}
 }
 
-func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+	var caller Caller
+	change := k.changeOf(stream.Context(), info.FullMethod)
+	defer func() { change.answer(caller, err) }()
 	ctx, leave, err := k.admit(stream.Context(), metadata.ValueFromIncomingContext(stream.Context(), "authorization"), methodRules[info.FullMethod])
 	if err != nil {
 		return err
 	}
 	defer leave()
+	caller = CallerOf(ctx)
 	// Only returning ends a stream whose handler is blocked on the client, so the handler gets its own goroutine.
 	done := make(chan error, 1)
-	go func() { done <- handler(service, admittedStream{stream, ctx, CallerOf(ctx)}) }()
+	go func() { done <- handler(service, admittedStream{stream, ctx, caller, change}) }()
 	select {
 	case err = <-done:
 		if err == nil || ctx.Err() == nil {
@@ -103,6 +109,7 @@ type admittedStream struct {
 	grpc.ServerStream
 	ctx    context.Context
 	caller Caller
+	change *change
 }
 
 func (s admittedStream) Context() context.Context { return s.ctx }
@@ -117,6 +124,7 @@ func (s admittedStream) RecvMsg(request any) error {
 		}
 		request = weighed.Message
 	}
+	s.change.ask(s.caller, request)
 	return s.caller.confineRequest(request)
 }
 

@@ -60,11 +60,12 @@ type Source interface {
 
 // Keyring is a node's copy of the credentials, so that a check costs a hash and no round trip.
 type Keyring struct {
-	root      digest
+	secrets   *Secrets
 	source    Source
 	log       *slog.Logger
 	hurry     chan struct{}
 	strangers atomic.Int64
+	changes   atomic.Uint64
 
 	mu      sync.Mutex
 	stamp   uint64
@@ -108,7 +109,7 @@ func (l *lifetime) over() bool { return l.ctx.Err() != nil }
 // NewKeyring returns a keyring that knows only the root credential until it is Run.
 func NewKeyring(secrets *Secrets, source Source, log *slog.Logger) *Keyring {
 	k := &Keyring{
-		root: secrets.root, source: source, log: log,
+		secrets: secrets, source: source, log: log,
 		hurry: make(chan struct{}, 1), confirmed: newLifetime(), nextRead: make(chan struct{}),
 	}
 	k.confirmed.end(errUnconfirmed)

@@ -56,7 +56,7 @@ func listOf(stamp uint64, revoked bool) *tampv1.CredentialList {
 // withKeyring gives the test a function that makes a request, expects a result and leaves the request open.
 func withKeyring(t *testing.T, c *cluster, test func(t *testing.T, enter func(string, rule, error) context.Context)) {
 	synctest.Test(t, func(t *testing.T) {
-		k := NewKeyring(&Secrets{root: digest(secret.Digest("root"))}, c, slog.New(slog.DiscardHandler))
+		k := NewKeyring(onlyRoot("root"), c, slog.New(slog.DiscardHandler))
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { k.Run(ctx) })
@@ -220,7 +220,7 @@ func TestASuspendedCredentialWaitsAndIsNotRefused(t *testing.T) {
 
 func TestOnlySoManyStrangersWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := NewKeyring(&Secrets{}, &cluster{}, slog.New(slog.DiscardHandler))
+		k := NewKeyring(onlyRoot("root"), &cluster{}, slog.New(slog.DiscardHandler))
 		answered := make(chan error, 3000)
 		for range cap(answered) {
 			go func() {
@@ -252,4 +252,10 @@ func TestAClusterThatHasLostAcceptsOnlyTheRootCredential(t *testing.T) {
 		time.Sleep(2 * refreshEvery)
 		enter("a", writing, nil)
 	})
+}
+
+func onlyRoot(text string) *Secrets {
+	s := &Secrets{}
+	s.keys.Store(&keys{root: digest(secret.Digest(text)), rootValid: newLifetime()})
+	return s
 }

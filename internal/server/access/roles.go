@@ -27,7 +27,12 @@ const (
 	public rule = 1 << 7
 	// anyScope admits a credential that is limited to some tables to a page. For calls, confine decides.
 	anyScope rule = 1 << 8
+	// A call that only admins may make is logged as a change, unless it onlyReads. Any other is if it changes.
+	onlyReads rule = 1 << 9
+	changes   rule = 1 << 10
 )
+
+func (r rule) isLogged() bool { return r == admins || r&changes != 0 }
 
 func (r rule) admits(role tampv1.Role) bool {
 	return role == tampv1.Role_ROLE_ADMIN || r&(1<<role) != 0
@@ -62,11 +67,11 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Status_FullMethodName:              everyone | inOutage,
 	tampv1.Tamp_Overview_FullMethodName:            readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:         admins,
-	tampv1.Tamp_AlterTable_FullMethodName:          writers, // The handler lets them only declare columns.
+	tampv1.Tamp_AlterTable_FullMethodName:          writers | changes, // The handler lets them only declare columns.
 	tampv1.Tamp_GetSchema_FullMethodName:           readers,
-	tampv1.Tamp_DeclareSchema_FullMethodName:       readers, // The handler lets them make only a dry run, and only admins drop columns.
+	tampv1.Tamp_DeclareSchema_FullMethodName:       readers | changes, // The handler lets them make only a dry run, and only admins drop columns.
 	tampv1.Tamp_DropTable_FullMethodName:           admins,
-	tampv1.Tamp_SubmitJob_FullMethodName:           writers,
+	tampv1.Tamp_SubmitJob_FullMethodName:           writers | changes,
 	tampv1.Tamp_ListUnneeded_FullMethodName:        readers,
 	tampv1.Tamp_Import_FullMethodName:              admins,
 	tampv1.Tamp_ReleaseUnneeded_FullMethodName:     admins,
@@ -83,14 +88,14 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_ListAddresses_FullMethodName:       everyone | inOutage,
 	tampv1.Tamp_Override_FullMethodName:            admins,
 	tampv1.Tamp_Takeover_FullMethodName:            admins,
-	tampv1.Tamp_CheckClone_FullMethodName:          admins,
+	tampv1.Tamp_CheckClone_FullMethodName:          admins | onlyReads,
 	tampv1.Tamp_Salvage_FullMethodName:             admins,
-	tampv1.Tamp_CountEarlierUploads_FullMethodName: admins,
-	tampv1.Tamp_CheckRestore_FullMethodName:        admins,
-	tampv1.Tamp_CheckStore_FullMethodName:          admins,
+	tampv1.Tamp_CountEarlierUploads_FullMethodName: admins | onlyReads,
+	tampv1.Tamp_CheckRestore_FullMethodName:        admins | onlyReads,
+	tampv1.Tamp_CheckStore_FullMethodName:          admins | onlyReads,
 	tampv1.Tamp_CreateCredential_FullMethodName:    admins,
 	tampv1.Tamp_RevokeCredential_FullMethodName:    admins,
-	tampv1.Tamp_ListCredentials_FullMethodName:     admins,
+	tampv1.Tamp_ListCredentials_FullMethodName:     admins | onlyReads,
 }
 
 // pageRules go by the pattern that the node's own mux matches, so the two cannot read a path differently.

@@ -7,10 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/quarrystone/tamp/internal/secret"
 )
@@ -28,22 +29,39 @@ const (
 	rootDigestFile = "root.sha256"
 )
 
-// Secrets are a node's keys.
+// Secrets are a node's keys, as its folder last had them.
 type Secrets struct {
+	dir       string
+	keys      atomic.Pointer[keys]
+	trouble   atomic.Pointer[string]
+	reloading sync.Mutex
+}
+
+// keys are one reading of the folder.
+type keys struct {
+	sum              digest
 	clients, members *tls.Config
 	root             digest
+	// rootValid ends when the root credential is replaced.
+	rootValid *lifetime
 }
 
 // LoadSecrets reads a node's folder.
 func LoadSecrets(dir string) (*Secrets, error) {
-	s, err := loadSecrets(func(name string) string { return filepath.Join(dir, name) })
+	s := &Secrets{dir: dir}
+	first, err := s.load()
 	if err != nil {
 		return nil, fmt.Errorf("cannot load the node's secrets: %w; --secrets takes the folder \"node\" that \"tamp secure\" made", err)
 	}
+	s.keys.Store(first)
 	return s, nil
 }
 
-func loadSecrets(path func(string) string) (*Secrets, error) {
+func (s *Secrets) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *Secrets) load() (*keys, error) {
+	// The sum comes first, so that a change during the rest is noticed.
+	sum, path := s.sumOfFiles(), s.path
 	public, err := readCurrentPair(path(CertFile), path(KeyFile))
 	if err != nil {
 		return nil, err
@@ -68,8 +86,8 @@ func loadSecrets(path func(string) string) (*Secrets, error) {
 	if err != nil || len(root) != len(digest{}) {
 		return nil, fmt.Errorf("%s must hold 64 hex digits", path(rootDigestFile))
 	}
-	return &Secrets{
-		root: digest(root),
+	return &keys{
+		sum: sum, root: digest(root), rootValid: newLifetime(),
 		clients: &tls.Config{
 			MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{public},
 			// A browser offers both and gets the first. A gRPC client offers only the second.
@@ -96,7 +114,8 @@ func readCurrentPair(certFile, keyFile string) (tls.Certificate, error) {
 
 // Expiry returns when the first of the node's certificates expires, and the name of its file.
 func (s *Secrets) Expiry() (at time.Time, file string) {
-	public, member := s.clients.Certificates[0].Leaf.NotAfter, s.members.Certificates[0].Leaf.NotAfter
+	now := s.keys.Load()
+	public, member := now.clients.Certificates[0].Leaf.NotAfter, now.members.Certificates[0].Leaf.NotAfter
 	if member.Before(public) {
 		return member, memberCertFile
 	}
@@ -107,9 +126,9 @@ func (s *Secrets) Expiry() (at time.Time, file string) {
 func (s *Secrets) ServerTLS() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hello.ServerName == memberName {
-			return s.members, nil
+			return s.keys.Load().members, nil
 		}
-		return s.clients, nil
+		return s.keys.Load().clients, nil
 	}}
 }
 
@@ -121,5 +140,5 @@ func IsMember(state tls.ConnectionState) bool {
 
 // DialMembers makes both ends of a connection prove membership.
 func (s *Secrets) DialMembers() grpc.DialOption {
-	return grpc.WithTransportCredentials(credentials.NewTLS(s.members))
+	return grpc.WithTransportCredentials(secret.DialWith(func() *tls.Config { return s.keys.Load().members }))
 }

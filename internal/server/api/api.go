@@ -50,7 +50,7 @@ type Service struct {
 	node         *node.Node
 	log          *slog.Logger
 	store        roster.Connection
-	certificate  Certificate
+	certificate  func() Certificate
 	leads        leadsHint
 	longListings listingShares
 	decoded      intake.Budget
@@ -61,7 +61,7 @@ type Service struct {
 }
 
 // New returns the service of a node, which need not be in a cluster yet.
-func New(n *node.Node, certificate Certificate, log *slog.Logger) *Service {
+func New(n *node.Node, certificate func() Certificate, log *slog.Logger) *Service {
 	s := &Service{node: n, certificate: certificate, log: log, Checks: checks.NewDesk(time.Now, s3store.MaxSmallCheckBytes)}
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s

@@ -14,7 +14,12 @@ const expiryNotice = 30 * 24 * time.Hour
 type Certificate struct {
 	Expiry time.Time
 	File   string
+	// Trouble completes a sentence about the node, if newer files cannot be used.
+	Trouble string
 }
+
+// NoCertificate describes a node that is not secured.
+func NoCertificate() Certificate { return Certificate{} }
 
 // Warning completes a sentence about the node, or is empty while the expiry is far off.
 func (c Certificate) Warning(now time.Time) string {
@@ -27,7 +32,7 @@ func (c Certificate) Warning(now time.Time) string {
 
 // Unfit says why this node should get no traffic, or returns "".
 func (s *Service) Unfit() string {
-	if c := s.certificate; !c.Expiry.IsZero() && time.Now().After(c.Expiry) {
+	if c := s.certificate(); !c.Expiry.IsZero() && time.Now().After(c.Expiry) {
 		return fmt.Sprintf("its certificate %s has expired, so new connections fail", c.File)
 	}
 	return s.node.Unfit()
@@ -37,12 +42,15 @@ func (s *Service) Unfit() string {
 func (s *Service) NodeStatus() *tampv1.NodeStatus {
 	status := s.node.Status()
 	s.watch.describe(status)
-	if s.certificate.Expiry.IsZero() {
+	certificate := s.certificate()
+	if certificate.Expiry.IsZero() {
 		return status
 	}
-	status.CertificateExpiryUnix, status.Unfit = s.certificate.Expiry.Unix(), s.Unfit()
-	if warning := s.certificate.Warning(time.Now()); warning != "" {
-		status.Warnings = append(status.Warnings, warning)
+	status.CertificateExpiryUnix, status.Unfit = certificate.Expiry.Unix(), s.Unfit()
+	for _, warning := range []string{certificate.Warning(time.Now()), certificate.Trouble} {
+		if warning != "" {
+			status.Warnings = append(status.Warnings, warning)
+		}
 	}
 	return status
 }

@@ -23,7 +23,7 @@ func TestShard0sLeaderSuspendsACopyThatItLacks(t *testing.T) {
 		sweeping.Wait()
 		r.check(n.Close())
 	})
-	r.service = New(n, Certificate{}, log)
+	r.service = New(n, NoCertificate, log)
 	members := []*tampv1.Member{{Id: 1, Name: "n1", Address: "127.0.0.1:0"}}
 	r.check(n.Init(&tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 2, Replicas: 1, Members: members, Level: wire.BaseLevel}, 1))
 	r.await(func(s *tampv1.NodeStatus) bool { return s.Ready })

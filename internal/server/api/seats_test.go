@@ -49,7 +49,7 @@ func newSeatRig(t *testing.T) *seatRig {
 		peer.Stop()
 		r.check(n.Close())
 	})
-	r.service = New(n, Certificate{}, slog.Default())
+	r.service = New(n, NoCertificate, slog.Default())
 	r.members = []*tampv1.Member{{Id: 1, Name: "n1", Address: "127.0.0.1:0"}, {Id: 2, Name: "n2", Address: listener.Addr().String()}}
 	go func() { _ = peer.Serve(listener) }()
 	r.check(n.Init(&tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 1, Members: r.members[:1], Level: wire.ReleaseLevel}, 1))

@@ -1,0 +1,134 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// A request may name thousands of files, so the log has only its start.
+const (
+	maxLoggedItems = 8
+	maxLoggedText  = 300
+	maxLoggedBytes = 4 << 10
+)
+
+// A change is one call's record in the node's log. It is written before the call runs, so that a crash
+// leaves no change without one, and again with the outcome. A nil change records nothing.
+type change struct {
+	log   slog.Handler
+	asked atomic.Bool
+}
+
+func (k *Keyring) changeOf(ctx context.Context, method string) *change {
+	if !methodRules[method].isLogged() {
+		return nil
+	}
+	return &change{log: k.log.With("change", k.changes.Add(1), "call", path.Base(method), "from", sourceOf(ctx)).Handler()}
+}
+
+func (c *change) ask(caller Caller, request any) {
+	message, ok := request.(proto.Message)
+	if c == nil || !ok {
+		return
+	}
+	if trial, ok := request.(interface{ GetDryRun() bool }); ok && trial.GetDryRun() {
+		return
+	}
+	c.asked.Store(true)
+	c.write("change asked", "credential", caller.Name, "request", string(appendMessage(nil, message.ProtoReflect())))
+}
+
+// answer leaves out callers with no valid credential, who could otherwise fill the log.
+func (c *change) answer(caller Caller, err error) {
+	switch st := status.Convert(err); {
+	case c == nil:
+	case st.Code() == codes.PermissionDenied:
+		c.write("change denied", "reason", st.Message()) // The reason names the credential.
+	case c.asked.Load():
+		c.write("change answered", "credential", caller.Name, "outcome", st.Code().String(), "reason", st.Message())
+	}
+}
+
+// write goes straight to the handler, so that no --log-level hides the record.
+func (c *change) write(message string, args ...any) {
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+	record.Add(args...)
+	_ = c.log.Handle(context.Background(), record)
+}
+
+// sourceOf trusts only the node's own gateway to name a client, which it does last in the header.
+func sourceOf(ctx context.Context) string {
+	from, ok := peer.FromContext(ctx)
+	if !ok {
+		return ""
+	}
+	if from.Addr.Network() != "bufconn" {
+		return from.Addr.String()
+	}
+	hops := strings.Join(metadata.ValueFromIncomingContext(ctx, "x-forwarded-for"), ",")
+	return strings.TrimSpace(hops[strings.LastIndex(hops, ",")+1:])
+}
+
+// appendMessage gives only the size of a field of bytes, since those hold users' keys and credentials' digests.
+func appendMessage(out []byte, message protoreflect.Message) []byte {
+	out = append(out, '{')
+	fields, gap := message.Descriptor().Fields(), ""
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		if !message.Has(field) {
+			continue
+		}
+		out, gap = fmt.Appendf(out, "%s%s:", gap, field.Name()), " "
+		switch value := message.Get(field); {
+		case field.IsMap():
+			out = fmt.Appendf(out, "(%d entries)", value.Map().Len())
+		case field.IsList():
+			out = appendList(out, field, value.List())
+		default:
+			out = appendValue(out, field, value)
+		}
+	}
+	return append(out, '}')
+}
+
+func appendList(out []byte, field protoreflect.FieldDescriptor, list protoreflect.List) []byte {
+	out = append(out, '[')
+	for i := range list.Len() {
+		if i > 0 {
+			out = append(out, ' ')
+		}
+		if i == maxLoggedItems || len(out) > maxLoggedBytes {
+			return fmt.Appendf(out, "(%d more)]", list.Len()-i)
+		}
+		out = appendValue(out, field, list.Get(i))
+	}
+	return append(out, ']')
+}
+
+func appendValue(out []byte, field protoreflect.FieldDescriptor, value protoreflect.Value) []byte {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		return appendMessage(out, value.Message())
+	case protoreflect.BytesKind:
+		return fmt.Appendf(out, "(%d bytes)", len(value.Bytes()))
+	case protoreflect.StringKind:
+		return fmt.Appendf(out, "%.*q", maxLoggedText, value.String())
+	case protoreflect.EnumKind:
+		if named := field.Enum().Values().ByNumber(value.Enum()); named != nil {
+			return append(out, named.Name()...)
+		}
+	}
+	return fmt.Append(out, value.Interface())
+}
