@@ -23,6 +23,8 @@ type InitOptions struct {
 	// Replicas of each shard: 1, 3 or 5. The default is 5 for exactly five members, 3 for three or more, and else 1.
 	Replicas uint32
 	Settings *tampv1.Settings
+	// EmptyRoot refuses to make a cluster if the store has anything under the root, or cannot say. Of such inits that race, at most one succeeds.
+	EmptyRoot bool
 	// Restore names a state in the store to start from: "latest", or the id of a backup. Settings must give the store and
 	// the root. Shards, and settings that are zero, come from the store.
 	Restore string
@@ -103,7 +105,8 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 	}
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
-		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1)}); err != nil {
+		request := &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1), EmptyRoot: options.EmptyRoot && founded == "" && i == 0}
+		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, request); err != nil {
 			return nil, fmt.Errorf("init is not finished; repeat it once this is put right: %w", err)
 		}
 	}

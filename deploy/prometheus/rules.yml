@@ -14,6 +14,9 @@ groups:
         expr: >
           sum by (job) (tamp_backlog_runs and on (job, instance, shard) tamp_job_ready)
           or 0 * sum by (job) (tamp_backlog_runs)
+      # The slots that could be busy now. The Helm chart scales workers on this.
+      - record: job:tamp_wanted_slots:sum
+        expr: job:tamp_ready_jobs:sum + sum by (job) (tamp_running_jobs)
       - record: job:tamp_worker_slots:utilization
         expr: sum by (job) (tamp_running_jobs) / clamp_min(sum by (job) (tamp_worker_slots), 1)
 

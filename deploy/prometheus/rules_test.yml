@@ -11,6 +11,7 @@ tests:
       - {series: 'tamp_job_ready{job="tamp",instance="n1",shard="0",format="f"}', values: 1x120}
       - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
       - {series: 'tamp_ready_jobs{job="tamp",instance="n1",shard="0",format="f"}', values: 5000-1x120}
+      - {series: 'tamp_running_jobs{job="tamp",instance="n1",shard="0"}', values: 8x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
       - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n1",shard="0"}', values: 9x105 3000 9x14}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
@@ -25,6 +26,11 @@ tests:
         exp_samples:
           - {labels: 'job:tamp_ready_jobs:sum{job="tamp"}', value: 4990}
           - {labels: 'job:tamp_ready_jobs:sum{job="tamp-idle"}', value: 0}
+      - expr: job:tamp_wanted_slots:sum
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'job:tamp_wanted_slots:sum{job="tamp"}', value: 4998}
+          - {labels: 'job:tamp_wanted_slots:sum{job="tamp-idle"}', value: 0}
       - expr: job:tamp_ready_backlog_runs:sum
         eval_time: 10m
         exp_samples:

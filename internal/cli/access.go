@@ -102,18 +102,23 @@ type credentialCreateCmd struct {
 	Name   string `arg:"" help:"A name that has not been used, such as etl-2027."`
 	Role   string `required:"" commandLineOnly:"" enum:"reader,writer,worker,admin" help:"reader, writer, worker or admin."`
 	Tables string `placeholder:"PREFIX" commandLineOnly:"" help:"Limit it to the tables whose names start with this, such as team-a/. A worker then gets only their jobs."`
-	Out    string `required:"" commandLineOnly:"" placeholder:"FILE" help:"The file to make."`
+	Out    string `required:"" xor:"file" commandLineOnly:"" placeholder:"FILE" help:"The file to make."`
+	From   string `required:"" xor:"file" commandLineOnly:"" placeholder:"FILE" help:"In place of --out: a file that has \"tamp_\" and 64 random hex digits. Repeating this is safe."`
 	connectFlags
 }
 
 func (c *credentialCreateCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		role := tampv1.Role(tampv1.Role_value["ROLE_"+strings.ToUpper(c.Role)])
+		if c.From != "" {
+			return c.register(ctx, out, conn, role)
+		}
 		// The file comes first, so that no credential exists whose secret is lost.
 		text := client.NewSecret()
 		if err := secret.WritePrivate(c.Out, []byte(text+"\n")); err != nil {
 			return fmt.Errorf("no credential was made: %w", err)
 		}
-		err := conn.CreateLimitedCredential(ctx, c.Name, tampv1.Role(tampv1.Role_value["ROLE_"+strings.ToUpper(c.Role)]), c.Tables, text)
+		err := conn.CreateLimitedCredential(ctx, c.Name, role, c.Tables, text)
 		if errors.Is(err, client.ErrUnknown) {
 			return fmt.Errorf("%w\n%s is kept, and works if \"tamp credential list\" comes to show %s", err, c.Out, c.Name)
 		}
@@ -126,6 +131,18 @@ func (c *credentialCreateCmd) Run(ctx context.Context, out *console) error {
 		}
 		return nil
 	})
+}
+
+func (c *credentialCreateCmd) register(ctx context.Context, out *console, conn *connection, role tampv1.Role) error {
+	text, err := secret.Read(c.From)
+	if err != nil {
+		return fmt.Errorf("no credential was made: %w", err)
+	}
+	if err := conn.CreateLimitedCredential(ctx, c.Name, role, c.Tables, text); err != nil {
+		return err
+	}
+	fmt.Fprintf(out.stdout, "%s is the %s credential %s.\n", printable(c.From), c.Role, c.Name)
+	return nil
 }
 
 type credentialRevokeCmd struct {

@@ -27,6 +27,7 @@ type initCmd struct {
 	MetadataOnly  bool   `commandLineOnly:"" help:"Have no store. Tamp then deletes no object."`
 	Shards        uint32 `placeholder:"N" help:"Raft groups to spread the tables over. It cannot be changed. Default: 24 or a few more, or one for each of fewer than three nodes."`
 	Replicas      uint32 `placeholder:"N" help:"Of each shard: 1, 3 or 5. Default: every node of 1, 3 or 5, and otherwise 3."`
+	Once          bool   `help:"For a script that may run again: wait for the nodes, do nothing if they are a cluster, and refuse a root that is not empty."`
 	encryptionFlags
 	settingFlags
 	restoreFlags
@@ -48,6 +49,8 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	switch {
 	case c.MetadataOnly == (c.StoreEndpoint != ""):
 		return usagef("say where the files are: give either --store-endpoint URL or --metadata-only")
+	case c.Once && c.Restore != "":
+		return usagef("--once needs an empty root, and --restore one that a cluster has used; give only one")
 	case !c.MetadataOnly:
 		settings.Store = &tampv1.Store{Endpoint: c.StoreEndpoint, Region: c.StoreRegion, Bucket: c.Bucket}
 		if err := c.applyTo(settings.Store); err != nil {
@@ -59,7 +62,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer cl.Close()
-	options, timeout := client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings}, 30*time.Second
+	options, timeout := client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings, EmptyRoot: c.Once}, 30*time.Second
 	if c.Restore != "" {
 		options.Restore, options.Takeover, timeout = c.Restore, c.request(), time.Hour
 		options.KeepCredentials = c.OldCredentials != nil && *c.OldCredentials == "keep"
@@ -72,7 +75,14 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()
-	if err := awaitListeners(ctx, cl, nodes); err != nil {
+	if c.Once {
+		if node, err := awaitClusterOrAll(ctx, cl, nodes); err != nil {
+			return err
+		} else if node != nil {
+			fmt.Fprintf(out.stdout, "Cluster %016x was already made, and keeps its own settings.\n", node.Genesis.GetClusterId())
+			return nil
+		}
+	} else if err := awaitListeners(ctx, cl, nodes); err != nil {
 		return err
 	}
 	genesis, err := cl.Init(ctx, options)
@@ -102,6 +112,24 @@ func awaitListeners(ctx context.Context, cl *client.Client, nodes addresses) err
 		if time.Since(start) > nodeStartup {
 			return fmt.Errorf(`nothing was changed, because init needs every member to be up: %s; start "tamp server" there`, trouble(errs[i]))
 		}
+	}
+}
+
+// awaitClusterOrAll returns the status of a node that serves, or nil once all the nodes answer and none does.
+func awaitClusterOrAll(ctx context.Context, cl *client.Client, nodes addresses) (*tampv1.NodeStatus, error) {
+	var silent error
+	for {
+		statuses, errs := admin.StatusOfEach(ctx, cl, nodes)
+		if i := slices.IndexFunc(statuses, (*tampv1.NodeStatus).GetServing); i >= 0 {
+			return statuses[i], nil
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("nothing was changed, because init needs every member to be up: %s", trouble(cmp.Or(silent, ctx.Err())))
+		}
+		if silent = cmp.Or(errs...); silent == nil {
+			return nil, nil
+		}
+		time.Sleep(250 * time.Millisecond)
 	}
 }
 

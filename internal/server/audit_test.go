@@ -53,7 +53,8 @@ func TestChangesAreLoggedWithTheirCredential(t *testing.T) {
 		`change asked CreateCredential root {name:"admin" role:ROLE_ADMIN digest:(32 bytes)}`: true,
 
 		`change asked DropTable admin {table:"t"}`:          true,
-		`change answered DropTable admin OK`:                true,
+		`change answered DropTable admin NotFound`:          true,
+		`change answered CreateTable root OK`:               true,
 		`change denied DropTable   the credential "reader"`: true,
 		`(992 more)]`: true, "CancelJob": false, "Import": false, "ListCredentials": false, "Status": false,
 	} {

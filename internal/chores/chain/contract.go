@@ -27,7 +27,7 @@ var ErrContract = errors.New("the store does not behave as Tamp needs")
 //
 // A store that passes may still break the contract under load or in an outage, which only its makers can say.
 func CheckContract(ctx context.Context, env chores.Env, store Store, root string) (err error) {
-	t := &trial{store: store, folder: fmt.Sprintf("%scheck-%016x/", Prefix(root), env.Uint64())}
+	t := &trial{store: store, folder: fmt.Sprintf("%s%016x/", trialPrefix(root), env.Uint64())}
 	defer func() {
 		if removeErr := t.remove(ctx, len(t.objects)); err == nil {
 			err = removeErr
@@ -56,6 +56,8 @@ func CheckContract(ctx context.Context, env chores.Env, store Store, root string
 	}
 	return nil
 }
+
+func trialPrefix(root string) string { return Prefix(root) + "check-" }
 
 type trial struct {
 	store  Store

@@ -124,8 +124,8 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 	if err := s.checkContract(ctx, req.GetGenesis().GetSettings()); err != nil {
 		return nil, err
 	}
-	if err := s.node.Init(req.Genesis, req.Id); err != nil {
-		return nil, statusOfFault(err)
+	if err := s.found(ctx, req); err != nil {
+		return nil, err
 	}
 	return s.node.Status(), nil
 }

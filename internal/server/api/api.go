@@ -13,6 +13,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,7 @@ type Service struct {
 	log          *slog.Logger
 	store        roster.Connection
 	certificate  func() Certificate
+	founding     sync.Mutex
 	leads        leadsHint
 	longListings listingShares
 	decoded      intake.Budget

@@ -1993,7 +1993,9 @@ type InitRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// Which member the receiving node is.
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Refuse unless the store has nothing under the root, and reserve it. Set it only for the first member.
+	EmptyRoot     bool `protobuf:"varint,3,opt,name=empty_root,json=emptyRoot,proto3" json:"empty_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2040,6 +2042,13 @@ func (x *InitRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *InitRequest) GetEmptyRoot() bool {
+	if x != nil {
+		return x.EmptyRoot
+	}
+	return false
 }
 
 type FinishUpgradeRequest struct {
@@ -2541,10 +2550,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\"+\n" +
 	"\x13FindUnknownResponse\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"I\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"h\n" +
 	"\vInitRequest\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x16\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"empty_root\x18\x03 \x01(\bR\temptyRoot\"\x16\n" +
 	"\x14FinishUpgradeRequest\"-\n" +
 	"\x15FinishUpgradeResponse\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\x94\x01\n" +
