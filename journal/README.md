@@ -131,6 +131,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Restoring one table](restoring-one-table.md) | How does a table come back from a backup, on the running cluster? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [What status does not know](what-status-does-not-know.md) | How are unknown figures, unserved backlogs and long jobs shown? |
+| [Shipping for Kubernetes](kubernetes.md) | How can an install be repeated safely, and tested with no containers? |
 | [A distant store](a-distant-store.md) | What stands in for S3 in the lab, and what does it assume? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |

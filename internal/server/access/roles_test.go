@@ -25,7 +25,7 @@ func TestTheListsOfWhoMayCallAgree(t *testing.T) {
 		if table := of.Fields().ByName("table"); table != nil && table.Kind() == protoreflect.StringKind {
 			request.Set(table, protoreflect.ValueOfString("ours/t"))
 		}
-		if denied := team.confine(request.Interface()) != nil; r != admins && denied != slices.Contains(needNoLimit, of.Name()) {
+		if denied := team.confine(request.Interface()) != nil; r&^onlyReads != admins && denied != slices.Contains(needNoLimit, of.Name()) {
 			t.Errorf("%s is for more than admins, and denied to a limited credential: %v", of.Name(), denied)
 		}
 	}
