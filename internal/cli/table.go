@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -157,6 +158,7 @@ func checkOptionsAreUsed(spec *tampv1.TableSpec) error {
 
 type tableListCmd struct {
 	Prefix string `arg:"" optional:"" mayBeEmpty:"" help:"Only names that start with this."`
+	Paused bool   `commandLineOnly:"" help:"Only tables whose merging or deleting is paused."`
 	connectFlags
 	jsonFlag
 }
@@ -164,11 +166,15 @@ type tableListCmd struct {
 func (c *tableListCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
 		tables, err := conn.ListTables(ctx, c.Prefix)
+		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return c.Paused && !t.MergingPaused && !t.DeletingPaused })
 		switch {
 		case err != nil:
 			return err
 		case c.JSON:
 			return printJSONLines(out.stdout, tables)
+		case len(tables) == 0 && c.Paused:
+			fmt.Fprintln(out.stderr, "No paused tables found.")
+			return nil
 		case len(tables) == 0:
 			fmt.Fprintln(out.stderr, `No tables found. Make one with "tamp table create NAME".`)
 			return nil
@@ -178,6 +184,12 @@ func (c *tableListCmd) Run(ctx context.Context, out *console) error {
 			name := t.Spec.Name
 			if t.Spec.Restoring != "" {
 				name += " (being restored)"
+			}
+			if c.Paused && t.MergingPaused {
+				name += " (not merging)"
+			}
+			if c.Paused && t.DeletingPaused {
+				name += " (not deleting)"
 			}
 			g.row(name, t.Spec.Format, mergeRule(t), count(t.Files), byteSize(t.Bytes), count(t.BacklogRuns), count(t.Jobs))
 		}

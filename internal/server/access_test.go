@@ -45,11 +45,9 @@ var mayCall = map[string]string{
 }
 
 var mayBrowse = map[string]string{
-	"/":                  "reader writer",
-	"/dashboard/main.js": "reader writer",
-	"/metrics":           "reader writer",
-	"/debug/pprof/":      "",
-	"/debug/pprof/heap":  "",
+	"/metrics":          "reader writer",
+	"/debug/pprof/":     "",
+	"/debug/pprof/heap": "",
 	// Paths that nobody has given a role, or that only look like the gateway's.
 	"/no/such/page":           "",
 	"/v1%2Fstatus":            "",
@@ -159,7 +157,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 	for path := range mayBrowse {
 		walk(t, mayBrowse, path, everyone, overHTTP(http.MethodGet, path))
 	}
-	for _, path := range []string{"/healthz", "/readyz"} {
+	for _, path := range []string{"/healthz", "/readyz", "/", "/dashboard/main.js"} {
 		if code, _ := s.browse("nobody", http.MethodGet, path); code != http.StatusOK {
 			t.Errorf("%s without a credential: %d", path, code)
 		}

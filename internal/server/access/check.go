@@ -139,12 +139,12 @@ func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
 		if pageRules[pattern] != public {
 			ctx, leave, err := k.admit(r.Context(), r.Header.Values("Authorization"), pageRules[pattern])
 			if err != nil {
-				refusePage(w, status.Convert(err))
+				refusePage(w, r, status.Convert(err))
 				return
 			}
 			defer leave()
 			if caller := CallerOf(ctx); pageRules[pattern]&anyScope == 0 && caller.Tables != "" {
-				refusePage(w, status.Convert(caller.confineRequest(nil)))
+				refusePage(w, r, status.Convert(caller.confineRequest(nil)))
 				return
 			}
 			if pattern == callsPattern {
@@ -157,12 +157,15 @@ func (k *Keyring) Pages(mux *http.ServeMux) http.Handler {
 	})
 }
 
-func refusePage(w http.ResponseWriter, st *status.Status) {
+func refusePage(w http.ResponseWriter, r *http.Request, st *status.Status) {
 	code := http.StatusServiceUnavailable
 	switch st.Code() {
 	case codes.Unauthenticated:
-		// The browser's own prompt keeps the secret out of URLs, pages and cookies.
-		w.Header().Set("WWW-Authenticate", `Basic realm="Tamp: any user name, and a credential as the password"`)
+		challenge := `Basic realm="Tamp: any user name, and a credential as the password"`
+		if r.Header.Get("Sec-Fetch-Dest") == "empty" {
+			challenge = "Bearer" // A browser would otherwise prompt at each of the dashboard's requests.
+		}
+		w.Header().Set("WWW-Authenticate", challenge)
 		code = http.StatusUnauthorized
 	case codes.PermissionDenied:
 		code = http.StatusForbidden

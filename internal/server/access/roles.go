@@ -103,10 +103,11 @@ var pageRules = map[string]rule{
 	"GET /healthz": public,
 	readyPattern:   public,
 	// The gateway turns these into gRPC calls, which are checked as such.
-	callsPattern:            everyone | inOutage | anyScope,
-	"GET /metrics":          readers | inOutage,
-	"GET /{$}":              readers | inOutage | anyScope,
-	"GET /dashboard/{file}": readers | inOutage | anyScope,
+	callsPattern:   everyone | inOutage | anyScope,
+	"GET /metrics": readers | inOutage,
+	// The dashboard's files are the same for everyone. It asks for a credential, and then uses the API.
+	"GET /{$}":              public,
+	"GET /dashboard/{file}": public,
 }
 
 func ruleOfCall(call *tampv1.Call) rule {

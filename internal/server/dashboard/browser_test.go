@@ -187,12 +187,22 @@ func TestAReaderLogsInUntilRevoked(t *testing.T) {
 	check(t, root.CreateCredential(t.Context(), "on-call", tampv1.Role_ROLE_READER, password))
 
 	b := newBrowser(t)
-	// A driver cannot type at the browser's prompt. A password in the address answers it in the same way.
-	b.open("https://anyone:" + password + "@" + n.Address)
+	signIn := func(text string) {
+		b.await("#sign-in", "credential")
+		b.act("#credential", "value", object{"text": text + enterKey})
+	}
+	b.open("https://" + n.Address)
+	fleet := client.NewSecret()
+	check(t, root.CreateCredential(t.Context(), "fleet", tampv1.Role_ROLE_WORKER, fleet))
+	signIn(fleet)
+	b.await("#refusal", "has the role worker")
+	signIn(password)
 	b.await("#summary", "1 of 1 member up")
 	b.await("#failing", "None.")
 	check(t, root.RevokeCredential(t.Context(), "on-call"))
 	b.await("#summary", "No data")
+	b.await("#refusal", "revoked")
+	b.screenshot("revoked")
 
 	// A team's reader finds only the team's tables.
 	for _, name := range []string{"ours/events", "theirs/events"} {
@@ -201,8 +211,7 @@ func TestAReaderLogsInUntilRevoked(t *testing.T) {
 	}
 	password = client.NewSecret()
 	check(t, root.CreateLimitedCredential(t.Context(), "team", tampv1.Role_ROLE_READER, "ours/", password))
-	b = newBrowser(t)
-	b.open("https://anyone:" + password + "@" + n.Address)
+	signIn(password)
 	b.await("#summary", "only tables ours/*")
 	b.await("#failing", "None.")
 	b.act("#search", "value", object{"text": "events"})
@@ -212,4 +221,6 @@ func TestAReaderLogsInUntilRevoked(t *testing.T) {
 	}
 	b.eval(`location.hash = "table=theirs/events"`)
 	b.await("#table .notice", "is limited to tables")
+	b.act("#sign-out", "click", object{})
+	b.await("#sign-in", "credential")
 }

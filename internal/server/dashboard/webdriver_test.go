@@ -25,6 +25,9 @@ type browser struct {
 	url string
 }
 
+// enterKey is WebDriver's code for that key.
+const enterKey = "\ue007"
+
 type object = map[string]any
 
 func check(t testing.TB, err error) {

@@ -201,10 +201,10 @@ func (c *cluster) warn() {
 	}
 	t := c.Totals
 	if n := t.MergingPausedTables; n > 0 {
-		warn(`Merging is paused: %s of %d. "tamp resume" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+		warn(`Merging is paused: %s of %d. "tamp table list --paused" says which, and "tamp resume TABLE" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
 	}
 	if n := t.DeletingPausedTables; n > 0 {
-		warn(`Deleting is paused: %s of %d. "tamp resume --deleting" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+		warn(`Deleting is paused: %s of %d. "tamp table list --paused" says which, and "tamp resume TABLE --deleting" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
 	}
 	if n := t.QuarantinedRuns; n > 0 {
 		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))

@@ -1,3 +1,5 @@
+import { authorization } from "./signin.js";
+
 const PATIENCE_MS = 10_000;
 // An answer may be slow only because the cluster stalled, and what follows a stall is what an operator most needs to see.
 const MAX_REST_MS = 4_000;
@@ -5,13 +7,13 @@ const MAX_REST_MS = 4_000;
 async function request(path, query, signal) {
   // location.origin leaves out a password in the page's address, which fetch would refuse.
   const response = await fetch(`${location.origin}/v1/${path}?${new URLSearchParams(query)}`, {
+    headers: authorization(),
     cache: "no-store",
     signal: AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]),
   });
   if (response.ok) return response;
-  if (response.headers.get("Content-Type") !== "application/json") throw new Error(await response.text());
-  const body = await response.json();
-  throw new Error((body.error ?? body).message);
+  const body = response.headers.get("Content-Type") === "application/json" ? await response.json() : { message: await response.text() };
+  throw Object.assign(new Error((body.error ?? body).message), { denied: [401, 403].includes(response.status) });
 }
 
 export const get = async (path, query, signal) => (await request(path, query, signal)).json();

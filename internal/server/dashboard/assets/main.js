@@ -1,9 +1,10 @@
 import { findTables, get, repeat } from "./api.js";
 import * as cluster from "./cluster.js";
-import { badge, heading, notice, show } from "./dom.js";
+import { badge, heading, linkTo, notice, show } from "./dom.js";
 import { forget, isLate, mark, refreshed } from "./freshness.js";
 import { extend, noPast } from "./history.js";
 import { plotsOf } from "./plots.js";
+import { askToSignIn } from "./signin.js";
 import { diagnosisView, pictureView } from "./table.js";
 
 const FAILING_SHOWN = 20;
@@ -42,6 +43,7 @@ function watchCluster() {
     const overview = await get("overview", { history_after_ms: after }, signal);
     past = extend(after === 0 ? noPast : past, overview.history);
     [last, failure, whole, slots] = [overview, undefined, false, overview.slots];
+    askToSignIn(null);
     show("summary", cluster.summary(overview));
     show("alerts", overview.warnings.map((text) => notice(overview.ready ? "warn" : "bad", text)));
     show("events", cluster.events(past.events));
@@ -50,6 +52,7 @@ function watchCluster() {
     for (const part of ["plots", "lists"]) refreshed(part, OVERVIEW_LATE_MS);
   }, (error) => {
     failure = error;
+    askToSignIn(error.denied ? error : null);
     showSilence();
   });
 }
@@ -93,13 +96,25 @@ function search() {
   setTimeout(() => signal.aborted || watch("found", { every: 3000, signal }, () => findTables(text, FOUND_SHOWN, signal), view), TYPING_PAUSE_MS);
 }
 
-let viewing = new AbortController();
+// The list may be of what was typed earlier, so this asks again. If that fails, the list says why.
+async function openBestMatch() {
+  const found = await findTables(element("search").value, 1, searching.signal).catch(() => null);
+  if (!found?.tables.length) return;
+  const hash = linkTo({ table: found.tables[0].spec.name });
+  if (location.hash === hash) navigate();
+  else location.hash = hash;
+}
+
+let viewing = new AbortController(), viewedTable;
 
 // The view is in the address, so that it can be bookmarked and sent to a colleague.
 function navigate() {
   viewing.abort();
   const { signal } = (viewing = new AbortController());
   const place = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  if (!/^\d{1,9}$/.test(place.cell)) delete place.cell;
+  if (place.table !== viewedTable) scrollTo(0, 0);
+  viewedTable = place.table;
   element("search").value = "";
   search();
   document.title = place.table ? `${place.table} · Tamp` : "Tamp";
@@ -110,6 +125,9 @@ function navigate() {
 }
 
 element("search").oninput = search;
+element("search").onkeydown = ({ key, isComposing, target }) => {
+  if (key === "Enter" && !isComposing && target.value.trim() !== "") openBestMatch();
+};
 onhashchange = navigate;
 navigate();
 watchCluster();

@@ -2,6 +2,8 @@ import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "
 import { amplification, bytes, count, plural, seconds, share, word } from "./units.js";
 
 const ROW_PX = 640;
+// A sketch has this many cells, unless it reaches the table's end.
+const PAGE_CELLS = 32;
 
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
@@ -50,7 +52,7 @@ function pager({ table, cell }, { cells, cell_count }) {
   const [first, end] = [Number(cell), Number(cell) + cells.length];
   return [
     cells.length > 0 ? `${count(first + 1)} to ${count(end)}` : "none this far",
-    first > 0 && link("earlier", { cell: Math.max(0, first - cells.length) }),
+    first > 0 && link("earlier", { cell: Math.max(0, Math.min(first, cell_count) - PAGE_CELLS) }),
     end < cell_count && link("later", { cell: end }),
     link("most runs", {}),
   ];
