@@ -109,6 +109,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [What the chain costs](cost-of-the-chain.md) | Did it slow anything? |
 | [Clones and salvage](clones-and-salvage.md) | How is a cluster rehearsed on real files, and how does a loser get its acknowledged rows back? |
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |
+| [Workers check outputs](workers-check-outputs.md) | How does deleting keep up with a fleet that merges large files? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
 | [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |

@@ -1,6 +1,6 @@
 # Checking an output before its inputs go
 
-**Decision, which stands.** Just before it deletes a job's inputs, the collector compares each output with its committed CRC32C. It reads a small output, takes the store's
+**Decision, since changed:** every output is now read, and [workers read the large ones](workers-check-outputs.md). It was this. Just before it deletes a job's inputs, the collector compares each output with its committed CRC32C. It reads a small output, takes the store's
 own CRC32C of a large one, and reads a large one too if the store keeps none. `tamp store` reads the file to answer. An override's look at the store asks only about live files.
 
 ## The problem
