@@ -40,6 +40,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
+| [A deep backlog merges wider](merging-wider.md) | When does a job take more runs than the fan-in? |
 | [The first merge policy](merge-policy.md) | Which runs did the first release merge? |
 | [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |
 | [Cells without jobs](cells-without-jobs.md) | Why did jobs start late after a bulk load? |
@@ -65,6 +66,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Power cuts in Pebble](power-cuts-in-pebble.md) | Did that log survive a cut at any sync? |
 | [A shard without a quorum](a-shard-without-a-quorum.md) | How do the other shards go on? |
 | [Vouchers](vouchers.md) | How does a recreated pod rejoin while another member is dead? |
+| [From three replicas to five](five-replicas.md) | How can a group grow if disks may forget? |
 | [Peer links](peer-links.md) | How is a dead connection noticed, and how does a wiped node find its cluster? |
 | [Moving a member](moving-a-member.md) | How does a member change its address? |
 | [Moving seats](moving-seats.md) | How does a replica move to another machine with no change of Raft's group? |
@@ -110,6 +112,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [What the chain costs](cost-of-the-chain.md) | Did it slow anything? |
 | [Clones and salvage](clones-and-salvage.md) | How is a cluster rehearsed on real files, and how does a loser get its acknowledged rows back? |
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |
+| [Workers check outputs](workers-check-outputs.md) | How does deleting keep up with a fleet that merges large files? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
 | [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |
@@ -132,6 +135,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Restoring one table](restoring-one-table.md) | How does a table come back from a backup, on the running cluster? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [What status does not know](what-status-does-not-know.md) | How are unknown figures, unserved backlogs and long jobs shown? |
+| [Shipping for Kubernetes](kubernetes.md) | How can an install be repeated safely, and tested with no containers? |
 | [A distant store](a-distant-store.md) | What stands in for S3 in the lab, and what does it assume? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |

@@ -279,6 +279,39 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unclaimed != nil {
+		size, err := m.Unclaimed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb2
+	}
+	if len(m.NeverRan) > 0 {
+		for iNdEx := len(m.NeverRan) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NeverRan[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.Growth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.KeptVouchers) > 0 {
 		for iNdEx := len(m.KeptVouchers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeptVouchers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -654,6 +687,13 @@ func (m *ReplicaMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Growth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Growth))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BallotTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BallotTerm))
@@ -1288,6 +1328,18 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NeverRan) > 0 {
+		for iNdEx := len(m.NeverRan) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NeverRan[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.Round != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
 		i--
@@ -1637,6 +1689,20 @@ func (m *SeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NeverRan) > 0 {
+		for iNdEx := len(m.NeverRan) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NeverRan[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.Seat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seat))
 		i--
@@ -1923,6 +1989,19 @@ func (m *DiskState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Growth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Growth))
+	}
+	if len(m.NeverRan) > 0 {
+		for _, e := range m.NeverRan {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Unclaimed != nil {
+		l = m.Unclaimed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2047,6 +2126,9 @@ func (m *ReplicaMessage) SizeVT() (n int) {
 	}
 	if m.BallotTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BallotTerm))
+	}
+	if m.Growth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Growth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2319,6 +2401,12 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Round != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
+	if len(m.NeverRan) > 0 {
+		for _, e := range m.NeverRan {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2463,6 +2551,12 @@ func (m *SeatRequest) SizeVT() (n int) {
 	}
 	if m.Seat != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seat))
+	}
+	if len(m.NeverRan) > 0 {
+		for _, e := range m.NeverRan {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3389,6 +3483,95 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeptVouchers = append(m.KeptVouchers, &Voucher{})
 			if err := m.KeptVouchers[len(m.KeptVouchers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			m.Growth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Growth |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 213:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverRan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NeverRan = append(m.NeverRan, &Generation{})
+			if err := m.NeverRan[len(m.NeverRan)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 214:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unclaimed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unclaimed == nil {
+				m.Unclaimed = &Generation{}
+			}
+			if err := m.Unclaimed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4634,6 +4817,25 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ReplicaMessage_Vouched{Vouched: v}
 			}
 			iNdEx = postIndex
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
+			}
+			m.Growth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Growth |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5248,6 +5450,40 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverRan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NeverRan = append(m.NeverRan, &Generation{})
+			if err := m.NeverRan[len(m.NeverRan)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6136,6 +6372,40 @@ func (m *SeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 213:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverRan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NeverRan = append(m.NeverRan, &Generation{})
+			if err := m.NeverRan[len(m.NeverRan)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -159,4 +159,6 @@ type Status struct {
 	LogBytes uint64
 	// Damaged is true from SetDamaged until the state has been replaced.
 	Damaged bool
+	// FinishedGrowth is set on a leader once the next step of the group's growth may begin.
+	FinishedGrowth tampv1.Growth
 }

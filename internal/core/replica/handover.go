@@ -41,6 +41,9 @@ type handover struct {
 	// unclaimed is the generation in which a departed replica stopped without a grant. lateRequest names a census's request for it.
 	unclaimed   *wire.Generation
 	lateRequest uint64
+	// standsIn says that a census is in the place of a handover, and neverRan lists the generations in which earlier boots began it.
+	standsIn bool
+	neverRan []*wire.Generation
 
 	// The rest is only for an arriving replica. replies holds each member's latest.
 	replies  map[uint64]*wire.SeatReply
@@ -54,6 +57,13 @@ type handover struct {
 
 // resumeHandover boots a replica that was arriving or had departed.
 func (r *Replica) resumeHandover(state *wire.DiskState, trusted bool) {
+	if trusted {
+		r.handover.neverRan, r.handover.unclaimed = state.GetNeverRan(), state.GetUnclaimed()
+	}
+	if len(state.GetNeverRan()) > 0 {
+		r.recoverSeat()
+		return
+	}
 	if state.GetTenure() == wire.Tenure_TENURE_ARRIVING {
 		r.beginArrival()
 	} else {
@@ -90,6 +100,7 @@ func (r *Replica) depart(successor *wire.Generation, granted uint64) {
 	r.dropFetch()
 	r.dropVoucher()
 	r.census, r.copying = nil, nil
+	r.handover.standsIn, r.handover.neverRan = false, nil
 	r.generations[r.self] = successor
 	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_DEPARTED, granted
 	r.disk.dirty = true
@@ -168,7 +179,7 @@ func (r *Replica) tickArrival() {
 }
 
 func (r *Replica) recoverSeat() {
-	r.handover.tenure, r.handover.request = wire.Tenure_TENURE_HOLDING, 0
+	r.handover.tenure, r.handover.request, r.handover.standsIn = wire.Tenure_TENURE_HOLDING, 0, len(r.peers) > 0
 	r.beginRecovery()
 }
 
@@ -178,7 +189,7 @@ func (r *Replica) stranded() *recovery.Census {
 	if len(r.peers) > 0 || r.handover.tenure != wire.Tenure_TENURE_ARRIVING || r.ticks-r.handover.hopefulAt < replyTicks {
 		return nil
 	}
-	return recovery.NewCensus(r.seat, r.log.seats, r.standing())
+	return r.newCensus()
 }
 
 // awaitsGrantee reports whether a lone replica is owed the seat that it has granted. It keeps the grant until that is used or lost.
@@ -211,13 +222,16 @@ func (r *Replica) requestSeat() {
 	}
 }
 
-// runningPeers counts the other seats that have lately said that they are running.
-func (r *Replica) runningPeers() (count int) {
-	isRunning := func(member uint64) bool {
+// saysItRuns reports whether another seat has lately told this arriving replica so.
+func (r *Replica) saysItRuns(p *peer) bool {
+	return slices.ContainsFunc(r.placed(p.id).Claimants(), func(member uint64) bool {
 		return r.handover.replies[member].GetRunning() && r.ticks-r.outsider(member).heardAt < replyTicks
-	}
+	})
+}
+
+func (r *Replica) runningPeers() (count int) {
 	for _, p := range r.peers {
-		if slices.ContainsFunc(r.placed(p.id).Claimants(), isRunning) {
+		if r.saysItRuns(p) {
 			count++
 		}
 	}
@@ -232,7 +246,7 @@ func (r *Replica) mustRecoverSeat() bool {
 		reply := h.replies[member]
 		cannotGrant := reply.GetTenure() != wire.Tenure_TENURE_HOLDING && reply.GetGranted() != h.request && !h.isGranted(reply.GetPending())
 		silent := r.ticks-max(r.outsider(member).heardAt, h.beganAt) >= holderSilenceTicks
-		dispensable := silent && r.runningPeers() > len(r.seats)/2
+		dispensable := silent && r.isQuorum(false, r.saysItRuns)
 		if !cannotGrant && !dispensable {
 			return false
 		}

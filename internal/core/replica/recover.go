@@ -24,10 +24,10 @@ type copying struct {
 	askedAt, heardAt, wait uint64
 }
 
-// Generations returns the random name of each member's latest generation, as far as this replica knows.
+// Generations returns the random name of each voting member's latest generation, as far as this replica knows.
 func (r *Replica) Generations() []uint64 {
-	nonces := make([]uint64, len(r.generations))
-	for i, generation := range r.generations {
+	nonces := make([]uint64, len(r.log.voters()))
+	for i, generation := range r.generations[:len(nonces)] {
 		nonces[i] = generation.GetNonce()
 	}
 	return nonces
@@ -74,7 +74,7 @@ func (r *Replica) isStillHolder(known *wire.Generation) bool {
 func (r *Replica) learn(p *peer, generation *wire.Generation) {
 	if known := r.generations[p.place]; r.generations.Learn(p.place, generation) {
 		r.disk.dirty, p.barrier, p.owed = true, position{}, nil
-		p.predecessor, p.vouchesFor = nil, nil
+		p.beforePredecessor, p.predecessor, p.vouchesFor = p.predecessor, nil, nil
 		if r.raft != nil {
 			p.predecessor = known
 		}
@@ -91,8 +91,8 @@ func (r *Replica) learn(p *peer, generation *wire.Generation) {
 // learnAll takes another member's word on the peers' seats. Every message brings it, and it is taken first. So a member learns
 // of a recovery before it counts a reply from one that knows of it, and before it stores its barrier, which every later leader has.
 func (r *Replica) learnAll(generations []*wire.Generation) {
-	if len(generations) == len(r.generations) {
-		for _, p := range r.peers {
+	for _, p := range r.peers {
+		if p.place < len(generations) {
 			r.learn(p, generations[p.place])
 		}
 	}
@@ -122,7 +122,7 @@ func (r *Replica) beginRecovery() {
 	r.generations.Begin(r.self, r.random.Uint64())
 	r.adoptEpoch()
 	r.disk.dirty = true
-	r.census = recovery.NewCensus(r.seat, r.log.seats, r.standing())
+	r.census = r.newCensus()
 	r.sendHellos()
 	r.copyIfProven()
 }
@@ -146,6 +146,7 @@ func (r *Replica) standing() *wire.Standing {
 
 func (r *Replica) sendHellos() {
 	hello := r.census.Ask()
+	hello.NeverRan = r.handover.neverRan
 	for _, p := range r.peers {
 		r.sendSynced(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hello{Hello: hello}})
 	}
@@ -168,8 +169,11 @@ func (r *Replica) tickRecovery() {
 
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
+	if isAmong(p.predecessor, hello.GetNeverRan()) {
+		p.predecessor, p.beforePredecessor = p.beforePredecessor, nil
+	}
 	// In a group of three, a barrier would need both of the others, as the census does.
-	if r.leads() && len(r.peers) > 2 && p.barrier.Term != r.log.term && r.propose(nil) {
+	if r.leads() && len(r.log.firstSeats()) > 3 && p.barrier.Term != r.log.term && r.propose(nil) {
 		p.barrier = r.log.last()
 	}
 }
@@ -287,5 +291,6 @@ func (r *Replica) finishCopy() {
 		return
 	}
 	r.origin, r.census = wire.Origin_ORIGIN_RECOVERED, nil
+	r.handover.standsIn, r.handover.neverRan = false, nil
 	r.startAfterWrite()
 }

@@ -56,7 +56,7 @@ func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
 // holders returns the member in each of a shard's seats. A move may be over before the placement says so.
 func (c *cluster) holders(shard uint32) []uint64 {
 	holders := c.Placement.Holders(shard)
-	for i, seat := range c.Placement.Shards[shard].Seats {
+	for i, seat := range c.Placement.Shards[shard].Voters() {
 		if c.replica(seat.Holder, shard) != nil {
 			holders[i] = seat.Holder
 		}
@@ -90,6 +90,9 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 	}
 	if !leads(leader) {
 		return "cannot be judged without a leader"
+	}
+	if c.Placement.Shards[leader.Shard].Growth() == tampv1.Growth_GROWTH_JOINT {
+		return "must first finish gaining replicas"
 	}
 	var unsound []string
 	var sound []uint64
@@ -209,10 +212,10 @@ func (c *cluster) warn() {
 	}
 	t := c.Totals
 	if n := t.MergingPausedTables; n > 0 {
-		warn(`Merging is paused: %s of %d. "tamp resume" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+		warn(`Merging is paused: %s of %d. "tamp table list --paused" says which, and "tamp resume TABLE" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
 	}
 	if n := t.DeletingPausedTables; n > 0 {
-		warn(`Deleting is paused: %s of %d. "tamp resume --deleting" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
+		warn(`Deleting is paused: %s of %d. "tamp table list --paused" says which, and "tamp resume TABLE --deleting" starts it.`, english.Plural(int(n), "table", ""), t.Tables)
 	}
 	if n := t.QuarantinedRuns; n > 0 {
 		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))
