@@ -34,7 +34,8 @@ func TestABurstWhilePodsAreRecreatedAndAZoneIsLost(t *testing.T) {
 	r.recreateAll()
 	note("every pod has been recreated")
 	time.Sleep(5 * time.Second)
-	r.dark.Store(zones[0])
+	// The last pod was recreated first, so it has had the longest to gain leads and clients.
+	r.dark.Store(r.pods("coordinator")[2].Spec.NodeName)
 	note("a zone is lost")
 	time.Sleep(20 * time.Second)
 	r.dark.Store("")
