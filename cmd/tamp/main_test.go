@@ -61,6 +61,7 @@ func TestScripts(t *testing.T) {
 			"object":     changeObject,
 			"empty":      emptyFolder,
 			"prices":     writePrices,
+			"receiver":   receiveTraces,
 			"readings":   writeReadings,
 		},
 	})

@@ -36,6 +36,7 @@ type serverCmd struct {
 	PeerAddress map[string]string `placeholder:"NAME=ADDR" mapsep:"," help:"Reach a member at this address, such as a proxy, in place of its own."`
 	MarkerDir   string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
 	logFlags
+	traceFlags
 
 	TestSyncDelayFile string `hidden:"" commandLineOnly:"" help:"A file that holds a duration to add to every sync."`
 	TestSnapshotFloor uint64 `hidden:"" commandLineOnly:"" help:"The fewest bytes of log between two snapshots."`
@@ -51,7 +52,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 	heap.UseHugePages()
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
 	defer procs.FitCoordinator()()
-	return server.Run(ctx, server.Config{
+	config := server.Config{
 		Listen:   c.Listen,
 		Secrets:  secrets,
 		Insecure: c.Insecure,
@@ -68,7 +69,16 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 			Logger:        c.logger(out),
 			Build:         version(),
 		},
-	})
+	}
+	if c.TraceEndpoint != "" {
+		tracer, err := c.startTracer(ctx, "tamp-server", c.Name, config.Node.Logger)
+		if err != nil {
+			return err
+		}
+		defer tracer.Close()
+		config.Collected = tracer.Collected
+	}
+	return server.Run(ctx, config)
 }
 
 type storeCmd struct {

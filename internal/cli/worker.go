@@ -60,6 +60,7 @@ type workerCmd struct {
 	ExecTimeout   time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
 	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, to anyone who can connect."`
 	logFlags
+	traceFlags
 }
 
 func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
@@ -113,6 +114,14 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer stop()
+	}
+	if c.TraceEndpoint != "" {
+		tracer, err := c.startTracer(ctx, "tamp-worker", c.Name, logger)
+		if err != nil {
+			return err
+		}
+		defer tracer.Close()
+		tracer.Follow(&config)
 	}
 	cl, nodes, err := c.dial(logger)
 	if err != nil {

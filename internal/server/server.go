@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -44,6 +45,8 @@ type Config struct {
 	Insecure bool
 	// MaxConnections is by default what the limit on open files leaves room for.
 	MaxConnections int
+	// Collected, if set, is told what became of each job's inputs.
+	Collected func(collector.Collection)
 	// Listening, if set, is called once with the bound address when the node starts to serve.
 	Listening func(net.Addr)
 }
@@ -111,7 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	serving.Go(func() { _ = rpc.Serve(inner) })
 	serving.Go(func() { _ = web.Serve(httpSide) })
 	collecting, stopCollecting := context.WithCancel(context.WithoutCancel(ctx))
-	serving.Go(func() { collect(collecting, n, service, log) })
+	serving.Go(func() { collect(collector.WithObserver(collecting, cfg.Collected), n, service, log) })
 	serving.Go(func() { settleHome(collecting, n, service, cfg.Node.DataDir, log) })
 	serving.Go(func() { sec.run(collecting) })
 	serving.Go(func() { service.Watch(collecting) })

@@ -17,6 +17,7 @@ const fleetPoll = 50 * time.Millisecond
 // An openRound is one whose checks have begun.
 type openRound struct {
 	*Round
+	began time.Time
 	// store is nil in a cluster that has none.
 	store *site
 	// batch is nil once nothing is left with the workers.
@@ -33,7 +34,7 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
 		r.soundHeirs = map[string]bool{}
 	}
-	o := &openRound{Round: round, store: store, soundHeirs: r.soundHeirs, read: map[string]bool{}, unsound: map[string]error{}}
+	o := &openRound{Round: round, began: r.env.Now(), store: store, soundHeirs: r.soundHeirs, read: map[string]bool{}, unsound: map[string]error{}}
 	if store == nil {
 		return o, nil
 	}

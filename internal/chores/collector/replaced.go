@@ -216,6 +216,7 @@ func (r *replaced) finish(ctx context.Context, round *openRound) error {
 		}
 	}
 	reports := round.Reports(undeleted)
+	round.tellObserver(ctx)
 	if files, example := round.kept(); files > 0 && ctx.Err() == nil && r.since(r.warned) >= chores.WarningInterval {
 		r.warned = r.env.Now()
 		r.log.Warn("holding replaced files; they will be deleted once the cause is put right",

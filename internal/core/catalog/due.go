@@ -32,6 +32,8 @@ type Garbage struct {
 type Removal struct {
 	// What wire.Collected calls it.
 	Number uint64
+	// The token of the commit that removed them, if one did.
+	By Origin
 	// When the files became garbage, in shard time.
 	RemovedMs int64
 	// Imported objects are left out, unless an operator has released them.
@@ -211,7 +213,7 @@ func (g *Garbage) Held(yield func(Removal) bool) {
 }
 
 func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
-	removal := Removal{Number: number, RemovedMs: r.RemovedMs, Paths: make([]string, 0, defaultFanIn)}
+	removal := Removal{Number: number, By: r.By.From, RemovedMs: r.RemovedMs, Paths: make([]string, 0, defaultFanIn)}
 	for from, name := range r.Files {
 		if removal.Claimed == nil {
 			removal.Claimed = whyClaimed(g.claim, from.Counter)
