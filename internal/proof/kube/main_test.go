@@ -44,7 +44,7 @@ func runInOwnNetwork() error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	network := filepath.Base(dir) + "-host"
 	defer removeNetworks(filepath.Base(dir) + "-")
 	if err := shell(`cd ../../..; scripts/image-root "$1/image" test; CGO_ENABLED=0 go build -trimpath -ldflags='-s -w' -o "$1/tools/" ./cmd/...
