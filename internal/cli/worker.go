@@ -39,9 +39,6 @@ func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 // programBytes is about what an idle worker takes, mostly in code, which Go's memory limit does not count.
 const programBytes = 72 << 20
 
-// Huge pages could take a smaller worker past its limit.
-const leastForHugePages = 1 << 30
-
 // shareMemory divides what a worker's process may use. Its jobs' budget leaves a quarter of the heap for garbage.
 func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
 	heapBytes = min(max(process-min(process, programBytes), process/2), math.MaxInt64)
@@ -91,9 +88,6 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	mergers, err := c.mergers()
 	if err != nil {
 		return usageError{err}
-	}
-	if cmp.Or(uint64(c.Memory), heap.Limit()) >= leastForHugePages {
-		heap.UseHugePages()
 	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
 	heapBytes, jobBytes := shareMemory(uint64(c.Memory))
