@@ -106,6 +106,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
+| [Waiting for a distant store](waiting-for-a-distant-store.md) | What do workers and commands do while the store answers? |
+| [Frames without a search](frames-without-a-search.md) | How much of Zstandard's work does a Parquet merge need? |
 | [Checking outputs](checking-outputs.md) | How is a damaged output noticed before its inputs are deleted? |
 | [Stamps](stamps.md) | How did a cluster know the store for its own, before the chain? |
 | [The chain](the-chain.md) | How does the store's own history decide who may delete? |
@@ -136,6 +138,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [What status does not know](what-status-does-not-know.md) | How are unknown figures, unserved backlogs and long jobs shown? |
 | [Shipping for Kubernetes](kubernetes.md) | How can an install be repeated safely, and tested with no containers? |
+| [Traces with nothing on the wire](traces.md) | How do a worker and a coordinator add to one trace? |
 | [A distant store](a-distant-store.md) | What stands in for S3 in the lab, and what does it assume? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |

@@ -37,6 +37,7 @@ type serverCmd struct {
 	MarkerDir     string            `placeholder:"DIR" help:"A folder in memory for the sync marker, which makes restarts quick. Default /dev/shm."`
 	CatalogMemory byteSize          `placeholder:"SIZE" help:"How much of the catalog to keep in memory, such as 2GiB. The rest is read from the data folder. Default a fifth of the memory."`
 	logFlags
+	traceFlags
 
 	TestSyncDelayFile string `hidden:"" commandLineOnly:"" help:"A file that holds a duration to add to every sync."`
 	TestSnapshotFloor uint64 `hidden:"" commandLineOnly:"" help:"The fewest bytes of log between two snapshots."`
@@ -52,7 +53,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 	heap.UseHugePages()
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
 	defer procs.FitCoordinator()()
-	return server.Run(ctx, server.Config{
+	config := server.Config{
 		Listen:   c.Listen,
 		Secrets:  secrets,
 		Insecure: c.Insecure,
@@ -70,7 +71,16 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 			Logger:             c.logger(out),
 			Build:              version(),
 		},
-	})
+	}
+	if c.TraceEndpoint != "" {
+		tracer, err := c.startTracer(ctx, "tamp-server", c.Name, config.Node.Logger)
+		if err != nil {
+			return err
+		}
+		defer tracer.Close()
+		config.Collected = tracer.Collected
+	}
+	return server.Run(ctx, config)
 }
 
 type storeCmd struct {

@@ -39,9 +39,6 @@ func formatOf(table *tampv1.TableSpec) (format.Format, error) {
 // programBytes is about what an idle worker takes, mostly in code, which Go's memory limit does not count.
 const programBytes = 72 << 20
 
-// Huge pages could take a smaller worker past its limit.
-const leastForHugePages = 1 << 30
-
 // shareMemory divides what a worker's process may use. Its jobs' budget leaves a quarter of the heap for garbage.
 func shareMemory(process uint64) (heapBytes, jobBytes uint64) {
 	heapBytes = min(max(process-min(process, programBytes), process/2), math.MaxInt64)
@@ -60,6 +57,7 @@ type workerCmd struct {
 	ExecTimeout   time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
 	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, to anyone who can connect."`
 	logFlags
+	traceFlags
 }
 
 func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
@@ -91,9 +89,6 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return usageError{err}
 	}
-	if cmp.Or(uint64(c.Memory), heap.Limit()) >= leastForHugePages {
-		heap.UseHugePages()
-	}
 	defer heap.Tune(heap.WorkerGrowthBytes)()
 	heapBytes, jobBytes := shareMemory(uint64(c.Memory))
 	if heapBytes > 0 && os.Getenv("GOMEMLIMIT") == "" {
@@ -113,6 +108,14 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer stop()
+	}
+	if c.TraceEndpoint != "" {
+		tracer, err := c.startTracer(ctx, "tamp-worker", c.Name, logger)
+		if err != nil {
+			return err
+		}
+		defer tracer.Close()
+		tracer.Follow(&config)
 	}
 	cl, nodes, err := c.dial(logger)
 	if err != nil {
