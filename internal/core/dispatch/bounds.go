@@ -69,21 +69,10 @@ func (d *Dispatcher) hasEnoughReady(t *table) bool {
 	return len(d.cellRoster.items) >= d.bounds.Cells && t.turns.len > min(maxMisses, d.bounds.Cells/len(d.tables))
 }
 
-// vet looks at a ready cell without waiting for a claim. A bulk load leaves many that have no job, and a ready cell is never forgotten.
-func (d *Dispatcher) vet(t *table, c *cell) {
-	if t.turns.has(c) && !c.hadJob && t.coldCells < maxColdCells {
-		d.misses = 0
-		d.lookAt(t, c, t.format.lastClaimCuts)
-	}
-}
-
 func (d *Dispatcher) keepToBounds() {
 	horizonMs, nowMs := d.horizonMs(), d.ageMs()
 	dismiss := func(c *cell) bool {
 		t := c.table
-		if d.vet(t, c); c.table == nil {
-			return true
-		}
 		// What the leader knows of a purge that is not plain cannot be derived again.
 		if !c.hasTimer() || c.wakesMs <= horizonMs || t.turns.has(c) || c.cold || c.purges != nil || c.purgeBlocked || pressed(t.Table) ||
 			(nowMs-c.arrivedMs < writtenForMs && horizonMs > nowMs) || c.spaceSoon {
@@ -98,14 +87,6 @@ func (d *Dispatcher) keepToBounds() {
 		if !t.idle() || len(t.known) > trimLooks {
 			return
 		}
-		for range t.turns.len {
-			if c := t.turns.front; c != nil {
-				d.vet(t, c)
-			}
-		}
-		if t.turns.len+t.coldCells > 0 {
-			return
-		}
 		for c := t.timers.first(); c != nil && dismiss(c); {
 			c = t.timers.first()
 		}
@@ -117,7 +98,7 @@ func (d *Dispatcher) keepToBounds() {
 
 func (t *table) idle() bool {
 	jobs, _, _ := t.JobCounts()
-	return !pressed(t.Table) && jobs+t.unsettled+t.openScans+t.ready.jobs == 0 && t.tentative.Empty() && !t.searching && !t.listedAside
+	return t.slot == 0 && jobs+t.unsettled+t.openScans+t.ready.jobs == 0 && t.tentative.Empty() && !t.searching && !t.listedAside
 }
 
 // forgetTable is for one that has no cells.

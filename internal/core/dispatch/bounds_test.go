@@ -193,22 +193,3 @@ func (r *rig) ingestAtRandom(random *rand.Rand, table string) {
 	}
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 }
-
-func TestALeaderWithNoWorkersForgetsLoadedCellsThatHaveNoJob(t *testing.T) {
-	names := tableNames(40)
-	r := newRig(t, &tampv1.Policy{FullRunBytes: 100}, names...)
-	r.bounds = Bounds{Cells: 20, Tables: 4}
-	for i, name := range names {
-		for window := range int64(1 + i*i%100) {
-			r.ingest(name, window, 100, 100, 1)
-			r.SetTime(r.now)
-		}
-	}
-	r.now += 2 * time.Second
-	for range 100 {
-		r.SetTime(r.now)
-	}
-	if cells, tables := len(r.cellRoster.items), len(r.tables); cells > 40 || tables > 8 {
-		t.Errorf("it keeps %d cells of %d tables", cells, tables)
-	}
-}

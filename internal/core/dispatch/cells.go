@@ -49,7 +49,6 @@ type cell struct {
 	// The size of the merge that time or an operator has made possible, if that is known.
 	readyBytes uint64
 	wakesMs    int64
-	hadJob     bool // When it was last looked at.
 }
 
 // A hint names a run whose blocks may have work.
@@ -422,7 +421,7 @@ func (d *Dispatcher) lookAt(t *table, c *cell, cuts bool) (found choice, ok bool
 	if p.wantedCuts {
 		t.format.setAside(t.ID(), cellRange{first: c.Cell, last: c.Cell})
 	}
-	switch c.hadJob = inMemory && ok; {
+	switch {
 	case !inMemory:
 		d.waitForRuns(t, c)
 	case ok:
