@@ -4,10 +4,12 @@ package kube
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -69,6 +71,23 @@ func (r release) mustRefuseAnotherCluster(flags ...string) {
 	}
 }
 
+// forward stands in for "kubectl port-forward", to a machine on which the members' names mean nothing.
+func (r release) forward(to pod) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:7400")
+	check(r.t, err)
+	r.t.Cleanup(func() { _ = listener.Close() })
+	pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); _ = to.Close() }
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", to.Status.PodIP+":7400"); err == nil {
+				go pass(near, far)
+				go pass(far, near)
+			}
+		}
+	}()
+	return "localhost:7400"
+}
+
 // makeOwnKeys runs the manual's commands.
 func (r release) makeOwnKeys() {
 	manual, err := os.ReadFile("../../../docs/kubernetes.md")
@@ -109,6 +128,8 @@ func TestTheChartThroughAClustersLife(t *testing.T) {
 		}
 	}
 	r.signIn("root")
+	check(t, shell(`cd "$1"; export TAMP_CLUSTER=$3 TAMP_CA=ca.crt TAMP_CREDENTIAL=credential; "$2" status; "$2" credential create alice --role admin --out alice`,
+		r.operator.dir, filepath.Join(workDir, "tools/tamp"), r.forward(r.pods("coordinator")[0])))
 	load := r.startLoad()
 
 	t.Log("An upgrade renews the certificate and the workers' credential, and restarts no coordinator.")
