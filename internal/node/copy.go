@@ -165,7 +165,7 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 		})
 	})
 	if err == nil && state == nil {
-		err = errors.New("it has restarted or entered a new term since it offered")
+		err = errors.New("it is damaged, or has restarted or entered a new term since it offered")
 	}
 	return snapshot, func(w io.Writer) error {
 		if err := segments.Send(w, request.Segments); err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
@@ -18,11 +19,19 @@ import (
 // starts empty and recovers from its other replicas, if it has any.
 func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	err := h.loadSnapshot(&boot)
-	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) {
+	_, unreadable := errors.AsType[pager.Fault](err)
+	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !unreadable {
 		return boot, err
 	}
 	if h.member.genesis.Replicas == 1 {
 		return boot, withoutOtherReplica(err)
+	}
+	if unreadable && replica.MayBootStateless(boot.State) {
+		h.logger.Error("the shard's catalog cannot be opened; it keeps its log and its vote, and copies another replica's", "cause", err)
+		file := boot.State.GetSnapshot().GetFile()
+		h.segments.HoldAll(file)
+		boot.Stateless = true
+		return boot, h.snapshots.KeepOnly(file)
 	}
 	h.segments.Close()
 	h.segments = h.openSegments()

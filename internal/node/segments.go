@@ -26,7 +26,7 @@ const (
 func (h *shardHost) openSegments() *segstore.Dir {
 	n := h.node
 	return n.segments.Dir(segstore.Config{
-		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir,
+		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.member.genesis.Replicas > 1,
 		WriteFailed: func(err error) { n.fail(n.diskFault("write its catalog", err)) },
 	})
 }

@@ -263,3 +263,25 @@ func TestASegmentStaysWhileOnlyTheSnapshotOnDiskNeedsIt(t *testing.T) {
 		c.checkFiles(n, imports)
 	}
 }
+
+func TestReplicasThatBootWithoutTheirSegmentsKeepTheirVotes(t *testing.T) {
+	c := pagingCluster(t, 3, func(*testNode) {})
+	c.needMarkers()
+	c.importFiles(c.nodes[0], 0)
+	for _, damaged := range [][]*testNode{c.nodes[:2], c.nodes[:1]} {
+		for _, n := range c.nodes {
+			c.writeUntilSnapshots(n, 2)
+		}
+		c.check(c.nodes...)
+		c.crash(c.nodes[:2]...)
+		for _, n := range damaged {
+			for _, path := range c.pieces(n) {
+				must(t, os.Remove(path))
+			}
+		}
+		c.start(damaged...)
+		for _, n := range damaged {
+			c.checkFiles(n, 1)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type Config struct {
 	MakeDir func() error
 	// WriteFailed is told of a segment that cannot be stored. That stays readable, from memory.
 	WriteFailed func(error)
+	// Mendable lets Open take a missing file for a damaged one, in place of failing.
+	Mendable bool
 	// SegmentBytes is for tests. Zero means segment.DefaultBytes.
 	SegmentBytes int
 }
@@ -47,13 +49,13 @@ type Dir struct {
 
 	mu     sync.Mutex
 	files  map[segment.ID]*file
-	held   map[uint64]*segment.Set
+	held   map[uint64]any
 	closed bool
 }
 
 // Dir returns the segments in a folder. It reads nothing.
 func (p *Pool) Dir(cfg Config) *Dir {
-	d := &Dir{Cache: p.Cache, pool: p, cfg: cfg, files: map[segment.ID]*file{}, held: map[uint64]*segment.Set{}}
+	d := &Dir{Cache: p.Cache, pool: p, cfg: cfg, files: map[segment.ID]*file{}, held: map[uint64]any{}}
 	d.removeStrays = sync.OnceValue(d.removeUnknownFiles)
 	d.prepare = sync.OnceValue(func() error { return cmp.Or(cfg.MakeDir(), d.removeStrays()) })
 	return d
@@ -112,7 +114,11 @@ func (d *Dir) Open(info segment.Info) (segment.File, error) {
 	if d.files[info.ID] == nil {
 		switch found, err := d.cfg.FS.Stat(d.path(info.ID)); {
 		case errors.Is(err, os.ErrNotExist), err == nil && found.Size() != int64(info.Bytes):
-			return nil, fmt.Errorf("%w: %s is missing, or has another size", segment.ErrDamaged, d.path(info.ID))
+			damage := fmt.Errorf("%w: %s is missing, or has another size", segment.ErrDamaged, d.path(info.ID))
+			if !d.cfg.Mendable {
+				return nil, damage
+			}
+			d.file(info).damage = damage
 		case err != nil:
 			return nil, err
 		}
@@ -151,6 +157,17 @@ func (d *Dir) Hold(snapshot uint64, set *segment.Set) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held[snapshot] = set
+}
+
+// HoldAll is Hold for a snapshot file that gave no state, after its segments were opened.
+func (d *Dir) HoldAll(snapshot uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	handles := make([]*handle, 0, len(d.files))
+	for _, f := range d.files {
+		handles = append(handles, f.handle())
+	}
+	d.held[snapshot] = handles
 }
 
 // Release follows the deletion of a snapshot file.

@@ -62,6 +62,8 @@ type Boot struct {
 	Entries []*wire.LogEntry
 	// Snapshot is the decoded file that State.Snapshot names, or nil. New passes it to Machine.Restore.
 	Snapshot any
+	// Stateless says that the snapshot cannot be opened. The replica keeps its log, and applies nothing until it has copied a state.
+	Stateless bool
 	// Marker is the sync marker, if there is one for this kernel boot, cluster, member and shard.
 	Marker *wire.SyncMarker
 }
@@ -159,6 +161,8 @@ type Status struct {
 	LogBytes uint64
 	// Damaged is true from SetDamaged until the state has been replaced.
 	Damaged bool
+	// Stateless is true from such a Boot until then. Applied is 0 meanwhile.
+	Stateless bool
 	// FinishedGrowth is set on a leader once the next step of the group's growth may begin.
 	FinishedGrowth tampv1.Growth
 }

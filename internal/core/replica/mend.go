@@ -17,18 +17,28 @@ const deferTicks = 60
 var nowhere = position{Index: math.MaxUint64}
 
 type mending struct {
-	damaged bool
+	// A stateless replica is damaged too.
+	damaged, stateless bool
 	// asked counts the requests for an offer, so that the peers take turns.
 	asked uint64
 	// ledAt is the last tick at which a leader was not overdue.
 	ledAt uint64
 }
 
-// SetDamaged says whether some of what the machine keeps on the disk cannot be read.
-func (r *Replica) SetDamaged(damaged bool) { r.mending.damaged = damaged && !r.applier.restoring }
+// MayBootStateless is false during a move of the seat, when no peer would mend the replica.
+func MayBootStateless(state *wire.DiskState) bool {
+	return state.GetTenure() == wire.Tenure_TENURE_HOLDING
+}
 
-// awaitsMend reports whether a copy is on its way. The machine stands still meanwhile, so that the log still joins that copy.
-func (r *Replica) awaitsMend() bool { return r.mending.damaged && r.snapshots.fetch != nil }
+// SetDamaged says whether some of what the machine keeps on the disk cannot be read.
+func (r *Replica) SetDamaged(damaged bool) {
+	r.mending.damaged = r.mending.stateless || damaged && !r.applier.restoring
+}
+
+// awaitsMend reports whether a copy is on its way, or there is no state without one. The machine stands still meanwhile, so that the log still joins that copy.
+func (r *Replica) awaitsMend() bool {
+	return r.mending.stateless || r.mending.damaged && r.snapshots.fetch != nil
+}
 
 func (r *Replica) defersToSoundPeers() bool {
 	return r.awaitsMend() || r.mending.damaged && len(r.peers) > 0 && r.ticks < r.mending.ledAt+deferTicks
@@ -69,7 +79,7 @@ func (r *Replica) receiveMendOffer(p *peer, m *wire.Fetched) bool {
 // mendWithFetched puts a copy that has arrived under the log, if that has its last entry. A later one is Raft's to install.
 func (r *Replica) mendWithFetched() {
 	f := r.snapshots.fetch
-	if !r.awaitsMend() || r.raft == nil || r.leads() || recovery.Timeline(f.term) != recovery.Timeline(r.log.term) {
+	if f == nil || !r.mending.damaged || r.raft == nil || r.leads() || recovery.Timeline(f.term) != recovery.Timeline(r.log.term) {
 		return
 	}
 	at := recovery.PositionOf(f.snapshot)

@@ -136,7 +136,8 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
 	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetEra(), copied: r.log.snapshot.GetCopied()}
 	r.reads.batch = r.random.Uint64()
-	if r.log.snapshot != nil {
+	r.mending = mending{damaged: boot.Stateless, stateless: boot.Stateless}
+	if r.log.snapshot != nil && !boot.Stateless {
 		m.Restore(boot.Snapshot)
 	}
 	r.route()
@@ -257,6 +258,9 @@ func (r *Replica) Status() Status {
 		Seat: r.seat, Epoch: r.generations[r.self].GetEpoch(),
 		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
 		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0), Damaged: r.mending.damaged, FinishedGrowth: r.finishedStep(),
+	}
+	if r.mending.stateless {
+		s.Stateless, s.Applied = true, 0
 	}
 	switch {
 	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:

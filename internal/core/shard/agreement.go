@@ -72,7 +72,7 @@ func (s *Shard) compare() {
 			a.busySince = s.now
 		}
 	}
-	if status.Leader == 0 || s.old != nil {
+	if status.Leader == 0 || s.old != nil || status.Stateless {
 		return
 	}
 	switch resting := s.now-a.appliedAt >= restAfter; {

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
+	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
@@ -224,7 +226,12 @@ func (h *host) load() replica.Boot {
 		h.reach("boot from a snapshot")
 		kept[file] = d.files[file]
 		var err error
-		if boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments); err != nil {
+		h.reading = replica.MayBootStateless(boot.State)
+		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments)
+		h.reading = false
+		if _, boot.Stateless = errors.AsType[pager.Fault](err); boot.Stateless {
+			h.reach("a boot finds no state")
+		} else if err != nil {
 			h.fail("%v names a snapshot file that does not load: %w", h, err)
 		}
 	}

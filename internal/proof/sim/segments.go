@@ -220,6 +220,9 @@ func (w *world) rot(n *node) func() {
 
 // forgetRot stands for a node's deleting of the files that neither its state nor its snapshot has.
 func (h *host) forgetRot() {
+	if len(h.disk.rotten) == 0 || h.shard.Replica().Status().Stateless {
+		return
+	}
 	for id := range h.disk.rotten {
 		is := func(info segment.Info) bool { return info.ID == id }
 		if !slices.ContainsFunc(h.segments.named.Segments(), is) && !slices.ContainsFunc(h.shard.Segments().Segments(), is) {

@@ -19,7 +19,7 @@ func TestDamagedSegments(t *testing.T) {
 		return w.result(seed, "TestDamagedSegments")
 	})
 	if summary != nil {
-		demandStates(t, summary, []string{"a damaged replica is mended", "a read meets damage"})
+		demandStates(t, summary, []string{"a damaged replica is mended", "a read meets damage", "a boot finds no state"})
 	}
 }
 
