@@ -103,3 +103,16 @@ func TestALateManifestMakesNoCheckpointRestOnCondemnedPieces(t *testing.T) {
 		t.Error("the next checkpoint shares a condemned piece")
 	}
 }
+
+func TestADamagedPieceIsMendedOnlyFromItsOwnSegment(t *testing.T) {
+	w := newPagedWriter(t)
+	w.path = w.path.From(w.begin(0)())
+	piece := w.path.Objects()[0]
+	w.flip(piece.Name, 20)
+	for _, replica := range []int{1, 0} {
+		mended := must(w.Mend(t.Context(), piece, w.replicas[replica].Pager().Writer().Set()))
+		if err := w.Verify(t.Context(), piece); mended != (replica == 0) || mended != (err == nil) {
+			t.Errorf("replica %d: mended is %v, and reading back gives %v", replica, mended, err)
+		}
+	}
+}

@@ -1,8 +1,11 @@
 package chain
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -42,4 +45,15 @@ func (f Folder) Verify(ctx context.Context, o Object) (err error) {
 		_, err = f.Link(ctx, o.owner)
 	}
 	return err
+}
+
+// Mend writes a damaged piece again, if it is one of these segments and so comes out as it first did.
+func (f Folder) Mend(ctx context.Context, o Object, from *segment.Set) (mended bool, err error) {
+	plain, readErr := from.ReadSegment(segment.ID(o.piece.GetSegment()), nil)
+	data := encoder().EncodeAll(plain, nil)
+	if sum := sha256.Sum256(data); readErr == nil && bytes.Equal(sum[:], o.piece.GetHash()) {
+		err = f.put(ctx, o.Name, data)
+		return err == nil, err
+	}
+	return false, nil
 }
