@@ -30,6 +30,7 @@ type Pager struct {
 	asked  map[segment.Ref]bool
 	wanted []segment.Ref
 
+	gets          int // Since the last Try began.
 	stalls, reads uint64
 }
 
@@ -103,6 +104,7 @@ func (p *Pager) Get(r segment.Ref) string {
 	if p.aside {
 		return p.View().ReadOnce(r)
 	}
+	p.gets++
 	item, found := p.Peek(r)
 	if found {
 		return item
@@ -133,6 +135,14 @@ func (p *Pager) Miss(r segment.Ref) {
 	p.misses++
 }
 
+// Tried returns how many Gets the present Try would have to repeat, or 0 outside one.
+func (p *Pager) Tried() int {
+	if p == nil || !p.trying {
+		return 0
+	}
+	return p.gets
+}
+
 func (p *Pager) ask(r segment.Ref) {
 	if !p.asked[r] {
 		p.asked[r], p.wanted = true, append(p.wanted, r)
@@ -150,7 +160,7 @@ func (p *Pager) Try(read func()) (warm bool) {
 			panic(why)
 		}
 	}(p.trying)
-	p.trying = true
+	p.trying, p.gets = true, 0
 	before := p.misses
 	read()
 	return p.misses == before

@@ -137,3 +137,20 @@ func TestSkippingMissesNoRestlessCellWhereverPagesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestALongSearchOfColdCellsIsTriedFewTimes(t *testing.T) {
+	const cells = 2000
+	p, tries := coldPager(), 0
+	list := NewList(p)
+	restingCells(rand.New(rand.NewPCG(1, 3)), &list, false, cells)
+	chill(&list, false)
+	warmUp(p, func() {
+		tries++
+		for window := range int64(cells) {
+			list.Around(Place{Cell: Cell{Window: window}}.Span(), 8, nil)
+		}
+	})
+	if tries > 100 {
+		t.Errorf("it took %d tries", tries)
+	}
+}

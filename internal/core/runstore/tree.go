@@ -12,6 +12,8 @@ const (
 	maxFanOut = 32
 	// A walk that has passed this many pages is a scan, whose next reads should overlap.
 	pagesBeforeReadingAhead = 3
+	// A Try that misses after reading the first number of items asks for as many more, up to the second.
+	longTry, maxReadAhead = 128, 8192
 	// A reader that has passed this many would only push others' pages out of the cache.
 	maxCachedPagesOfAWalk = 256
 )
@@ -96,6 +98,7 @@ func (t *tree) ascend(from Place, yield func(page) bool) {
 func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bool) (more bool) {
 	more, expected := true, w.pager == nil
 	for i := search(nodes, from); i < len(nodes) && more; i++ {
+		w.readFarAhead(&nodes[i])
 		switch n := &nodes[i]; {
 		case height > 0 && n.saved:
 			_, near, after := aroundEntry(w.read(n.ref()), from)
@@ -112,6 +115,32 @@ func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bo
 		}
 	}
 	return more
+}
+
+// readFarAhead precedes the reading of a node. A Try starts again after each miss, so a long one must have few.
+func (t *tree) readFarAhead(n *node) {
+	if tried := t.pager.Tried(); tried >= longTry && n.saved {
+		if _, found := t.pager.Peek(n.ref()); !found {
+			t.expectFrom([]node{t.root}, t.height, n.last, min(tried, maxReadAhead))
+		}
+	}
+}
+
+// expectFrom asks for about so many pages from a place on, or for the indexes that lead to them. It returns how many are left.
+func (t *tree) expectFrom(nodes []node, height int, from Place, pages int) int {
+	for i := search(nodes, &from); i < len(nodes) && pages > 0; i++ {
+		n, found := &nodes[i], true
+		if n.saved {
+			t.pager.Expect(n.ref())
+			_, found = t.pager.Peek(n.ref())
+		}
+		if found && height > 0 {
+			pages = t.expectFrom((&walk{tree: t}).nodesOf(n, nil), height-1, from, pages)
+		} else {
+			pages -= max(1, height*maxFanOut)
+		}
+	}
+	return pages
 }
 
 func (t *tree) expect(nodes []node) {
