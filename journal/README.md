@@ -29,6 +29,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |
+| [Cold cells and idle tables](cold-cells.md) | How does a catalog outgrow memory while its loop never waits? |
 | [Queues on disk](queues-on-disk.md) | Where do garbage, verdicts, backups' files and imported paths wait? |
 | [Work on a whole table](whole-table-work.md) | How are 50 million files swept and verified? |
 | [Catching up](catching-up.md) | Why did an empty node need 90 s, and what does it copy now? |

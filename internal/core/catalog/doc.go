@@ -31,5 +31,6 @@
 //   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go say what may be deleted.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
 //   - image.go, listing.go and history.go serve readers.
+//   - checkpoint.go and shed.go keep the bulk on disk, needs.go fetches it, and idle.go packs unused tables.
 //   - snapshot.go and load.go save and load the state. A part of it in parts.go does so by itself.
 package catalog

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -192,4 +193,19 @@ func (r *rig) ingestAtRandom(random *rand.Rand, table string) {
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: partition, Window: window, Files: []*tampv1.File{f}})
 	}
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
+}
+
+func TestKnownBugALeaderKeepsEveryCellThatIngestsMakeReady(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.bounds.Cells = 20
+	for window := range int64(200) {
+		r.ingest("t", window, ones(10)...)
+		r.now += time.Second
+		r.SetTime(r.now)
+	}
+	var wrong error
+	if cells := len(r.cellRoster.items); cells > 4*r.bounds.Cells {
+		wrong = fmt.Errorf("it keeps %d cells", cells)
+	}
+	known.Bug(t, wrong)
 }
