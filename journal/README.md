@@ -31,6 +31,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |
 | [Cold cells and idle tables](cold-cells.md) | How does a catalog outgrow memory while its loop never waits? |
 | [Queues on disk](queues-on-disk.md) | Where do garbage, verdicts, backups' files and imported paths wait? |
+| [Pieces under a manifest](pieces-under-a-manifest.md) | How do snapshots, copies and the chain move only what changed? |
 | [Work on a whole table](whole-table-work.md) | How are 50 million files swept and verified? |
 | [Catching up](catching-up.md) | Why did an empty node need 90 s, and what does it copy now? |
 | [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |

@@ -22,8 +22,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -284,4 +286,34 @@ func TestReplicasThatBootWithoutTheirSegmentsKeepTheirVotes(t *testing.T) {
 			c.checkFiles(n, 1)
 		}
 	}
+}
+
+func TestKnownBugADropWritesOnThoughTheDiskIsFull(t *testing.T) {
+	var full atomic.Bool
+	c := pagingCluster(t, 1, func(n *testNode) {
+		n.cfg.diskSpace = func() (size, free uint64) { return 1 << 40, map[bool]uint64{false: 1 << 39}[full.Load()] }
+		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	})
+	n := c.nodes[0]
+	for partition := range 10 {
+		c.importFiles(n, partition)
+	}
+	drop := &tampv1.DropTableRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}
+	session, err := n.OpenSession(1, 0, func([]*wire.Outcome, bool) {})
+	must(t, err)
+	defer session.Close()
+	c.writeUntilSnapshots(n, 2)
+	full.Store(true)
+	call, _ := door.Route(1, &wire.Command{Op: &wire.Command_DropTable{DropTable: drop}}, 1)
+	session.Submit([]door.Call{call})
+	select {
+	case err = <-n.Failed():
+	case <-time.After(patience):
+	}
+	known.Bug(t, err)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -115,4 +116,15 @@ func TestADamagedPieceIsMendedOnlyFromItsOwnSegment(t *testing.T) {
 			t.Errorf("replica %d: mended is %v, and reading back gives %v", replica, mended, err)
 		}
 	}
+}
+
+func TestKnownBugATagWithAnAlteredPiecePassesForWhole(t *testing.T) {
+	w := newWriter(t)
+	tag := &wire.TagLink{Link: string(w.last.Name)}
+	w.flip(w.path.Objects()[0].Name, 20)
+	_, wrong := w.LoadTag(t.Context(), tag)
+	if must(w.TagSizes(t.Context(), []*wire.TagLink{tag}))[0] == 0 {
+		wrong = nil
+	}
+	known.Bug(t, wrong)
 }
