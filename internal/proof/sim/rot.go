@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-
 )
 
 // mayRot flips a bit in some of the objects that are put in a chain. No listing shows that.
