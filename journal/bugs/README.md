@@ -291,6 +291,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Files ended far below a small target size](sstable-small-target.md)
 - [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
 - [Four frozen senders held up their credential's HTTP calls](frozen-senders-held-up-http-calls.md)
+- [Four seeds that failed the chain's checks (open)](four-seeds-of-the-chain.md)
 - [Imported full runs of an append-only table stayed unmerged](imported-full-runs-stayed-unmerged.md)
 - [In a full store, a backup that lost its parts freed its files](parts-lost-in-a-full-store.md)
 - [Init made an earlier release's lost shard anew, and never ended among two releases](init-beside-an-earlier-release.md)
