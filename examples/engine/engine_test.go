@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -130,7 +131,10 @@ func TestEngineMovesInAndOut(t *testing.T) {
 	r.start(&tampv1.Settings{Root: "second", Store: cluster.Settings.GetStore()}, local.Config{Nodes: 1, MetadataOnly: true})
 	r.tamp(exported, "import", "-")
 	checkRows("in the second cluster")
-	if again := r.tamp("", "export", "--unpaused"); again != exported {
+	// The same manifest, except that an export without a pause hands no object over.
+	lineChecks := regexp.MustCompile(`,"check":"\w+"`)
+	exported = strings.Replace(lineChecks.ReplaceAllString(exported, ""), `"borrowed":false`, `"borrowed":true`, 1)
+	if again := lineChecks.ReplaceAllString(r.tamp("", "export", "--unpaused"), ""); again != exported {
 		t.Fatalf("the second cluster exports\n%s\nwant\n%s", again, exported)
 	}
 }

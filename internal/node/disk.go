@@ -19,7 +19,7 @@ import (
 // starts empty and recovers from its other replicas, if it has any.
 func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	err := h.loadSnapshot(&boot)
-	_, unreadable := errors.AsType[pager.Fault](err)
+	_, unreadable := errors.AsType[pager.ReadError](err)
 	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !unreadable {
 		return boot, err
 	}

@@ -109,7 +109,7 @@ func (c *Catalog) openPieces() (readable bool, err error) {
 	default:
 		c.adopting, err = Load(bytes.NewReader(c.joinPieces(nil)))
 	}
-	_, failed := errors.AsType[pager.Fault](err)
+	_, failed := errors.AsType[pager.ReadError](err)
 	return !failed, err
 }
 

@@ -347,11 +347,12 @@ func (j *Job) status() func() *tampv1.JobStatus {
 		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
-	if j.lease != nil {
+	switch {
+	case j.lease != nil:
 		s.State = tampv1.JobState_JOB_STATE_RUNNING
-	} else if j.Trouble.GetSuspected() {
+	case j.Trouble.GetSuspected():
 		s.State = tampv1.JobState_JOB_STATE_SUSPECTED
-	} else if j.Trouble.GetQuarantined() {
+	case j.Trouble.GetQuarantined():
 		s.State = tampv1.JobState_JOB_STATE_QUARANTINED
 	}
 	if blames := j.Trouble.GetBlames(); len(blames) > 0 {

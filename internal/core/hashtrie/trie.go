@@ -55,7 +55,7 @@ type node struct {
 // New returns an empty Trie.
 func New(p *pager.Pager) Trie { return Trie{pager: p} }
 
-// Frozen returns a copy that any goroutine may read. If a read of the disk fails, it panics with a pager.Fault.
+// Frozen returns a copy that any goroutine may read. If a read of the disk fails, it panics with a pager.ReadError.
 func (t *Trie) Frozen() Trie {
 	t.epoch++
 	return Trie{root: t.root, count: t.count, view: t.pager.View()}

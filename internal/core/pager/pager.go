@@ -99,7 +99,7 @@ func (p *Pager) Peek(r segment.Ref) (item string, found bool) {
 // cold is what ends a Try.
 type cold struct{}
 
-// Get returns an item. If it stalls and the read fails, it panics with a Fault.
+// Get returns an item. If it stalls and the read fails, it panics with a ReadError.
 func (p *Pager) Get(r segment.Ref) string {
 	if p.aside {
 		return p.View().ReadOnce(r)

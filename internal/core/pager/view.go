@@ -14,7 +14,7 @@ func (p *Pager) View() View {
 	return View{p.writer.Set()}
 }
 
-// Read waits for an item. If that fails it panics with a Fault, so that no caller can take a part for the whole.
+// Read waits for an item. If that fails it panics with a ReadError, so that no caller can take a part for the whole.
 func (v View) Read(r segment.Ref) string { return must(v.set.Read(r)) }
 
 // ReadOnce is Read for a long scan, which should not push others' items out of the cache.
@@ -22,30 +22,30 @@ func (v View) ReadOnce(r segment.Ref) string { return must(v.set.ReadOnce(r)) }
 
 func must(item string, err error) string {
 	if err != nil {
-		panic(Fault{err})
+		panic(ReadError{err})
 	}
 	return item
 }
 
-// A Fault is a read of the catalog's disk that failed.
-type Fault struct{ cause error }
+// A ReadError is a read of the catalog's disk that failed.
+type ReadError struct{ cause error }
 
-func (f Fault) Error() string { return "this node cannot read its catalog: " + f.cause.Error() }
+func (f ReadError) Error() string { return "this node cannot read its catalog: " + f.cause.Error() }
 
-func (f Fault) Unwrap() error { return f.cause }
+func (f ReadError) Unwrap() error { return f.cause }
 
-// Catch, when it is deferred, makes an error of a Fault.
+// Catch, when it is deferred, makes an error of a ReadError.
 func Catch(err *error) {
 	switch why := recover().(type) {
 	case nil:
-	case Fault:
+	case ReadError:
 		*err = why
 	default:
 		panic(why)
 	}
 }
 
-// Guard returns a function's error, or the Fault that it met.
+// Guard returns a function's error, or the ReadError that it met.
 func Guard(read func() error) (err error) {
 	defer Catch(&err)
 	return read()

@@ -59,7 +59,7 @@ func New(p *pager.Pager, dropped uint64) Queue {
 }
 
 // Freeze makes a copy of a Queue one that any goroutine may read, and nobody may change. If a read of the disk
-// fails, it panics with a pager.Fault.
+// fails, it panics with a pager.ReadError.
 func (q *Queue) Freeze(view pager.View) { q.pager, q.view = nil, view }
 
 // Cache follows Freeze, for a reader whose records others will soon need too.

@@ -16,10 +16,10 @@ func (r *rig) importer(root, manifest string, flags ...string) operator {
 	return o
 }
 
-// handOver exports a table as one does to move out.
-func (o operator) handOver(table string) string {
-	o.tamp("pause", table, "--merging", "--deleting")
-	return o.tamp("export", table)
+// handOver exports the table "t" as one does to move out.
+func (o operator) handOver() string {
+	o.tamp("pause", "t", "--merging", "--deleting")
+	return o.tamp("export", "t")
 }
 
 func TestAnImporterDeletesNoFileThatAnotherClusterStillUses(t *testing.T) {
@@ -30,16 +30,16 @@ func TestAnImporterDeletesNoFileThatAnotherClusterStillUses(t *testing.T) {
 		return clone
 	}
 	for name, importer := range map[string]func(*rig) operator{
-		"a clone's export": func(r *rig) operator { return r.importer("new", cloned(r).handOver("t")) },
+		"a clone's export": func(r *rig) operator { return r.importer("new", cloned(r).handOver()) },
 		"the export of a clone's importer": func(r *rig) operator {
-			return r.importer("newer", r.importer("new", cloned(r).handOver("t")).handOver("t"))
+			return r.importer("newer", r.importer("new", cloned(r).handOver()).handOver("t"))
 		},
 		"a manifest that does not say": func(r *rig) operator {
-			return r.importer("new", regexp.MustCompile(`,"borrowed":\w+`).ReplaceAllString(cloned(r).handOver("t"), ""), "--edited")
+			return r.importer("new", regexp.MustCompile(`,"borrowed":\w+`).ReplaceAllString(cloned(r).handOver(), ""), "--edited")
 		},
 		"the export of a clone's parent": func(r *rig) operator {
 			cloned(r)
-			return r.importer("new", r.handOver("t"))
+			return r.importer("new", r.handOver())
 		},
 		"a backup's export": func(r *rig) operator {
 			return r.importer("new", r.tamp("export", "--backup", r.tamp("backup", "create")))
@@ -61,7 +61,7 @@ func TestAnImporterMayDeleteTheFilesThatWereHandedOver(t *testing.T) {
 	r := start(t, oneNode)
 	r.write(r.createTable("t"), 1, 2)
 	files := r.liveFiles("t")
-	importer := r.importer("new", r.handOver("t"))
+	importer := r.importer("new", r.handOver())
 	importer.tamp("table", "drop", "t", "--yes")
 	importer.awaitNoGarbage()
 	importer.tamp("unneeded", "release", "--yes")

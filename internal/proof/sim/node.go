@@ -229,7 +229,7 @@ func (h *host) load() replica.Boot {
 		h.reading = replica.MayBootStateless(boot.State)
 		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments)
 		h.reading = false
-		if _, boot.Stateless = errors.AsType[pager.Fault](err); boot.Stateless {
+		if _, boot.Stateless = errors.AsType[pager.ReadError](err); boot.Stateless {
 			h.reach("a boot finds no state")
 		} else if err != nil {
 			h.fail("%v names a snapshot file that does not load: %w", h, err)

@@ -27,7 +27,7 @@ func CatchDiskFaults() []grpc.ServerOption {
 
 func unlessDiskFails(read func() error) error {
 	err := pager.Guard(read)
-	if errors.As(err, new(pager.Fault)) {
+	if errors.As(err, new(pager.ReadError)) {
 		return statusOfFault(err)
 	}
 	return err
