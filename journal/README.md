@@ -83,6 +83,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [One path for every call](one-path-for-every-call.md) | How do sessions, plain calls and HTTP share their checks? |
 | [One round trip](one-round-trip.md) | How does an ingest skip its first call, and where do throttled writers wait? |
 | [What a call costs](cost-of-a-call.md) | Where does a client's CPU go, and why does a flush gain so little? |
+| [Ending an overload](ending-an-overload.md) | Why did writers crawl beside an idle cluster? |
 | [Crowds at the door](crowds-at-the-door.md) | Who waits, and who is refused, when callers flood a node? |
 | [A client's cluster, and a lease's store](one-cluster-one-store.md) | What keeps a write from going to the wrong cluster or store? |
 | [Leaving a silent node](leaving-a-silent-node.md) | How is a dead node told from a slow link or a paused client? |
@@ -107,6 +108,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
+| [Lanes](lanes.md) | How does one table use many of a store's ranges of keys? |
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
 | [Waiting for a distant store](waiting-for-a-distant-store.md) | What do workers and commands do while the store answers? |
 | [Frames without a search](frames-without-a-search.md) | How much of Zstandard's work does a Parquet merge need? |

@@ -13,6 +13,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)
 - [A bad run was never quarantined if each worker did one job](one-job-workers-never-got-a-run-quarantined.md)
+- [A merge started late after its input's fourth attempt](a-late-merge-after-a-fourth-attempt.md)
 - [A bit that flipped in a garbage record had a live file deleted](a-flipped-bit-in-garbage-deleted-a-live-file.md)
 - [An importer deleted its source's live files](an-importer-deleted-its-sources-live-files.md)
 - [A bit that flipped in a log entry was written to disk and sent to peers](a-flipped-log-entry-was-written-and-sent.md)
