@@ -99,10 +99,21 @@ class Store:
             encryption["SSEKMSKeyId"] = kms_key
         # Every server checks an MD5.
         md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
-        try:
+
+        def put() -> None:
             self._botocore.put_object(
                 Bucket=self.bucket, Key=key, Body=pa.BufferReader(data), ContentMD5=md5, **encryption
             )
+
+        try:
+            try:
+                put()
+            except ClientError as error:
+                if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (400, 401, 403):
+                    raise
+                # The keys may have expired, and only a new client reads their file again.
+                self._encrypting = None
+                put()
         except (BotoCoreError, ClientError) as error:
             raise OSError(error) from error
 

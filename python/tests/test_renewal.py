@@ -138,6 +138,28 @@ def test_renewed_keys_pile_up_no_connections() -> None:
         run_apart(f"import test_renewal; test_renewal.renew_often({in_the_environment=})")
 
 
+def test_encrypted_uploads_use_keys_that_are_renewed_in_a_file(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    keys = tmp_path / "credentials"
+
+    def put(gateway: Gateway) -> None:
+        key = gateway.headers["Authorization"].partition("Credential=")[2].partition("/")[0]
+        gateway.send_response(200 if f"={key}\n" in keys.read_text() else 403)
+        gateway.send_header("Content-Length", "0")
+        gateway.end_headers()
+
+    monkeypatch.setattr(Gateway, "do_PUT", put, raising=False)
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(keys))
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        monkeypatch.delenv(name, raising=False)
+    with serving() as served:
+        served.objects["/b/new"] = b""
+        endpoint = f"http://127.0.0.1:{served.server_port}"
+        store = _store.Store({"endpoint": endpoint, "bucket": "b", "region": "", "encryption": "AES256"})
+        for key in "first", "second":
+            keys.write_text(f"[default]\naws_access_key_id={key}\naws_secret_access_key=secret\n")
+            store.put("new", pa.py_buffer(b""))
+
+
 def test_encrypted_uploads_use_keys_that_are_renewed_in_the_environment(monkeypatch: pytest.MonkeyPatch) -> None:
     used = []
 
