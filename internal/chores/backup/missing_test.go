@@ -305,9 +305,9 @@ func TestFilesThatARollbackBringsBackWithTheirBackupOutlastTheirTable(t *testing
 func TestBackupsOutlastARestoreWhoseFirstShardIsDoneLongBeforeAnother(t *testing.T) {
 	inWorld(t, func(t *testing.T, w world) {
 		w.Ingest(2)
-		id := w.backUp()
+		id, slow := w.backUp(), w.folder().OfShard(1).Prefix()
 		w.Store.Before(func(r onebox.Request) error {
-			if r.Verb == "GET" && strings.HasPrefix(r.Path, w.folder().OfShard(1).Prefix()) {
+			if r.Verb == "GET" && strings.HasPrefix(r.Path, slow) {
 				time.Sleep(time.Second)
 			}
 			return nil

@@ -32,7 +32,7 @@ func TestAnImporterDeletesNoFileThatAnotherClusterStillUses(t *testing.T) {
 	for name, importer := range map[string]func(*rig) operator{
 		"a clone's export": func(r *rig) operator { return r.importer("new", cloned(r).handOver()) },
 		"the export of a clone's importer": func(r *rig) operator {
-			return r.importer("newer", r.importer("new", cloned(r).handOver()).handOver("t"))
+			return r.importer("newer", r.importer("new", cloned(r).handOver()).handOver())
 		},
 		"a manifest that does not say": func(r *rig) operator {
 			return r.importer("new", regexp.MustCompile(`,"borrowed":\w+`).ReplaceAllString(cloned(r).handOver(), ""), "--edited")

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/cli"
@@ -34,6 +35,7 @@ func RunIfChild() {
 // A bench is one run of a scenario.
 type bench struct {
 	config
+	saying  sync.Mutex
 	cluster *cluster
 	tables  []*table
 	// shares[i] is the chance that a job goes to one of the tables up to i.
@@ -93,5 +95,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 }
 
 func (b *bench) sayf(format string, args ...any) {
+	b.saying.Lock()
+	defer b.saying.Unlock()
 	fmt.Fprintf(b.log, "%6.1fs  %s\n", time.Since(b.started).Seconds(), fmt.Sprintf(format, args...))
 }
