@@ -27,7 +27,7 @@ func hostAgent(h *host) choreHost { return choreHost{agent{h.server}, h} }
 func startChores(h *host) {
 	c, log := hostAgent(h), h.logger()
 	config := h.plan.shipping
-	config.Writer, config.MayClaim = h.String(), c.refuseCopy
+	config.Writer, config.MayClaim, config.Replaying = h.String(), c.refuseCopy, &h.refereeing
 	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log) {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}

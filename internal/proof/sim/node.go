@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/checks"
@@ -60,6 +61,8 @@ type server struct {
 	hosts    []*host
 	streams  []*stream
 	desk     *checks.Desk
+	// refereeing belongs to the process, since a routine that a crash stops never clears it.
+	refereeing atomic.Bool
 }
 
 // A host runs one replica.
