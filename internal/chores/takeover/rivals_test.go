@@ -101,3 +101,21 @@ func TestAnOverrideInTheMiddleOfAMoveLeavesANoteInTheOldStore(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInterruptedRestoreRefusesACopyOfTheBucketThatLacksAFile(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), "http://new.invalid"
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved: other}}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(aWhile)
+		c.Stop()
+		partial := old.Copy()
+		delete(partial, files[0])
+		other.Mount(partial)
+
+		restored := c.BeginRestore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()))
+		_, err := operatorOf(restored).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: moved})
+		if !strings.Contains(fmt.Sprint(err), files[0]) {
+			c.T.Errorf("the takeover gave %v, want a refusal that names %s", err, files[0])
+		}
+	})
+}

@@ -84,8 +84,8 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 	if err := p.refuseRival(ctx); err != nil {
 		return err
 	}
-	// A restore has been checked before init, and has nothing to lose.
-	if !p.req.GetAcceptDataLoss() || slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return !s.recovery.GetRestoring() }) {
+	// A restore has been checked before init, but only in the store that it had then.
+	if !p.req.GetAcceptDataLoss() || p.req.GetMovedTo() != "" || slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return !s.recovery.GetRestoring() }) {
 		if err := p.check(ctx, nil); err != nil {
 			return err
 		}

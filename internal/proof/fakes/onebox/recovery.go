@@ -30,9 +30,15 @@ func (c *Cluster) TakeOver(req *tampv1.TakeoverRequest) {
 // Restore returns a new cluster, which has gone on from a point in the same store: a backup's id, or "CHAIN-latest".
 func (c *Cluster) Restore(from string, req *tampv1.TakeoverRequest) *Cluster {
 	c.T.Helper()
-	o := c.options
-	o.restoredFrom = from
-	restored := New(c.T, o)
+	restored := c.BeginRestore(from)
 	restored.TakeOver(req)
 	return restored
+}
+
+// BeginRestore is Restore without its takeover.
+func (c *Cluster) BeginRestore(from string) *Cluster {
+	c.T.Helper()
+	o := c.options
+	o.restoredFrom = from
+	return New(c.T, o)
 }
