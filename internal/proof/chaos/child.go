@@ -196,7 +196,8 @@ func (c *child) merge(ctx context.Context, task *worker.Task, f format.Format) (
 	before := min(total, jobDuration) / 2
 	sleep(ctx, before)
 	result, err := format.Merger(f).Merge(ctx, task)
-	if err == nil && isOf(task.Table.GetName(), rottenTable) {
+	// A job that was split has an output that must be merged again, which it cannot be until the lab mends it.
+	if err == nil && isOf(task.Table.GetName(), rottenTable) && len(task.Job.GetInputs()) == int(task.Table.GetPolicy().GetFanIn()) {
 		err = rot(ctx, c.store, task.Job, result.Files)
 	}
 	if err == nil {
