@@ -1,13 +1,13 @@
-# Four seeds that failed the chain's checks (open)
+# Four seeds that failed the chain's checks (two are open)
 
 **Found by** models that ran fresh seeds. A seed's run changes with the code, so each is given by its steps. No check was changed.
 
-**A restore went on in a copy of the bucket that nobody had checked** (`TestDisasters`, 1043361; open, with no test).
+**A restore went on in a copy of the bucket that nobody had checked** (`TestDisasters`, 1043361; fixed).
 A restore's takeover skipped the search for files, since init had made it. But this one was interrupted, and repeated with `--moved-to` for a copy that lacked a file.
-Shard 1 claimed nothing there, while shard 0 opened with a complete backup that named the file. Nothing was lost. The seed passes if `plan.run` always searches with `--moved-to`.
+Shard 1 claimed nothing there, while shard 0 opened with a complete backup that named the file. Nothing was lost. `plan.run` now always searches with `--moved-to`.
 
-**Garbage stalled behind a dead node's replay** (`TestDisasters`, 1044469; open, with no test). The fault was the simulator's.
-All its nodes shared the flag that lets one shard of a process replay its chain. A node crashed during a replay, so the flag stayed set, and three equal replicas that were all copies never got a referee. The seed passes if each simulated process has its own.
+**Garbage stalled behind a dead node's replay** (`TestDisasters`, 1044469; fixed). The fault was the simulator's.
+All its nodes shared the flag that lets one shard of a process replay its chain. A node crashed during a replay, so the flag stayed set, and three equal replicas that were all copies never got a referee. Each simulated process now has its own.
 
 **A move with no seal swept its copy of a twin's upload** (`TestDisasters`, 1039421; open, with no test).
 
