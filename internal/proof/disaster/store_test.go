@@ -103,13 +103,15 @@ func (s *store) contents(prefix string) contents {
 			return
 		}
 		body, err := s.Get(s.t.Context(), e.Path, 0, e.Bytes)
+		if err == nil {
+			defer body.Close()
+			all[e.Path], err = io.ReadAll(body)
+		}
+		// A running cluster may delete it before the read, or during it.
 		if errors.Is(err, fs.ErrNotExist) {
 			delete(all, e.Path)
 			return
 		}
-		must(s.t, err)
-		defer body.Close()
-		all[e.Path], err = io.ReadAll(body)
 		must(s.t, err)
 	}))
 	return all
