@@ -30,6 +30,9 @@ type universe struct {
 	// wasFull is set once any of them has been.
 	wasFull bool
 	ledger
+	// outputsOf holds, for each file that a job has read, the outputs of all its attempts. It spans the histories,
+	// since one may delete the inputs of a job that another committed.
+	outputsOf map[string][]string
 	// deletedInputs has the inputs of jobs that any history has asked a store to delete.
 	deletedInputs map[string]bool
 	// verdicts are the checker's, of the histories that broke a promise.
@@ -45,7 +48,7 @@ type universe struct {
 
 func newUniverse(seed uint64, trace io.Writer) *universe {
 	u := &universe{Rand: rand.New(rand.NewPCG(seed, 0x74616d70)), now: ms, digest: xxhash.New(), reached: map[string]int{}, trace: trace}
-	u.ledger, u.deletedInputs = newLedger(u), map[string]bool{}
+	u.ledger, u.outputsOf, u.deletedInputs = newLedger(u), map[string][]string{}, map[string]bool{}
 	return u
 }
 

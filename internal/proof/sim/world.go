@@ -29,8 +29,6 @@ type world struct {
 	upgrader *upgrader
 	// dropped holds the ids of the tables whose drop, or that of some of their rows, has been asked for.
 	dropped map[uint64]bool
-	// outputsOf holds, for each file that a job has read, the outputs of all its attempts.
-	outputsOf map[string][]string
 	// pausedSince holds, by table, when a pause of deleting that is still in force was acknowledged.
 	pausedSince map[uint64]time.Duration
 	// refusedForRoom holds the jobs of which the cluster has heard how much memory they need.
@@ -67,7 +65,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 }
 
 func (u *universe) addWorld() *world {
-	w := &world{universe: u, id: len(u.worlds), dropped: map[uint64]bool{}, outputsOf: map[string][]string{}, pausedSince: map[uint64]time.Duration{}, checker: check.New()}
+	w := &world{universe: u, id: len(u.worlds), dropped: map[uint64]bool{}, pausedSince: map[uint64]time.Duration{}, checker: check.New()}
 	u.worlds = append(u.worlds, w)
 	return w
 }
