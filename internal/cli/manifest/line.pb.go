@@ -199,6 +199,7 @@ type Object struct {
 	Checksum      *uint32      `protobuf:"fixed32,10,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	ColumnDigest  *uint64      `protobuf:"fixed64,11,opt,name=column_digest,json=columnDigest,proto3,oneof" json:"column_digest,omitempty"`
 	Tombstones    *uint64      `protobuf:"varint,12,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
+	BoundsBase64  []byte       `protobuf:"bytes,13,opt,name=bounds_base64,json=boundsBase64,proto3" json:"bounds_base64,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *Object) GetTombstones() uint64 {
 	return 0
 }
 
+func (x *Object) GetBoundsBase64() []byte {
+	if x != nil {
+		return x.BoundsBase64
+	}
+	return nil
+}
+
 type isObject_Min interface {
 	isObject_Min()
 }
@@ -393,7 +401,7 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\vwas_running\x18\r \x01(\bR\n" +
 	"wasRunning\x12\x1f\n" +
 	"\bborrowed\x18\x0e \x01(\bH\x00R\bborrowed\x88\x01\x01B\v\n" +
-	"\t_borrowed\"\xd3\x03\n" +
+	"\t_borrowed\"\xf8\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -412,7 +420,8 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\rcolumn_digest\x18\v \x01(\x06H\x04R\fcolumnDigest\x88\x01\x01\x12#\n" +
 	"\n" +
 	"tombstones\x18\f \x01(\x04H\x05R\n" +
-	"tombstones\x88\x01\x01B\x05\n" +
+	"tombstones\x88\x01\x01\x12#\n" +
+	"\rbounds_base64\x18\r \x01(\fR\fboundsBase64B\x05\n" +
 	"\x03minB\x05\n" +
 	"\x03maxB\t\n" +
 	"\a_digestB\v\n" +

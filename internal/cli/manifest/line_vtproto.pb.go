@@ -261,6 +261,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.BoundsBase64) > 0 {
+		i -= len(m.BoundsBase64)
+		copy(dAtA[i:], m.BoundsBase64)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BoundsBase64)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.Tombstones != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Tombstones))
 		i--
@@ -483,6 +490,10 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.Tombstones != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Tombstones))
+	}
+	l = len(m.BoundsBase64)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1296,6 +1307,40 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tombstones = &v
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundsBase64", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BoundsBase64 = append(m.BoundsBase64[:0], dAtA[iNdEx:postIndex]...)
+			if m.BoundsBase64 == nil {
+				m.BoundsBase64 = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -303,7 +303,7 @@ func (r *reader) addRun(line *Line) error {
 		r.paths[hash] = r.number
 		run.Files = append(run.Files, &tampv1.File{
 			Path: o.GetPath(), Bytes: o.GetBytes(), Rows: o.GetRows(), Digest: o.Digest, Blob: o.GetBlobBase64(),
-			Checksum: o.Checksum, ColumnDigest: o.ColumnDigest, Tombstones: o.Tombstones,
+			Checksum: o.Checksum, ColumnDigest: o.ColumnDigest, Tombstones: o.Tombstones, Bounds: o.GetBoundsBase64(),
 			MinKey: append(o.GetMinKeyBase64(), o.GetMinKeyText()...), MaxKey: append(o.GetMaxKeyBase64(), o.GetMaxKeyText()...),
 		})
 	}

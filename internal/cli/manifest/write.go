@@ -91,6 +91,7 @@ type objectJSON struct {
 	Checksum     *uint32 `json:"checksum,omitempty"`
 	ColumnDigest *uint64 `json:"column_digest,omitempty,string"`
 	Tombstones   *uint64 `json:"tombstones,omitempty,string"`
+	BoundsBase64 []byte  `json:"bounds_base64,omitempty"`
 }
 
 // Run writes one run. Give a cell's runs oldest first, as a listing does.
@@ -99,7 +100,7 @@ func (w *Writer) Run(table string, run *tampv1.Run) error {
 	for _, f := range run.GetFiles() {
 		o := objectJSON{
 			Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob(),
-			Checksum: f.Checksum, ColumnDigest: f.ColumnDigest, Tombstones: f.Tombstones,
+			Checksum: f.Checksum, ColumnDigest: f.ColumnDigest, Tombstones: f.Tombstones, BoundsBase64: f.GetBounds(),
 		}
 		if isText(f.GetMinKey()) && isText(f.GetMaxKey()) {
 			o.MinKeyText, o.MaxKeyText = new(string(f.GetMinKey())), new(string(f.GetMaxKey()))

@@ -132,7 +132,7 @@ func (v *verifier) table(ctx context.Context, name string) error {
 	defer files.close()
 	table, err := v.list(ctx, name, files, func(f *tampv1.File) bool {
 		if len(v.Formats) == 0 {
-			f.MinKey, f.MaxKey, f.Blob = nil, nil, nil
+			f.MinKey, f.MaxKey, f.Blob, f.Bounds = nil, nil, nil, nil
 		}
 		return true
 	})

@@ -92,7 +92,7 @@ func (e *runEncoder) appendFile(b []byte, f *File) []byte {
 	if f.Has(runstore.HasTombstones) {
 		b = binary.AppendUvarint(append(b, tag(10, protowire.VarintType)), f.Tombstones)
 	}
-	return b
+	return appendTextField(b, 12, f.Bounds)
 }
 
 // tag is one byte for fields up to 15.

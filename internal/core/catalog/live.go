@@ -36,7 +36,7 @@ func (s *fileSum) add(f *File) {
 	s.files++
 	s.bytes += f.Bytes
 	s.rows += f.Rows
-	s.packedBytes += len(f.Name) + len(f.MinKey) + len(f.MaxKey) + len(f.Blob) + fileOverheadBytes
+	s.packedBytes += len(f.Name) + len(f.MinKey) + len(f.MaxKey) + len(f.Blob) + len(f.Bounds) + fileOverheadBytes
 	s.tombstones = max(s.tombstones, f.TombstoneKind())
 }
 

@@ -38,6 +38,7 @@ const (
 	maxPathBytes       = 1024
 	maxKeyBytes        = 4096
 	maxBlobBytes       = 4096
+	maxBoundsBytes     = 2048
 	maxFormats         = 32 // In a poll.
 	maxCapabilities    = 16
 	maxCapabilityBytes = 32

@@ -50,6 +50,7 @@ func checkFile(f *tampv1.File) error {
 	err := cmp.Or(
 		atMost("a key's length", max(len(f.GetMinKey()), len(f.GetMaxKey())), maxKeyBytes),
 		atMost("the blob's length", len(f.GetBlob()), maxBlobBytes),
+		atMost("the bounds' length", len(f.GetBounds()), maxBoundsBytes),
 		atMost("the size", f.GetBytes(), maxFileCount),
 		atMost("the row count", f.GetRows(), maxFileCount))
 	if err != nil {

@@ -33,6 +33,7 @@ type Optional struct {
 	Checksum     uint32
 	ColumnDigest uint64
 	Tombstones   uint64
+	Bounds       string // Package predicate reads them.
 	Maker
 }
 
@@ -49,6 +50,7 @@ const (
 	Purged FileFlags = 32
 	// A row of the file may have overwritten a tombstone, and so be all that hides a deleted row in an older run.
 	HidesDeleted FileFlags = 64
+	hasBounds    FileFlags = 128
 )
 
 // Has reports whether a flag is set.
@@ -89,6 +91,9 @@ func optionalOf(f *tampv1.File) Optional {
 	o := Optional{Digest: f.GetDigest(), Checksum: f.GetChecksum(), ColumnDigest: f.GetColumnDigest(), Tombstones: f.GetTombstones()}
 	o.Flags = FlagIf(f.Digest != nil, HasDigest) | FlagIf(f.Checksum != nil, HasChecksum) |
 		FlagIf(f.ColumnDigest != nil, HasColumnDigest) | FlagIf(f.Tombstones != nil, HasTombstones)
+	if len(f.GetBounds()) > 0 {
+		o.Flags, o.Bounds = o.Flags|hasBounds, string(f.GetBounds())
+	}
 	return o
 }
 
@@ -113,6 +118,9 @@ func appendOptional(b []byte, o *Optional) []byte {
 	}
 	if o.Has(HasTombstones) {
 		b = binary.AppendUvarint(b, o.Tombstones)
+	}
+	if o.Has(hasBounds) {
+		b = AppendString(b, o.Bounds)
 	}
 	if o.Has(hasMaker) {
 		b = binary.AppendUvarint(AppendOrigin(b, o.Origin), o.Build)
@@ -155,6 +163,9 @@ func (r *FileReader) Next(f *File) {
 	}
 	if f.Has(HasTombstones) {
 		f.Tombstones = r.Uvarint()
+	}
+	if f.Has(hasBounds) {
+		f.Bounds = r.Text()
 	}
 	if f.Has(hasMaker) {
 		f.Maker = Maker{r.Origin(), r.Uvarint()}

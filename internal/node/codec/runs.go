@@ -122,6 +122,8 @@ func (d *runDecoder) file(b []byte) error {
 			f.columnDigest, f.ColumnDigest = s.number, &f.columnDigest
 		case 10<<3 | varint:
 			f.tombstones, f.Tombstones = s.number, &f.tombstones
+		case 12<<3 | delimited:
+			f.Bounds = s.bytes()
 		default:
 			s.err = f.UnmarshalVT(s.field())
 		}

@@ -883,7 +883,9 @@ type File struct {
 	// How many of the rows are tombstones. A file that does not say is taken to have some.
 	Tombstones *uint64 `protobuf:"varint,10,opt,name=tombstones,proto3,oneof" json:"tombstones,omitempty"`
 	// Set by Tamp, in a listing, where this file's build is not its run's.
-	Build         *string `protobuf:"bytes,11,opt,name=build,proto3,oneof" json:"build,omitempty"`
+	Build *string `protobuf:"bytes,11,opt,name=build,proto3,oneof" json:"build,omitempty"`
+	// In a Parquet table, the least and greatest values and the nulls of some columns, packed as format/parquet/README.md says.
+	Bounds        []byte `protobuf:"bytes,12,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,13 @@ func (x *File) GetBuild() string {
 		return *x.Build
 	}
 	return ""
+}
+
+func (x *File) GetBounds() []byte {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
 }
 
 // Key-disjoint files at one position in a cell's order.
@@ -1394,7 +1403,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
-	"\v_max_window\"\xf5\x02\n" +
+	"\v_max_window\"\x8d\x03\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
@@ -1409,7 +1418,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"tombstones\x18\n" +
 	" \x01(\x04H\x03R\n" +
 	"tombstones\x88\x01\x01\x12\x19\n" +
-	"\x05build\x18\v \x01(\tH\x04R\x05build\x88\x01\x01B\t\n" +
+	"\x05build\x18\v \x01(\tH\x04R\x05build\x88\x01\x01\x12\x16\n" +
+	"\x06bounds\x18\f \x01(\fR\x06boundsB\t\n" +
 	"\a_digestB\v\n" +
 	"\t_checksumB\x10\n" +
 	"\x0e_column_digestB\r\n" +

@@ -653,6 +653,13 @@ func (m *File) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Bounds) > 0 {
+		i -= len(m.Bounds)
+		copy(dAtA[i:], m.Bounds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bounds)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.Build != nil {
 		i -= len(*m.Build)
 		copy(dAtA[i:], *m.Build)
@@ -1292,6 +1299,10 @@ func (m *File) SizeVT() (n int) {
 	}
 	if m.Build != nil {
 		l = len(*m.Build)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Bounds)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3296,6 +3307,40 @@ func (m *File) UnmarshalVT(dAtA []byte) error {
 			}
 			s := string(dAtA[iNdEx:postIndex])
 			m.Build = &s
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bounds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bounds = append(m.Bounds[:0], dAtA[iNdEx:postIndex]...)
+			if m.Bounds == nil {
+				m.Bounds = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
