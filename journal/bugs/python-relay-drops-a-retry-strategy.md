@@ -2,7 +2,7 @@
 
 **Found** by a model, in a test of the real programs. With a filesystem that was set to try 15 times, a scan failed within 6 s of an outage of 25 s. The last release waited it out.
 
-**Cause.** [The relay](python-polars-hangs-on-a-stream.md) makes its own copy of the filesystem, which tries five times. pyarrow neither shows a strategy nor pickles it.
+**Cause.** [The relay](python-polars-hangs-on-a-stream.md) makes its own copy of the filesystem, which then tried five times, and now follows the rules of Go's client. pyarrow neither shows a strategy nor pickles it.
 
 **Fix.** None, and none was tried. Reading through the program's own filesystem would need the GIL again, and more tries for everyone would make every failure slow. The scan fails with an error, and gives no wrong rows.
 

@@ -9,6 +9,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.fs
 
+from ._retrying import REQUEST_SECONDS
+
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
 # pyarrow's client reads these for each request, and the other variables when it is made.
 _KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN")
@@ -51,8 +53,8 @@ def aws_variables() -> dict[str, str]:
         return {name: os.environ.get(name, "") for name in names}
 
 
-def retries() -> "pa.fs.S3RetryStrategy":
-    return pa.fs.AwsStandardS3RetryStrategy(max_attempts=5)
+def retries(tries: int = 5) -> "pa.fs.S3RetryStrategy":
+    return pa.fs.AwsStandardS3RetryStrategy(max_attempts=tries)
 
 
 def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
@@ -63,8 +65,8 @@ def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], 
 
     settings = botocore.config.Config(
         connect_timeout=10,
-        read_timeout=30,
-        retries={"mode": "standard", "total_max_attempts": 5},
+        read_timeout=REQUEST_SECONDS,
+        retries={"mode": "standard", "total_max_attempts": 1},
         max_pool_connections=_CONNECTIONS,
         **config,
     )

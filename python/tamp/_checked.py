@@ -10,7 +10,7 @@ import pyarrow.fs
 
 from ._errors import Error
 from ._known import Known
-from ._ranges import fill
+from ._ranges import fill, opened
 
 _READS = 3
 
@@ -74,7 +74,7 @@ class Checked:
         )
 
     def _fill(self, filesystem: pa.fs.FileSystem, start: int, data: bytearray) -> int:
-        source = self._source or filesystem.open_input_file(self.ticket.path)
+        source = self._source or opened(filesystem, self.ticket.path)
         # An open object of S3's holds no connection, and spares each read a request for its size.
         if isinstance(filesystem, pa.fs.S3FileSystem):
             self._source = source

@@ -19,7 +19,7 @@ from ._checked import Checked, Ticket
 from ._errors import Error
 from ._forks import Refusal, is_refused, note_use
 from ._known import Known
-from ._ranges import read_range
+from ._ranges import opened, read_range
 from ._recorded import Recorded, of_crc32c, records_of
 from ._relay import is_native, relayed, source_of
 from ._serving import Origin
@@ -79,7 +79,7 @@ class Opener:
 
     def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
         """Also returns the footer, where that starts, and whether the file has a seal."""
-        with self.filesystem.open_input_file(file.path) as stored:
+        with opened(self.filesystem, file.path) as stored:
             tail, is_sealed, known = self._check(file, stored)
         footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
         ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
@@ -113,7 +113,7 @@ class Opener:
 
     def footer(self, file: File) -> pq.FileMetaData:
         """Guards against a cut answer, but compares nothing with a checksum."""
-        with self.filesystem.open_input_file(file.path) as source:
+        with opened(self.filesystem, file.path) as source:
             end = _read(file, source, max(file.bytes - _END_BYTES, 0), min(file.bytes, _END_BYTES))
             if len(end) < (length := _seal.footer_bytes(end)) <= file.bytes:
                 end = _read(file, source, file.bytes - length, length)
@@ -162,7 +162,7 @@ def _of_s3(settings: dict[str, Any], is_users: bool) -> Opener | Refusal:
     if is_refused():
         return Refusal()
     with contextlib.nullcontext() if is_users else metadata_only_if_configured():
-        filesystem = pa.fs.S3FileSystem(**settings, retry_strategy=retries())
+        filesystem = pa.fs.S3FileSystem(**settings, retry_strategy=retries(1))
     return Opener(filesystem, is_users)
 
 

@@ -7,9 +7,17 @@ from collections.abc import Callable
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.fs
+
+from ._retrying import retried
 
 # Each try of a read ends its buffer with another of these. One may be the true last byte.
 _MARKS = b"\xa7\xd3\x9b\xe5"
+
+
+def opened(filesystem: pa.fs.FileSystem, path: str) -> pa.NativeFile:
+    """It costs a request for the size, which pyarrow cannot be told."""
+    return retried(lambda: filesystem.open_input_file(path))
 
 
 def read_range(source: pa.NativeFile, start: int, count: int) -> bytes:
@@ -29,7 +37,7 @@ def fill(read: Callable[[Any], int], data: bytearray) -> int:
         return 0
     for mark in _MARKS:
         data[-1] = mark
-        filled = read(data)
+        filled = retried(lambda: read(data))
         if filled < len(data) or data[-1] != mark:
             return filled
     raise OSError(

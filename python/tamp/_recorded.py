@@ -21,6 +21,7 @@ from ._aws import aws_client
 from ._crc64 import Crc64
 from ._errors import Error
 from ._pool import Pool
+from ._retrying import retried
 
 # S3 allows no more in an object.
 _MAX_PARTS = 10_000
@@ -136,7 +137,8 @@ class Records:
         with self._connecting:
             if unsigned or not self._client:
                 self._client = _connect(self._settings | ({"anonymous": True} if unsigned else {}), self._variables)
-            return functools.partial(self._client.head_object)
+            head = self._client.head_object
+        return lambda **arguments: retried(lambda: dict(head(**arguments)))
 
 
 def records_of(filesystem: pa.fs.FileSystem, store: dict[str, Any] | None, variables: dict[str, str]) -> Records | None:
@@ -250,7 +252,8 @@ def _keys_of_role(settings: dict[str, Any], variables: dict[str, str]) -> dict[s
     role = {"RoleArn": settings["role_arn"], "RoleSessionName": settings["session_name"] or "tamp"}
     if settings["external_id"]:
         role["ExternalId"] = settings["external_id"]
-    keys = aws_client("sts", {}, variables, region_name=settings["region"] or None).assume_role(**role)["Credentials"]
+    sts = aws_client("sts", {}, variables, region_name=settings["region"] or None)
+    keys = retried(lambda: sts.assume_role(**role))["Credentials"]
     return {
         "access_key": keys["AccessKeyId"],
         "secret_key": keys["SecretAccessKey"],

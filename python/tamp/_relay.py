@@ -58,7 +58,7 @@ class _Relay:
                 anonymous=True,
                 connect_timeout=60,
                 request_timeout=_PATIENCE_SECONDS,
-                retry_strategy=pa.fs.AwsStandardS3RetryStrategy(max_attempts=1) if self.server else retries(),
+                retry_strategy=retries(1) if self.server else retries(),
             )
 
     def renew_keys(self) -> None:

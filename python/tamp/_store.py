@@ -13,6 +13,7 @@ from ._errors import Error
 from ._forks import note_use
 from ._nodes import Message
 from ._opening import Opener
+from ._retrying import REQUEST_SECONDS, retried
 
 _CHECKSUM_PIECE_BYTES = 1 << 20
 
@@ -38,12 +39,14 @@ class Store:
         self._region = settings["region"] or _region_of(urlsplit(settings["endpoint"]).hostname or "")
         self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
         self._is_given = filesystem is not None
-        self.filesystem = self._connect() if filesystem is None else filesystem
+        # A program may read through the first, and then nothing else repeats its requests.
+        self.filesystem = self._connect(retries()) if filesystem is None else filesystem
+        self._own = self._connect(retries(1)) if filesystem is None else filesystem
         place = {"endpoint_override": settings["endpoint"], "region": self._region}
-        self.opener = Opener(self.filesystem, self._is_given, place, given_with if self._is_given else None)
+        self.opener = Opener(self._own, self._is_given, place, given_with if self._is_given else None)
         self._encrypting: tuple[dict[str, str], Any] | None = None
 
-    def _connect(self) -> pa.fs.FileSystem:
+    def _connect(self, strategy: "pa.fs.S3RetryStrategy") -> pa.fs.FileSystem:
         endpoint = urlsplit(self._settings["endpoint"])
         with metadata_only_if_configured():
             return pa.fs.S3FileSystem(
@@ -52,8 +55,8 @@ class Store:
                 region=self._region,
                 allow_delayed_open=True,  # A small file then takes one request, not three.
                 connect_timeout=10,
-                request_timeout=30,
-                retry_strategy=retries(),
+                request_timeout=REQUEST_SECONDS,
+                retry_strategy=strategy,
             )
 
     def put(self, key: str, data: pa.Buffer) -> None:
@@ -64,7 +67,7 @@ class Store:
         path = f"{self.bucket}/{key}"
         try:
             self._upload(key, data)
-            stored = self.filesystem.get_file_info(path).size
+            stored = retried(lambda: self._own.get_file_info(path)).size
         except OSError as error:
             raise Error(
                 f"nothing was added, because an upload failed: {error}\n"
@@ -86,8 +89,11 @@ class Store:
                 "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
             )
         else:
-            with self.filesystem.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
-                stream.write(data)
+            retried(lambda: self._upload_plain(key, data), changes=True)
+
+    def _upload_plain(self, key: str, data: pa.Buffer) -> None:
+        with self._own.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+            stream.write(data)
 
     def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:
         """pyarrow's client cannot send the encryption headers."""
@@ -107,13 +113,13 @@ class Store:
 
         try:
             try:
-                put()
+                retried(put, changes=True)
             except ClientError as error:
                 if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (400, 401, 403):
                     raise
                 # The keys may have expired, and only a new client reads their file again.
                 self._encrypting = None
-                put()
+                retried(put, changes=True)
         except (BotoCoreError, ClientError) as error:
             raise OSError(error) from error
 
