@@ -98,8 +98,8 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 			return waiting{err.Error(), max(stuckRest, s.since(began))}
 		}
 	}
-	claim := chain.Claim(max(head.Last.Turn(), chain.Name(v.LastNamed()).Turn())+1, s.env.Uint64())
-	if err := at.PutClaim(ctx, claim); err != nil {
+	claim, err := s.claim(ctx, v.term, at, head)
+	if err != nil {
 		return err
 	}
 	switch v, at, head, err = s.readOwnHead(ctx, tenure); {
@@ -122,6 +122,19 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	s.turn.Store(t)
 	s.ballast, s.lookedAt = ballast{}, s.env.Now()
 	return nil
+}
+
+// claim writes one that is above the head and the log. Any time may have passed since the head was read, in some term.
+func (s *Shipper) claim(ctx context.Context, term uint64, at site, head *chain.Head) (chain.Name, error) {
+	v, err := s.view(ctx)
+	if err != nil {
+		return "", err
+	}
+	if v.term != term {
+		return "", errTurnOver
+	}
+	claim := chain.Claim(max(head.Last.Turn(), chain.Name(v.LastNamed()).Turn())+1, s.env.Uint64())
+	return claim, at.PutClaim(ctx, claim)
 }
 
 // readOwnHead fails unless the head is in the shard's past. It logs the news that it is not, or that it is again.
