@@ -292,7 +292,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Files ended far below a small target size](sstable-small-target.md)
 - [Files were committed to a store that had moved](commits-to-a-store-that-moved.md)
 - [Four frozen senders held up their credential's HTTP calls](frozen-senders-held-up-http-calls.md)
-- [Four seeds that failed the chain's checks (open)](four-seeds-of-the-chain.md)
+- [Four seeds that failed the chain's checks](four-seeds-of-the-chain.md)
 - [Imported full runs of an append-only table stayed unmerged](imported-full-runs-stayed-unmerged.md)
 - [In a full store, a backup that lost its parts freed its files](parts-lost-in-a-full-store.md)
 - [Init made an earlier release's lost shard anew, and never ended among two releases](init-beside-an-earlier-release.md)
@@ -378,6 +378,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [Timers that were already due crashed the race detector](due-timers-crash-the-race-detector.md)
 - [Two bad requests were carried out](bad-requests-carried-out.md)
 - [Two imports into one table shared one guard](two-imports-shared-one-guard.md)
+- [What no store knows (no design can fix it)](what-no-store-knows.md)
 - [What an override forgot was never deleted](garbage-that-an-override-forgot.md)
 - [With TLS, members never connected over long round trips](tls-never-connected-over-long-round-trips.md)
 - [With one replica, a seat moved onto a folder that was known to be old](a-lone-seat-moved-onto-an-old-copy.md)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -88,11 +87,10 @@ type storeSnapshot struct {
 	own     map[string][]byte
 	written map[*link]bool
 	promises
-	at time.Duration
 }
 
 func (s *store) snapshot() storeSnapshot {
-	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.clone(), s.now}
+	return storeSnapshot{maps.Clone(s.objects), maps.Clone(s.own), maps.Clone(s.written), s.clone()}
 }
 
 func (u *universe) anyRolledBack() bool {
@@ -113,16 +111,13 @@ func (s *store) rollBack(to storeSnapshot) {
 	for _, w := range s.worlds {
 		w.judge()
 	}
-	excused, tags := s.excused, s.tags
+	excused, tags, written := s.excused, s.tags, s.written
 	s.objects, s.own, s.written, s.promises = maps.Clone(to.objects), maps.Clone(to.own), maps.Clone(to.written), to.clone()
 	maps.Copy(s.excused, excused)
 	for path := range s.uploaded {
 		if s.objects[path] == nil {
 			s.excused[path] = true
 		}
-	}
-	for _, row := range s.owed {
-		row.rolledBack = row.rolledBack || row.at > to.at
 	}
 	// The other shards may have heard of the end of a backup that comes back with shard 0's chain.
 	for id, tag := range s.tags {
@@ -136,7 +131,12 @@ func (s *store) rollBack(to storeSnapshot) {
 	}
 	s.rolledBackAt, s.forked = s.now, true
 	for shard := range s.worlds[0].plan.genesis.GetShards() {
+		head, had := s.heads[shard], s.rowsOfHead(shard)
 		s.reviewChain(shard)
+		has := s.rowsOfHead(shard)
+		for value := range had {
+			s.takenBack[value] = s.takenBack[value] || written[head] && has[value] == 0
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type ledger struct {
 	// By a row's value: whether it was acknowledged, and the objects that have had it.
 	owed    map[uint64]*owedRow
 	holders map[uint64][]string
+	// takenBack holds the rows that a rollback has taken from a chain that was written in its store.
+	takenBack map[uint64]bool
 	// givenUp holds the tables whose rows an operator has asked to remove.
 	givenUp map[uint64]bool
 	rewinds []rewind
@@ -58,7 +60,7 @@ type ledger struct {
 func newLedger(u *universe) ledger {
 	return ledger{
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
-		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
+		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, takenBack: map[uint64]bool{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
 		tagStates: map[string]*catalog.Catalog{}, completed: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
 	}
 }
@@ -95,8 +97,6 @@ type owedRow struct {
 	by, leasedBy *world
 	// When it was acknowledged, and when it was first in a settled link, or 0.
 	at, settledAt time.Duration
-	// rolledBack says that a store has since gone back to before that.
-	rolledBack bool
 }
 
 // A rewind is a restore to an earlier time.
@@ -318,8 +318,9 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	if owed == nil || s.uploadsGivenUp {
 		return
 	}
-	// A twin committed it under a lease of this history's, and a rollback has taken the only link that said so.
-	if owed.rolledBack && owed.by != by && owed.leasedBy == by && going == owed.upload {
+	shard := rules.ShardOfTableID(wire.TableID(owed.tables[0]))
+	if owed.by != by && owed.leasedBy == by && going == owed.upload && s.cannotTellOf(row.GetValue(), shard) {
+		s.reach("excused: a sweep of what a twin committed")
 		return
 	}
 	onLoan := s.mayBeGone(owed)
@@ -328,7 +329,7 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 		return
 	}
 	s.reach("checked: rows beside a delete")
-	head := s.heads[rules.ShardOfTableID(wire.TableID(owed.tables[0]))]
+	head := s.heads[shard]
 	usable := func(path string) bool {
 		return path != going && s.objects[path] != nil && (onLoan || path == owed.upload || lossy || head != nil && s.stateAt(head).live[path] != 0)
 	}
@@ -336,4 +337,18 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 		s.fail("Row: history %d deletes %s, the last usable copy in %v of a row that history %d acknowledged at %v in %s",
 			by.id, going, s, owed.by.id, owed.at, owed.upload)
 	}
+}
+
+// cannotTellOf reports whether nothing in a store tells of a row's commit: a rollback has taken it from the chain in which
+// it was written, or it is in the other store's, and no seal joins the two.
+func (s *store) cannotTellOf(value uint64, shard uint32) bool {
+	has := func(in *store) bool { return in.rowsOfHead(shard)[value] > 0 }
+	return !has(s) && (s.takenBack[value] || s.forked && slices.ContainsFunc(s.stores, has))
+}
+
+func (s *store) rowsOfHead(shard uint32) map[uint64]int {
+	if head := s.heads[shard]; head != nil && s.followsRows {
+		return s.rowsOf(s.stateAt(head).live)
+	}
+	return nil
 }

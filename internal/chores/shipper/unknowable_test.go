@@ -1,0 +1,96 @@
+package shipper_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// In these tests a cluster lacks knowledge that no store within its reach has. All that it can see is the same as in a run
+// where it must act as it does, so no design ends them: see journal/bugs/what-no-store-knows.md.
+
+func acknowledges(c onebox.Table, upload onebox.Upload) bool {
+	return c.Ask(upload.Commit).GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED
+}
+
+// To the original, the writer has only given up.
+func TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload(t *testing.T) {
+	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
+		files, upload := c.Ingest(1), c.Upload(c.Do(c.BeginIngest()), 1)
+		time.Sleep(aWhile)
+		asked, rolledBack := make(chan struct{}), make(chan struct{})
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb != "PUT" {
+				return nil
+			}
+			c.Store.Before(nil)
+			close(asked)
+			<-rolledBack
+			return onebox.ErrDown
+		})
+		<-asked
+		earlier, image := c.Store.Copy(), c.Image().Start(c.T).Table("t")
+		time.Sleep(time.Second)
+		saved := acknowledges(image, upload)
+		image.Stop()
+		c.Store.Mount(earlier)
+		close(rolledBack)
+
+		c.Do(upload.Release)
+		time.Sleep(aWhile)
+		wantRestorable(c, files...)
+		c.WantFiles(kept, files...)
+		var wrong error
+		if saved && len(c.Store.Paths(upload.Path)) == 0 {
+			wrong = errors.New("an acknowledged upload was swept")
+		}
+		known.Bug(c.T, wrong)
+	})
+}
+
+// To the image, there has only been a power cut.
+func TestKnownBugAnImageGoesOnInAStoreThatHasYetToHearOfAMove(t *testing.T) {
+	old, next, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	o := onebox.Options{Shipper: noHints, Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: next}}
+	inCluster(t, o, func(c onebox.Table) {
+		files, upload := c.Ingest(1), c.Upload(c.Do(c.BeginIngest()), 1)
+		time.Sleep(aWhile)
+		disks, tried := c.Image(), make(chan struct{})
+		next.Mount(old.Copy())
+		// The old store comes back just after one try of the note.
+		old.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && strings.Contains(r.Path, "/left/") {
+				old.Before(nil)
+				close(tried)
+			}
+			return onebox.ErrDown
+		})
+		if _, err := c.Operator().Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true}); err != nil {
+			c.T.Fatal(err)
+		}
+		<-tried
+		image := disks.Start(c.T).Table("t")
+		time.Sleep(2 * time.Second)
+		var wrong error
+		if acknowledges(image, upload) {
+			wrong, files = errors.New("a commit was acknowledged in a store that had been left"), append(files, upload.Path)
+		}
+
+		// Each history keeps all that it has acknowledged, in its own store.
+		later := c.Ingest(1)
+		time.Sleep(aWhile)
+		wantRestorable(image, files...)
+		image.WantFiles(kept, files...)
+		for _, path := range []string{files[0], later[0]} {
+			if len(next.Paths(path)) == 0 {
+				c.T.Errorf("the new store lacks %s", path)
+			}
+		}
+		known.Bug(c.T, wrong)
+	})
+}

@@ -1,0 +1,40 @@
+# What no store knows (no design can fix it)
+
+**Found by** the simulator. In each case a cluster sees exactly what it would see in another run, where a promise makes it do what does the harm here.
+Both tests are in `internal/chores/shipper/unknowable_test.go`.
+
+## A rollback erases an image's commit
+
+1. The original grants an ingest, and the writer uploads. The store's disks are copied, and so are the coordinators'.
+2. The original is cut off. The image starts, settles a link with that ingest, and acknowledges it.
+3. The store is put back to its copy, and the original reaches it again. It sweeps the upload.
+
+**The other run:** no image starts, and the writer dies. The original's disks, its messages and every byte of the store are the same. Promise 11 makes it delete the upload.
+Nor can the image refuse for good. To it there has only been a power cut, and writers must be able to go on after one.
+
+| Option | Why it fails |
+| --- | --- |
+| A cold start ends every lease, so the writer uploads again under the image's token | The rollback takes that upload too, and the original sweeps the first. The same rows go, and each real power cut costs every open ingest. |
+| The image leaves a mark beside the upload | The rollback takes the mark. |
+| Sweeps wait for a day | It only puts the loss off, since nothing arrives in that day to tell the original. |
+
+Had the copy been made a moment before the upload, the rollback alone would have lost those rows. So this is one way in which a rollback loses later commits.
+
+## An image goes on in a store that has yet to hear of a move
+
+1. The old store is down, and the original moves with `--old-store-gone`.
+2. The old store comes back. An image from before the move claims a turn there before the original's note arrives, and acknowledges commits.
+
+**The other run:** there was no move, only a power cut during the store's outage. The disks and the old store are the same, and the image has never heard of the new one. It must go on with no operator.
+The original may also sweep the new store's copy of such an upload, as in the first case. The rows stay in the old store, where they were acknowledged, until someone empties that.
+
+| Option | Why it fails |
+| --- | --- |
+| Try the note more often, or watch longer after a cold start | The store may answer the image and not the original, for any time. |
+| A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
+
+## What the simulator excuses
+
+Only the sweep of an upload by the history that leased it, after another has acknowledged it, and only while the head in that store lacks its rows.
+A rollback must also have taken those rows from the chain that they were written in, or the other store's head must have them after a fork.
+Before, a rollback of either store to any time before the acknowledgement was enough.
