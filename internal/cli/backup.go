@@ -180,6 +180,7 @@ func (c *backupCreateCmd) Run(ctx context.Context, out *console) error {
 }
 
 type backupListCmd struct {
+	Quick bool `commandLineOnly:"" help:"Do not read the backups' states. One that the store lists is then \"unread\", and never \"complete\"."`
 	vaultFlags
 	connectFlags
 	jsonFlag
@@ -195,17 +196,25 @@ type listedBackup struct {
 	ClonedAs []string  `json:"cloned_as,omitempty"`
 	Exported bool      `json:"exported,omitempty"`
 	Missing  bool      `json:"missing,omitempty"`
+	Unread   bool      `json:"unread,omitempty"`
 }
 
 func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 	return c.with(ctx, c.connectFlags, func(vault backups) error {
-		infos, err := vault.List(ctx)
+		list := vault.List
+		if c.Quick {
+			list = vault.ListUnread
+		}
+		infos, err := list(ctx)
 		switch {
 		case err != nil:
 			return err
 		case c.JSON:
 			for _, in := range infos {
-				listed := listedBackup{in.ID.String(), in.ID.Time(), in.Complete(), in.Shards, in.Bytes, in.Epoch, clonesOf(in), in.Uses.GetExported(), in.Missing()}
+				listed := listedBackup{
+					ID: in.ID.String(), Time: in.ID.Time(), Shards: in.Shards, Bytes: in.Bytes, Epoch: in.Epoch, ClonedAs: clonesOf(in), Exported: in.Uses.GetExported(),
+					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(),
+				}
 				err = errors.Join(err, printJSON(out.stdout, listed))
 			}
 			return err
@@ -215,7 +224,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		}
 		g := newGrid(out.stdout, "BACKUP", "AGE", "SHARDS", "SIZE", "STATE")
 		for _, in := range infos {
-			g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), stateOfBackup(in))
+			g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), c.stateOf(in))
 		}
 		return g.flush()
 	})
@@ -228,11 +237,14 @@ func clonesOf(in backup.Info) (ids []string) {
 	return ids
 }
 
-func stateOfBackup(in backup.Info) string {
+func (c *backupListCmd) stateOf(in backup.Info) string {
 	state := "unfinished"
-	if in.Complete() {
+	switch {
+	case in.Complete() && c.Quick:
+		state = "unread"
+	case in.Complete():
 		state = "complete"
-	} else if in.Missing() {
+	case in.Missing():
 		state = "missing, and holds its files"
 	}
 	if in.Epoch {
@@ -332,7 +344,7 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 		if err := needAdmin(vault.caller); err != nil {
 			return err
 		}
-		infos, err := vault.List(ctx)
+		infos, err := vault.ListUnread(ctx)
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ One file for each. Models found them all. [The README](../../README.md#known-iss
 - [A backup that a lifecycle rule removes does not expire](removed-backup-does-not-expire.md)
 - [A backup that the store had lost sight of was taken for deleted](absent-backup-taken-for-deleted.md)
 - [A backup that was made during a move's last look stayed in the old store](backup-in-a-moves-last-look.md)
+- [A backup with an altered object was listed as complete](altered-backup-listed-as-complete.md)
 - [A backup with only its mark was taken for deleted in a store with room](emptied-backup-taken-for-deleted.md)
 - [A backup's manifest could not be imported again](a-backups-manifest-could-not-be-repeated.md)
 - [A backup's marks did not ask for encryption](backup-marks-not-encrypted.md)

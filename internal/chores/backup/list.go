@@ -37,13 +37,28 @@ func (in Info) Complete() bool { return in.finished && in.whole }
 // Missing reports whether a cluster holds the files of a backup of which the store has lost some part.
 func (in Info) Missing() bool { return in.finished && !in.whole }
 
-// List returns the backups, complete or not, oldest first.
-func (v *Vault) List(ctx context.Context) ([]Info, error) {
+// A depth is how closely the store is searched for a backup.
+type depth bool
+
+const (
+	// A listing shows an object that is absent or has another size.
+	byListing depth = false
+	// Only reading shows one that was altered.
+	byReading depth = true
+)
+
+// List returns the backups, complete or not, oldest first. It reads every object of their states, so it can take long.
+func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, byReading) }
+
+// ListUnread is List by the word of the store's listings. A backup that it calls complete may yet fail to load.
+func (v *Vault) ListUnread(ctx context.Context) ([]Info, error) { return v.list(ctx, byListing) }
+
+func (v *Vault) list(ctx context.Context, d depth) ([]Info, error) {
 	infos, _, err := v.known(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return infos, v.lookFor(ctx, infos)
+	return infos, v.lookFor(ctx, infos, d)
 }
 
 // Latest returns the newest complete backup. An epoch's, or another cluster's, will do only if there is no other.
@@ -61,7 +76,7 @@ func (v *Vault) Latest(ctx context.Context) (Info, error) {
 			if lastResort != (in.Epoch || in.Chain != 0 && in.ID.Cluster != in.Chain) {
 				continue
 			}
-			if err := v.lookFor(ctx, infos[i:i+1]); err != nil || infos[i].Complete() {
+			if err := v.lookFor(ctx, infos[i:i+1], byListing); err != nil || infos[i].Complete() {
 				return infos[i], err
 			}
 		}
@@ -72,11 +87,20 @@ func (v *Vault) Latest(ctx context.Context) (Info, error) {
 	return Info{}, errors.New("found no complete backup; check --store-endpoint, --bucket and --root")
 }
 
-// FindComplete fails unless the backup can be restored.
+// FindComplete fails unless the backup is finished, and the store lists all of it. Load verifies the rest.
 func (v *Vault) FindComplete(ctx context.Context, id ID) (Info, error) {
+	return v.find(ctx, id, byListing)
+}
+
+// FindSound is FindComplete for a caller that will not load the backup. It reads every object of its states.
+func (v *Vault) FindSound(ctx context.Context, id ID) (Info, error) {
+	return v.find(ctx, id, byReading)
+}
+
+func (v *Vault) find(ctx context.Context, id ID, d depth) (Info, error) {
 	infos, _, err := v.known(ctx)
 	if infos = slices.DeleteFunc(infos, func(in Info) bool { return in.ID != id }); err == nil {
-		err = v.lookFor(ctx, infos)
+		err = v.lookFor(ctx, infos, d)
 	}
 	switch {
 	case err != nil:
@@ -171,7 +195,7 @@ func infosOf(held *tampv1.HeldBackups) (infos []Info, err error) {
 }
 
 // lookFor fills in what the store has of some backups. It lists each shard's chain once.
-func (v *Vault) lookFor(ctx context.Context, infos []Info) error {
+func (v *Vault) lookFor(ctx context.Context, infos []Info, d depth) error {
 	var old []*Info
 	var byChain [][]*Info
 	for i := range infos {
@@ -187,21 +211,25 @@ func (v *Vault) lookFor(ctx context.Context, infos []Info) error {
 		}
 	}
 	for _, same := range byChain {
-		if err := v.lookForLinks(ctx, same); err != nil {
+		if err := v.lookForLinks(ctx, same, d); err != nil {
 			return err
 		}
 	}
-	return v.lookForOld(ctx, old)
+	return v.lookForOld(ctx, old, d)
 }
 
-func (v *Vault) lookForLinks(ctx context.Context, infos []*Info) error {
+func (v *Vault) lookForLinks(ctx context.Context, infos []*Info, d depth) error {
+	tagSizes := chain.Folder.TagSizes
+	if d == byReading {
+		tagSizes = chain.Folder.SoundTagSizes
+	}
 	sizes := make([][]int64, infos[0].Shards)
 	err := eachShard(v.env, infos[0].Shards, func(shard uint32) (err error) {
 		var tags []*wire.TagLink
 		for _, in := range infos {
 			tags = append(tags, in.parts[shard])
 		}
-		sizes[shard], err = v.folder(infos[0].Chain, shard).TagSizes(ctx, tags)
+		sizes[shard], err = tagSizes(v.folder(infos[0].Chain, shard), ctx, tags)
 		return err
 	})
 	if err != nil {

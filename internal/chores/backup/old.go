@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"slices"
 	"strings"
@@ -138,7 +139,7 @@ func (v *Vault) findOld(ctx context.Context, id ID) (Old, error) {
 	return append(found, Old{ID: id})[0], err
 }
 
-func (v *Vault) lookForOld(ctx context.Context, infos []*Info) error {
+func (v *Vault) lookForOld(ctx context.Context, infos []*Info, d depth) error {
 	if len(infos) == 0 {
 		return nil
 	}
@@ -147,8 +148,23 @@ func (v *Vault) lookForOld(ctx context.Context, infos []*Info) error {
 		if i := slices.IndexFunc(all, func(b Old) bool { return b.ID == in.ID }); i >= 0 {
 			in.whole, in.Shards, in.Bytes = all[i].Complete(), all[i].Shards, all[i].Bytes
 		}
+		for shard := uint32(0); d == byReading && err == nil && in.whole && shard < in.Shards; shard++ {
+			in.whole, err = v.isSoundPart(ctx, v.oldPath(in.ID, partName(shard, in.Shards)))
+		}
 	}
 	return err
+}
+
+func (v *Vault) isSoundPart(ctx context.Context, path string) (bool, error) {
+	r, err := v.store.Get(ctx, path, 0, math.MaxInt64)
+	if err == nil {
+		defer r.Close()
+		err = logstore.ReadFramed(r, partMagic, func(io.Reader) error { return nil })
+	}
+	if errors.Is(err, logstore.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (v *Vault) markOld(ctx context.Context, id ID, name string) error {

@@ -195,7 +195,7 @@ func (r *registrar) complete(ctx context.Context, v view, h *wire.BackupHold, pa
 	in := Info{Chain: v.chain, Shards: uint32(len(parts)), parts: parts}
 	vault, err := r.vault(v)
 	if err == nil {
-		err = vault.lookForLinks(ctx, []*Info{&in})
+		err = vault.lookForLinks(ctx, []*Info{&in}, byListing)
 	}
 	if err != nil {
 		return err

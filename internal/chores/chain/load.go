@@ -82,23 +82,6 @@ func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink) (*catalog.Catalo
 	return c, nil
 }
 
-// TagSizes returns how many bytes LoadTag would read for each of some tags, or 0 for one that is not whole.
-// It takes the word of one listing, as Head does.
-func (f Folder) TagSizes(ctx context.Context, tags []*wire.TagLink) (sizes []int64, err error) {
-	err = f.search(ctx, func(s *search) error {
-		sizes = make([]int64, len(tags))
-		for i, tag := range tags {
-			p, err := s.pathTo(ctx, goal{end: Name(tag.GetLink())})
-			if err != nil {
-				return err
-			}
-			sizes[i] = p.Checkpoint.Bytes() + p.LogBytes()
-		}
-		return nil
-	})
-	return sizes, err
-}
-
 // ErrOutOfReach means that the chain cannot give the state of some time.
 var ErrOutOfReach = errors.New("the store does not have the state of that time")
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/segment"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -118,13 +117,24 @@ func TestADamagedPieceIsMendedOnlyFromItsOwnSegment(t *testing.T) {
 	}
 }
 
-func TestKnownBugATagWithAnAlteredPiecePassesForWhole(t *testing.T) {
-	w := newWriter(t)
-	tag := &wire.TagLink{Link: string(w.last.Name)}
-	w.flip(w.path.Objects()[0].Name, 20)
-	_, wrong := w.LoadTag(t.Context(), tag)
-	if must(w.TagSizes(t.Context(), []*wire.TagLink{tag}))[0] == 0 {
-		wrong = nil
+func TestATagWithAnAlteredObjectIsNotWhole(t *testing.T) {
+	w := newPagedWriter(t)
+	w.path = w.path.From(w.begin(0)())
+	first := &wire.TagLink{Link: string(w.last.Name)}
+	w.grow(1)
+	tags := []*wire.TagLink{first, {Link: string(w.last.Name)}}
+	w.trim(Keep{SinceMs: w.timeMs})
+	for _, o := range w.path.Objects() {
+		w.flip(o.Name, int(o.Bytes)-1)
+		sizes := must(w.SoundTagSizes(t.Context(), tags))
+		for i, tag := range tags {
+			if _, err := w.LoadTag(t.Context(), tag); (err == nil) != (sizes[i] > 0) || sizes[1] > 0 {
+				t.Errorf("with %s altered, tag %d has %d bytes, and loading it gives %v", o.Name, i, sizes[i], err)
+			}
+		}
+		w.flip(o.Name, int(o.Bytes)-1)
 	}
-	known.Bug(t, wrong)
+	if sizes := must(w.SoundTagSizes(t.Context(), tags)); slices.Contains(sizes, 0) {
+		t.Errorf("with all put back, the sizes are %v", sizes)
+	}
 }

@@ -152,9 +152,11 @@ func damaged(listing *chain.Listing) bool {
 // noteFaults keeps a listing's stray and damaged objects for status, with what reading back has lately found.
 func (s *Shipper) noteFaults(listing *chain.Listing) {
 	all := listing.Faults
-	if found := s.found.Load(); found != nil && s.since(found.at) < damageShownFor &&
-		!slices.ContainsFunc(all, func(f *chain.Fault) bool { return f.Path == found.fault.Path }) {
-		all = append([]*chain.Fault{found.fault}, all...)
+	for _, found := range []*finding{s.spoiled.Load(), s.found.Load()} {
+		if found != nil && s.since(found.at) < damageShownFor &&
+			!slices.ContainsFunc(all, func(f *chain.Fault) bool { return f.Path == found.fault.Path }) {
+			all = append([]*chain.Fault{found.fault}, all...)
+		}
 	}
 	var faults []string
 	for _, fault := range all[:min(len(all), shownFaults)] {

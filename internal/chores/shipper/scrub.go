@@ -116,14 +116,14 @@ func (r *scrubber) read(ctx context.Context, v view, o chain.Object) error {
 }
 
 // mend is for the backups that share the object. The chain goes on from a new checkpoint in any case.
-func (r *scrubber) mend(ctx context.Context, at site, o chain.Object) error {
+func (s *Shipper) mend(ctx context.Context, at site, o chain.Object) error {
 	var segments *segment.Set
-	if err := r.shard.Inspect(ctx, func(c *catalog.Catalog) { segments = c.Pager().Writer().Set() }); err != nil {
+	if err := s.shard.Inspect(ctx, func(c *catalog.Catalog) { segments = c.Pager().Writer().Set() }); err != nil {
 		return err
 	}
 	mended, err := at.Mend(ctx, o, segments)
 	if !mended {
-		r.log.Error(`a damaged object of the chain cannot be written again, so the backups that need it are lost; "tamp backup check" shows which`, "object", at.Prefix()+o.Name)
+		s.log.Error(`a damaged object of the chain cannot be written again, so the backups that need it are lost; "tamp backup list" shows which`, "object", at.Prefix()+o.Name)
 	}
 	return err
 }

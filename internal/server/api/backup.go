@@ -45,11 +45,13 @@ func (s *Service) CreateBackup(ctx context.Context, req *tampv1.CreateBackupRequ
 		return nil, err
 	}
 	hold, err := backup.Create(ctx, chores.Machine{}, s, backup.Begin(chain, cmp.Or(req.GetRequest(), backup.NewRequest()), now))
-	return s.vouchFor(ctx, hold, err)
+	return s.vouchFor(ctx, hold, err, (*backup.Vault).FindSound)
 }
 
+type backupFinder func(*backup.Vault, context.Context, backup.ID) (backup.Info, error)
+
 // vouchFor follows a promise of a backup, whose link may have been settled in a store that had just lost the backup's own.
-func (s *Service) vouchFor(ctx context.Context, hold *wire.BackupHold, err error) (*tampv1.Backup, error) {
+func (s *Service) vouchFor(ctx context.Context, hold *wire.BackupHold, err error, find backupFinder) (*tampv1.Backup, error) {
 	if ctx.Err() != nil {
 		return nil, statusOfFault(ctx.Err())
 	} else if err != nil {
@@ -64,7 +66,7 @@ func (s *Service) vouchFor(ctx context.Context, hold *wire.BackupHold, err error
 	vault.Register = func(context.Context) (*tampv1.HeldBackups, error) {
 		return &tampv1.HeldBackups{Chain: chain, Backups: []*tampv1.Backup{described}}, nil
 	}
-	if _, err := vault.FindComplete(ctx, backup.IDOf(hold)); err != nil {
+	if _, err := find(vault, ctx, backup.IDOf(hold)); err != nil {
 		return nil, refusalOfBackup(ctx, err)
 	}
 	return described, nil
@@ -110,7 +112,8 @@ func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest)
 	if errors.Is(err, backup.ErrNotHeld) {
 		return nil, refusalOfBackup(ctx, err)
 	}
-	return s.vouchFor(ctx, hold, err)
+	// Whoever has a use for a backup loads it.
+	return s.vouchFor(ctx, hold, err, (*backup.Vault).FindComplete)
 }
 
 // DeleteBackup implements tampv1.TampServer.
