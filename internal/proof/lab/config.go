@@ -58,6 +58,7 @@ type config struct {
 	rows            int
 	uploadFirst     bool
 	restore         bool
+	noFaults        bool
 	killLeaderAfter time.Duration
 	gap             time.Duration
 	hotResults      int
