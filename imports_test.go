@@ -33,7 +33,7 @@ var core = map[string][]string{
 	"internal/core/predicate":  {},
 	"internal/core/chainstate": {},
 	"internal/core/outbox":     {"internal/core/segment", "internal/core/intact", "internal/core/catalog"},
-	"internal/core/catalog":    {"internal/core/pager", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/hashtrie", "internal/core/queue", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
+	"internal/core/catalog":    {"internal/core/predicate", "internal/core/pager", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/hashtrie", "internal/core/queue", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
 	"internal/core/dispatch":   {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":    {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":    {},

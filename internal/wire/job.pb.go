@@ -114,7 +114,7 @@ type Grant struct {
 	Call      uint64   `protobuf:"varint,7,opt,name=call,proto3" json:"call,omitempty"`
 	Worker    string   `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
 	Build     string   `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
-	// What the table needs of its workers, which this one has declared.
+	// What the job needs of its worker, which this one has declared.
 	Capability string `protobuf:"bytes,10,opt,name=capability,proto3" json:"capability,omitempty"`
 	// If set, the runs are held by a new merge in parts, and the job is its first part.
 	Round         *MergeRound `protobuf:"bytes,70,opt,name=round,proto3" json:"round,omitempty"`
@@ -322,8 +322,9 @@ type MergeRound struct {
 	// All packs, in key order, or all in place, by position and then by key.
 	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The first round says these, for the planning of later ones. A purge touches only files with tombstones.
-	Purge         bool `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
-	MayCut        bool `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	Purge         bool        `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	MayCut        bool        `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	Rewrite       RewriteKind `protobuf:"varint,5,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +385,13 @@ func (x *MergeRound) GetMayCut() bool {
 		return x.MayCut
 	}
 	return false
+}
+
+func (x *MergeRound) GetRewrite() RewriteKind {
+	if x != nil {
+		return x.Rewrite
+	}
+	return RewriteKind_REWRITE_KIND_NONE
 }
 
 // One job of a merge. A pack takes every file of the merge in a key range. With a position, it instead
@@ -560,8 +568,10 @@ type SavedJob struct {
 	Build             string                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
 	Trouble           *Trouble               `protobuf:"bytes,10,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set for a part of a merge.
-	Merge         uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
-	Part          *Part  `protobuf:"bytes,71,opt,name=part,proto3" json:"part,omitempty"`
+	Merge uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
+	Part  *Part  `protobuf:"bytes,71,opt,name=part,proto3" json:"part,omitempty"`
+	// For a rewrite: what its last attempt was to do.
+	Terms         uint64 `protobuf:"varint,72,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +690,13 @@ func (x *SavedJob) GetPart() *Part {
 	return nil
 }
 
+func (x *SavedJob) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
+}
+
 type SavedMerge struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -697,8 +714,9 @@ type SavedMerge struct {
 	// Its last round has begun.
 	Ending bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
 	// The size of its parts, if a Narrow has made that less than the policy's, and how many rounds had begun then.
-	PartBytes     uint64 `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
-	NarrowedIn    uint32 `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
+	PartBytes     uint64      `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	NarrowedIn    uint32      `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
+	Rewrite       RewriteKind `protobuf:"varint,15,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +847,13 @@ func (x *SavedMerge) GetNarrowedIn() uint32 {
 		return x.NarrowedIn
 	}
 	return 0
+}
+
+func (x *SavedMerge) GetRewrite() RewriteKind {
+	if x != nil {
+		return x.Rewrite
+	}
+	return RewriteKind_REWRITE_KIND_NONE
 }
 
 // A job's attempts that did not commit.
@@ -1055,7 +1080,7 @@ var File_internal_wire_job_proto protoreflect.FileDescriptor
 
 const file_internal_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/job.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\x98\x01\n" +
+	"\x17internal/wire/job.proto\x12\ttamp.wire\x1a\x1binternal/wire/rewrite.proto\x1a\x19proto/tamp/v1/lease.proto\"\x98\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
@@ -1083,13 +1108,14 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
 	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12+\n" +
-	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"z\n" +
+	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xac\x01\n" +
 	"\n" +
 	"MergeRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0f.tamp.wire.PartR\x05parts\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x17\n" +
-	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\"o\n" +
+	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\x120\n" +
+	"\arewrite\x18\x05 \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\"o\n" +
 	"\x04Part\x12\x17\n" +
 	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
 	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
@@ -1104,7 +1130,7 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\tsuspected\x18\x04 \x01(\bR\tsuspected\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x05 \x01(\x04R\tpartBytes\x12\x17\n" +
-	"\amay_cut\x18\x06 \x01(\bR\x06mayCut\"\xe7\x02\n" +
+	"\amay_cut\x18\x06 \x01(\bR\x06mayCut\"\xfd\x02\n" +
 	"\bSavedJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
@@ -1118,7 +1144,8 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\atrouble\x18\n" +
 	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
-	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\"\x8e\x03\n" +
+	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\x12\x14\n" +
+	"\x05terms\x18H \x01(\x04R\x05terms\"\xc0\x03\n" +
 	"\n" +
 	"SavedMerge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1137,7 +1164,8 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\n" +
 	"part_bytes\x18\r \x01(\x04R\tpartBytes\x12\x1f\n" +
 	"\vnarrowed_in\x18\x0e \x01(\rR\n" +
-	"narrowedIn\"\xd9\x03\n" +
+	"narrowedIn\x120\n" +
+	"\arewrite\x18\x0f \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\"\xd9\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1184,22 +1212,25 @@ var file_internal_wire_job_proto_goTypes = []any{
 	(*Trouble)(nil),        // 8: tamp.wire.Trouble
 	(*Blame)(nil),          // 9: tamp.wire.Blame
 	(*v1.PollRequest)(nil), // 10: tamp.v1.PollRequest
-	(v1.ReleaseCause)(0),   // 11: tamp.v1.ReleaseCause
+	(RewriteKind)(0),       // 11: tamp.wire.RewriteKind
+	(v1.ReleaseCause)(0),   // 12: tamp.v1.ReleaseCause
 }
 var file_internal_wire_job_proto_depIdxs = []int32{
 	10, // 0: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
 	3,  // 1: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
 	3,  // 2: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
 	4,  // 3: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	8,  // 4: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	4,  // 5: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	11, // 6: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	9,  // 7: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 4: tamp.wire.MergeRound.rewrite:type_name -> tamp.wire.RewriteKind
+	8,  // 5: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	4,  // 6: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	11, // 7: tamp.wire.SavedMerge.rewrite:type_name -> tamp.wire.RewriteKind
+	12, // 8: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	9,  // 9: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_job_proto_init() }
@@ -1207,6 +1238,7 @@ func file_internal_wire_job_proto_init() {
 	if File_internal_wire_job_proto != nil {
 		return
 	}
+	file_internal_wire_rewrite_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

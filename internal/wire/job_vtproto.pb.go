@@ -333,6 +333,11 @@ func (m *MergeRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rewrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rewrite))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MayCut {
 		i--
 		if m.MayCut {
@@ -539,6 +544,13 @@ func (m *SavedJob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Terms != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Terms))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -671,6 +683,11 @@ func (m *SavedMerge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rewrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rewrite))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.NarrowedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NarrowedIn))
@@ -1120,6 +1137,9 @@ func (m *MergeRound) SizeVT() (n int) {
 	if m.MayCut {
 		n += 2
 	}
+	if m.Rewrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rewrite))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1231,6 +1251,9 @@ func (m *SavedJob) SizeVT() (n int) {
 		l = m.Part.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Terms != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Terms))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1287,6 +1310,9 @@ func (m *SavedMerge) SizeVT() (n int) {
 	}
 	if m.NarrowedIn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NarrowedIn))
+	}
+	if m.Rewrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rewrite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2303,6 +2329,25 @@ func (m *MergeRound) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayCut = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewrite", wireType)
+			}
+			m.Rewrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rewrite |= RewriteKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3065,6 +3110,25 @@ func (m *SavedJob) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+			m.Terms = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Terms |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3454,6 +3518,25 @@ func (m *SavedMerge) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NarrowedIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rewrite", wireType)
+			}
+			m.Rewrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rewrite |= RewriteKind(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -121,6 +121,8 @@ type Command struct {
 	//	*Command_RecordLives
 	//	*Command_MergeStep
 	//	*Command_Tidy
+	//	*Command_StartRewrites
+	//	*Command_DeletionProgress
 	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
@@ -140,6 +142,8 @@ type Command struct {
 	//	*Command_AlterTable
 	//	*Command_DropTable
 	//	*Command_CancelJob
+	//	*Command_DeleteRows
+	//	*Command_CancelDeletion
 	//	*Command_Configure
 	//	*Command_CopyCluster
 	//	*Command_Place
@@ -343,6 +347,24 @@ func (x *Command) GetTidy() uint64 {
 	return 0
 }
 
+func (x *Command) GetStartRewrites() *StartRewrites {
+	if x != nil {
+		if x, ok := x.Op.(*Command_StartRewrites); ok {
+			return x.StartRewrites
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeletionProgress() *DeletionProgress {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DeletionProgress); ok {
+			return x.DeletionProgress
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCondemn() *Condemn {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Condemn); ok {
@@ -514,6 +536,24 @@ func (x *Command) GetCancelJob() *v1.CancelJobRequest {
 	return nil
 }
 
+func (x *Command) GetDeleteRows() *DeleteRows {
+	if x != nil {
+		if x, ok := x.Op.(*Command_DeleteRows); ok {
+			return x.DeleteRows
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancelDeletion() *v1.CancelDeletionRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_CancelDeletion); ok {
+			return x.CancelDeletion
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetConfigure() *v1.ConfigureRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Configure); ok {
@@ -642,6 +682,15 @@ type Command_Tidy struct {
 	Tidy uint64 `protobuf:"varint,71,opt,name=tidy,proto3,oneof"`
 }
 
+type Command_StartRewrites struct {
+	// From the chores that find rewrites.
+	StartRewrites *StartRewrites `protobuf:"bytes,350,opt,name=start_rewrites,json=startRewrites,proto3,oneof"`
+}
+
+type Command_DeletionProgress struct {
+	DeletionProgress *DeletionProgress `protobuf:"bytes,351,opt,name=deletion_progress,json=deletionProgress,proto3,oneof"`
+}
+
 type Command_Condemn struct {
 	// From the collector.
 	Condemn *Condemn `protobuf:"bytes,201,opt,name=condemn,proto3,oneof"`
@@ -730,6 +779,14 @@ type Command_CancelJob struct {
 	CancelJob *v1.CancelJobRequest `protobuf:"bytes,19,opt,name=cancel_job,json=cancelJob,proto3,oneof"`
 }
 
+type Command_DeleteRows struct {
+	DeleteRows *DeleteRows `protobuf:"bytes,352,opt,name=delete_rows,json=deleteRows,proto3,oneof"`
+}
+
+type Command_CancelDeletion struct {
+	CancelDeletion *v1.CancelDeletionRequest `protobuf:"bytes,353,opt,name=cancel_deletion,json=cancelDeletion,proto3,oneof"`
+}
+
 type Command_Configure struct {
 	// Only to shard 0.
 	Configure *v1.ConfigureRequest `protobuf:"bytes,20,opt,name=configure,proto3,oneof"`
@@ -789,6 +846,10 @@ func (*Command_MergeStep) isCommand_Op() {}
 
 func (*Command_Tidy) isCommand_Op() {}
 
+func (*Command_StartRewrites) isCommand_Op() {}
+
+func (*Command_DeletionProgress) isCommand_Op() {}
+
 func (*Command_Condemn) isCommand_Op() {}
 
 func (*Command_Collected) isCommand_Op() {}
@@ -826,6 +887,10 @@ func (*Command_AlterTable) isCommand_Op() {}
 func (*Command_DropTable) isCommand_Op() {}
 
 func (*Command_CancelJob) isCommand_Op() {}
+
+func (*Command_DeleteRows) isCommand_Op() {}
+
+func (*Command_CancelDeletion) isCommand_Op() {}
 
 func (*Command_Configure) isCommand_Op() {}
 
@@ -1186,12 +1251,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xbe\x12\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xd6\x14\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1213,7 +1278,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\frecord_lives\x18P \x01(\v2\x16.tamp.wire.RecordLivesH\x00R\vrecordLives\x125\n" +
 	"\n" +
 	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12\x14\n" +
-	"\x04tidy\x18G \x01(\x04H\x00R\x04tidy\x12/\n" +
+	"\x04tidy\x18G \x01(\x04H\x00R\x04tidy\x12B\n" +
+	"\x0estart_rewrites\x18\xde\x02 \x01(\v2\x18.tamp.wire.StartRewritesH\x00R\rstartRewrites\x12K\n" +
+	"\x11deletion_progress\x18\xdf\x02 \x01(\v2\x1b.tamp.wire.DeletionProgressH\x00R\x10deletionProgress\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
@@ -1238,6 +1305,9 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"drop_table\x18\x12 \x01(\v2\x19.tamp.v1.DropTableRequestH\x00R\tdropTable\x12:\n" +
 	"\n" +
 	"cancel_job\x18\x13 \x01(\v2\x19.tamp.v1.CancelJobRequestH\x00R\tcancelJob\x129\n" +
+	"\vdelete_rows\x18\xe0\x02 \x01(\v2\x15.tamp.wire.DeleteRowsH\x00R\n" +
+	"deleteRows\x12J\n" +
+	"\x0fcancel_deletion\x18\xe1\x02 \x01(\v2\x1e.tamp.v1.CancelDeletionRequestH\x00R\x0ecancelDeletion\x129\n" +
 	"\tconfigure\x18\x14 \x01(\v2\x19.tamp.v1.ConfigureRequestH\x00R\tconfigure\x12=\n" +
 	"\fcopy_cluster\x18< \x01(\v2\x18.tamp.wire.ClusterRecordH\x00R\vcopyCluster\x12+\n" +
 	"\x05place\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementH\x00R\x05place\x120\n" +
@@ -1302,28 +1372,32 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*Expire)(nil),                     // 16: tamp.wire.Expire
 	(*Narrow)(nil),                     // 17: tamp.wire.Narrow
 	(*MergeStep)(nil),                  // 18: tamp.wire.MergeStep
-	(*Condemn)(nil),                    // 19: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 20: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 21: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 22: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 23: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 24: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 25: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 26: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 27: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 28: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 29: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 30: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 31: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 32: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 33: tamp.v1.CancelJobRequest
-	(*v1.ConfigureRequest)(nil),        // 34: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 35: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 36: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 37: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 38: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 39: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 40: tamp.v1.SubmitJobRequest
+	(*StartRewrites)(nil),              // 19: tamp.wire.StartRewrites
+	(*DeletionProgress)(nil),           // 20: tamp.wire.DeletionProgress
+	(*Condemn)(nil),                    // 21: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 22: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 23: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 24: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 25: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 26: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 27: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 28: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 29: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 30: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 31: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 32: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 33: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 34: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 35: tamp.v1.CancelJobRequest
+	(*DeleteRows)(nil),                 // 36: tamp.wire.DeleteRows
+	(*v1.CancelDeletionRequest)(nil),   // 37: tamp.v1.CancelDeletionRequest
+	(*v1.ConfigureRequest)(nil),        // 38: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 39: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 40: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 41: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 42: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 43: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 44: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1341,36 +1415,40 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	17, // 12: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
 	5,  // 13: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
 	18, // 14: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	19, // 15: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
-	2,  // 16: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 17: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	20, // 18: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	21, // 19: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	22, // 20: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	23, // 21: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 22: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	24, // 23: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	25, // 24: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	26, // 25: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	27, // 26: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	28, // 27: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	29, // 28: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	30, // 29: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	31, // 30: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	32, // 31: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	33, // 32: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	34, // 33: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	35, // 34: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	36, // 35: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	37, // 36: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	38, // 37: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	39, // 38: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	40, // 39: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	19, // 15: tamp.wire.Command.start_rewrites:type_name -> tamp.wire.StartRewrites
+	20, // 16: tamp.wire.Command.deletion_progress:type_name -> tamp.wire.DeletionProgress
+	21, // 17: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	2,  // 18: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 19: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	22, // 20: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	23, // 21: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	24, // 22: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	25, // 23: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 24: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	26, // 25: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	27, // 26: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	28, // 27: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	29, // 28: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	30, // 29: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	31, // 30: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	32, // 31: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	33, // 32: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	34, // 33: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	35, // 34: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	36, // 35: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
+	37, // 36: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
+	38, // 37: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	39, // 38: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	40, // 39: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	41, // 40: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	42, // 41: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	43, // 42: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	44, // 43: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1380,6 +1458,7 @@ func file_internal_wire_log_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_chain_proto_init()
+	file_internal_wire_deletion_proto_init()
 	file_internal_wire_import_proto_init()
 	file_internal_wire_job_proto_init()
 	file_internal_wire_lease_proto_init()
@@ -1387,6 +1466,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_reprieve_proto_init()
+	file_internal_wire_rewrite_proto_init()
 	file_internal_wire_salvage_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
@@ -1403,6 +1483,8 @@ func file_internal_wire_log_proto_init() {
 		(*Command_RecordLives)(nil),
 		(*Command_MergeStep)(nil),
 		(*Command_Tidy)(nil),
+		(*Command_StartRewrites)(nil),
+		(*Command_DeletionProgress)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),
@@ -1422,6 +1504,8 @@ func file_internal_wire_log_proto_init() {
 		(*Command_AlterTable)(nil),
 		(*Command_DropTable)(nil),
 		(*Command_CancelJob)(nil),
+		(*Command_DeleteRows)(nil),
+		(*Command_CancelDeletion)(nil),
 		(*Command_Configure)(nil),
 		(*Command_CopyCluster)(nil),
 		(*Command_Place)(nil),

@@ -539,6 +539,7 @@ type Outcome struct {
 	Placement    *v1.Placement  `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
 	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	Deletion     *v1.Deletion   `protobuf:"bytes,350,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// Only part of the command was carried out, to keep its entry short. Send it again.
 	Unfinished bool `protobuf:"varint,60,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// The table's totals still count the runs of a large drop. A read gives exact ones.
@@ -680,6 +681,13 @@ func (x *Outcome) GetJob() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetDeletion() *v1.Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
 func (x *Outcome) GetUnfinished() bool {
 	if x != nil {
 		return x.Unfinished
@@ -754,7 +762,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -800,7 +808,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
 	"\tusual_job\x18\t \x01(\x03R\busualJob\x12,\n" +
 	"\x12needs_memory_bytes\x18\n" +
-	" \x01(\x04R\x10needsMemoryBytes\"\xf3\x06\n" +
+	" \x01(\x04R\x10needsMemoryBytes\"\xa3\a\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -816,7 +824,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\acluster\x18\t \x01(\v2\x18.tamp.wire.ClusterRecordR\acluster\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
-	"\x03job\x18\x1f \x01(\x04R\x03job\x12\x1e\n" +
+	"\x03job\x18\x1f \x01(\x04R\x03job\x12.\n" +
+	"\bdeletion\x18\xde\x02 \x01(\v2\x11.tamp.v1.DeletionR\bdeletion\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18< \x01(\bR\n" +
 	"unfinished\x12\x1e\n" +
@@ -859,11 +868,12 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Credential)(nil), // 11: tamp.v1.Credential
 	(*ClusterRecord)(nil), // 12: tamp.wire.ClusterRecord
 	(*v1.Placement)(nil),  // 13: tamp.v1.Placement
-	(*BackupHold)(nil),    // 14: tamp.wire.BackupHold
-	(*Chain)(nil),         // 15: tamp.wire.Chain
-	(*Recovery)(nil),      // 16: tamp.wire.Recovery
-	(*SalvageAnswer)(nil), // 17: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),       // 18: tamp.wire.Earlier
+	(*v1.Deletion)(nil),   // 14: tamp.v1.Deletion
+	(*BackupHold)(nil),    // 15: tamp.wire.BackupHold
+	(*Chain)(nil),         // 16: tamp.wire.Chain
+	(*Recovery)(nil),      // 17: tamp.wire.Recovery
+	(*SalvageAnswer)(nil), // 18: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),       // 19: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -878,17 +888,18 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	11, // 9: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
 	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
 	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
-	14, // 12: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	14, // 13: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
-	15, // 14: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	16, // 15: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	17, // 16: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
-	18, // 17: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 12: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
+	15, // 13: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	15, // 14: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	16, // 15: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	17, // 16: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	18, // 17: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	19, // 18: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

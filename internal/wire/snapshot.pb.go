@@ -445,9 +445,11 @@ type TableHeader struct {
 	Retention    *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
 	Forced       []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
 	// The fingerprints of the latest alterations, oldest first.
-	RecentAlters []uint64 `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
-	Exported     bool     `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
-	Id           uint64   `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
+	RecentAlters []uint64   `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
+	Exported     bool       `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
+	Deletions    *Deletions `protobuf:"bytes,350,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	DeletedRows  uint64     `protobuf:"varint,351,opt,name=deleted_rows,json=deletedRows,proto3" json:"deleted_rows,omitempty"`
+	Id           uint64     `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
 	// For a dropped table with nothing left: when it is forgotten.
 	ForgetMs int64 `protobuf:"varint,61,opt,name=forget_ms,json=forgetMs,proto3" json:"forget_ms,omitempty"`
 	// The revision at which the format options last changed, other than by added columns.
@@ -677,6 +679,20 @@ func (x *TableHeader) GetExported() bool {
 		return x.Exported
 	}
 	return false
+}
+
+func (x *TableHeader) GetDeletions() *Deletions {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *TableHeader) GetDeletedRows() uint64 {
+	if x != nil {
+		return x.DeletedRows
+	}
+	return 0
 }
 
 func (x *TableHeader) GetId() uint64 {
@@ -1086,7 +1102,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1127,7 +1143,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x80\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xd9\n" +
 	"\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
@@ -1158,7 +1174,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
 	"\rrecent_alters\x18\r \x03(\x06R\frecentAlters\x12\x1a\n" +
-	"\bexported\x18\x0e \x01(\bR\bexported\x12\x0e\n" +
+	"\bexported\x18\x0e \x01(\bR\bexported\x123\n" +
+	"\tdeletions\x18\xde\x02 \x01(\v2\x14.tamp.wire.DeletionsR\tdeletions\x12\"\n" +
+	"\fdeleted_rows\x18\xdf\x02 \x01(\x04R\vdeletedRows\x12\x0e\n" +
 	"\x02id\x18< \x01(\x04R\x02id\x12\x1b\n" +
 	"\tforget_ms\x18= \x01(\x03R\bforgetMs\x12)\n" +
 	"\x10options_revision\x18> \x01(\x04R\x0foptionsRevision\x12*\n" +
@@ -1226,7 +1244,8 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*v1.TableSpec)(nil),      // 16: tamp.v1.TableSpec
 	(*Condemned)(nil),         // 17: tamp.wire.Condemned
 	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
-	(*v1.Cells)(nil),          // 19: tamp.v1.Cells
+	(*Deletions)(nil),         // 19: tamp.wire.Deletions
+	(*v1.Cells)(nil),          // 20: tamp.v1.Cells
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	9,  // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -1244,15 +1263,16 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	17, // 12: tamp.wire.TableHeader.condemned:type_name -> tamp.wire.Condemned
 	18, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
 	5,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	6,  // 15: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	4,  // 16: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	19, // 17: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	19, // 18: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 15: tamp.wire.TableHeader.deletions:type_name -> tamp.wire.Deletions
+	6,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	4,  // 17: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	20, // 18: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	20, // 19: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }
@@ -1262,6 +1282,7 @@ func file_internal_wire_snapshot_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_chain_proto_init()
+	file_internal_wire_deletion_proto_init()
 	file_internal_wire_job_proto_init()
 	file_internal_wire_lease_proto_init()
 	file_internal_wire_log_proto_init()

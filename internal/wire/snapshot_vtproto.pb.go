@@ -445,6 +445,25 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.DeletedRows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedRows))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Deletions != nil {
+		size, err := m.Deletions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.WritesSum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WritesSum))
@@ -1388,6 +1407,13 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.WritesSum != 0 {
 		n += 10
+	}
+	if m.Deletions != nil {
+		l = m.Deletions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedRows != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedRows))
 	}
 	l = len(m.Stored)
 	if l > 0 {
@@ -3435,6 +3461,61 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WritesSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 350:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deletions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deletions == nil {
+				m.Deletions = &Deletions{}
+			}
+			if err := m.Deletions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedRows", wireType)
+			}
+			m.DeletedRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedRows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)

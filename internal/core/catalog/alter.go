@@ -65,6 +65,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	}
 	routine := t.onlyMovesCutoff(req)
 	extended := TableID(extends.GetTable()) == t.table && extends.GetRevision() == t.revision
+	if refusal := t.judgeColumns(spec, extended); refusal != nil {
+		return refusal
+	}
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
 		if answer := c.removeFile(t, req.GetRemove(), inputs); answer != nil {

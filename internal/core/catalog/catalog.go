@@ -38,6 +38,8 @@ type Observer interface {
 	TableChanged(t *Table)
 	// Forced reports an operator's request to merge some cells.
 	Forced(t *Table, cells *tampv1.Cells)
+	// Unfenced reports that merges may now cross a deletion's fence in some cells from first to last, or to the table's end.
+	Unfenced(t *Table, first Cell, last *Cell)
 	// Uses is asked between entries. If it says no, the table may fall asleep, and is another Table when it wakes.
 	Uses(t *Table) bool
 }
@@ -92,6 +94,7 @@ type Catalog struct {
 	dueGarbage     *btree.BTreeG[timed]
 	blockedGarbage *btree.BTreeG[timed] // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Set[TableID]   // Tables with held garbage.
+	deleting       btree.Set[TableID]   // Tables with open deletions.
 	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
 	keeping        btree.Set[TableID]   // Tables that keep files for backups.
 	retaining      btree.Set[TableID]   // Tables with a retention.
@@ -250,6 +253,7 @@ func (Nobody) Prefetch(uint64)                       {}
 func (Nobody) Ingested(*Table, Place, uint64, Facts) {}
 func (Nobody) Freed(*Table, Span, []Run)             {}
 func (Nobody) Reserved(*Table, []Position)           {}
+func (Nobody) Unfenced(*Table, Cell, *Cell)          {}
 func (Nobody) JobWaits(*Job)                         {}
 func (Nobody) AttemptEnded(*Job, AttemptEnd)         {}
 func (Nobody) RoundEnded(*Merge)                     {}

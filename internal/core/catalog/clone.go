@@ -64,6 +64,9 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 			c.ledger.set(f.GetPath(), e)
 		}
 		t.importedRuns, t.borrowed = t.importedRuns+1, true
+		if old.deletions != nil {
+			t.lastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
+		}
 		c.addRuns(t, rules.PackImported(run), imported)
 		c.table(t.table) // A use keeps it awake.
 		c.ShedAtOnce(4 * loadingBytes)
@@ -71,7 +74,21 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 		return err == nil
 	})
 	t.runs.FlushAll()
+	c.cloneDeletions(t, old)
 	t.mergingPaused, t.importing, t.importName = old.mergingPaused, old.importing, old.importName
 	c.setRetention(t, old.retention)
 	return err
+}
+
+// cloneDeletions lets the open ones go on.
+func (c *Catalog) cloneDeletions(t, old *Table) {
+	if old.deletions == nil {
+		return
+	}
+	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows
+	t.deletions = &wire.Deletions{Last: old.deletions.Last}
+	for _, d := range old.deletions.Open {
+		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left})
+	}
+	c.indexDeletions(t)
 }

@@ -74,7 +74,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if out.files > 0 {
 		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
 		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
-		if flags == 0 {
+		if j.stampOutputs(files); flags == 0 {
 			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
 		}
 	}
@@ -83,6 +83,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
 	t.mergedBytes += out.bytes
+	t.deletedRows += req.Drops.Deleted
 	return nil
 }
 

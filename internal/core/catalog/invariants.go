@@ -51,7 +51,7 @@ func (c *Catalog) check() error {
 }
 
 func (c *Catalog) checkTable(t *Table) error {
-	if err := cmp.Or(t.checkOrder(), t.runs.Verify()); err != nil {
+	if err := cmp.Or(t.checkOrder(), t.runs.Verify(), c.checkDeletions(t)); err != nil {
 		return err
 	}
 	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {

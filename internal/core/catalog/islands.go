@@ -14,6 +14,7 @@ type FileOutline struct {
 	MinKey, MaxKey string
 	PackedBytes    int
 	Tombstones     Tombstones
+	Wanted         bool // By a rewrite.
 }
 
 // An Island is files that are connected by overlap, and that overlap no other file of their runs. It holds every
@@ -27,14 +28,18 @@ type Island struct {
 }
 
 // Islands divides the files of some runs into islands, in key order.
-func Islands(runs []Run) (islands []Island) {
+func Islands(runs []Run) []Island { return islandsOf(runs, nil) }
+
+func islandsOf(runs []Run, wanted func(Position, *File) bool) (islands []Island) {
 	files := make([]FileOutline, 0, len(runs))
 	for i := range runs {
 		var f File
 		for _, r := runs[i].Open(); r.More(); {
 			unread := len(r.Rest())
 			r.Next(&f)
-			files = append(files, FileOutline{runs[i].Position, f.Bytes, f.MinKey, f.MaxKey, unread - len(r.Rest()), f.TombstoneKind()})
+			files = append(files, FileOutline{
+				runs[i].Position, f.Bytes, f.MinKey, f.MaxKey, unread - len(r.Rest()), f.TombstoneKind(), wanted != nil && wanted(runs[i].Position, &f),
+			})
 		}
 	}
 	slices.SortStableFunc(files, func(a, b FileOutline) int { return strings.Compare(a.MinKey, b.MinKey) })

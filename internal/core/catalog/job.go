@@ -37,6 +37,7 @@ type Job struct {
 	// Set for a part of a merge. Its inputs may then be only some files of their runs, and the merge holds the runs.
 	merge *Merge
 	part  *wire.Part
+	terms uint64 // See rewriteKind.
 
 	// Room for what an ordinary job points to, so that it is one allocation, which can be prefetched whole.
 	ownLease     lease
@@ -156,15 +157,18 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		return earlier
 	}
 	t := c.table(TableID(g.GetTable()))
-	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) || g.GetCapability() != t.NeededOfWorkers() {
+	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) {
 		return NoJob()
 	}
 	var j *Job
 	switch cell := (Cell{Partition: g.GetPartition(), Window: g.GetWindow()}); {
 	case g.GetJob() != 0:
-		j = c.waiting[JobID(g.GetJob())]
-		delete(c.waiting, JobID(g.GetJob()))
-	case t.cached.ownPlanner:
+		if j = c.waiting[JobID(g.GetJob())]; j == nil || g.GetCapability() != j.Needs() {
+			return NoJob()
+		}
+		delete(c.waiting, j.ID)
+		j.fixTerms()
+	case t.cached.ownPlanner, g.GetCapability() != t.NeededOfWorkers():
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:
@@ -205,7 +209,7 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 		matched++
 	}
 	newestWins := t.NewestWins()
-	if matched < len(positions) || (newestWins && len(parts) > 1) {
+	if matched < len(positions) || (newestWins && len(parts) > 1) || t.Fenced(s) {
 		return nil
 	}
 
@@ -346,6 +350,9 @@ func (j *Job) status() func() *tampv1.JobStatus {
 		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
 		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
+	}
+	if j.rewrite() != nil {
+		s.Job.Rewrite = &tampv1.Rewrite{} // Its values are not for every reader.
 	}
 	switch {
 	case j.lease != nil:

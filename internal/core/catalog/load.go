@@ -143,6 +143,7 @@ func (c *Catalog) indexTable(t *Table) {
 	c.gauges.garbage += int64(t.garbage.Totals().Files)
 	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
 	c.indexGarbage(t)
+	c.indexDeletions(t)
 	if c.gauges.kept += int64(t.kept.files); t.kept.files > 0 {
 		c.keeping.Insert(t.table)
 	}
@@ -187,7 +188,7 @@ func (t *tableState) load(h *wire.TableHeader, of common) {
 	for _, p := range h.GetProducers() {
 		t.setProducer(p.GetName(), loadProducer(p))
 	}
-	t.writesSum = h.GetWritesSum()
+	t.writesSum, t.deletions, t.deletedRows = h.GetWritesSum(), h.GetDeletions(), h.GetDeletedRows()
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
 	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
 }
@@ -223,7 +224,7 @@ func (c *Catalog) loadJob(r *snapshotReader) error {
 		return fmt.Errorf("job %d holds runs that it cannot", saved.GetId())
 	}
 	j.mayDropTombstones, j.attempts = saved.GetMayDropTombstones(), saved.GetAttempts()
-	j.worker, j.build = saved.GetWorker(), saved.GetBuild()
+	j.worker, j.build, j.terms = saved.GetWorker(), saved.GetBuild(), saved.GetTerms()
 	c.setTrouble(j, saved.GetTrouble())
 	c.waiting[j.ID] = j
 	return nil

@@ -98,6 +98,7 @@ func (c *Catalog) tidy(id uint64) *wire.Outcome {
 		c.tidying.Delete(t.table)
 		c.noteIfSpent(t)
 	}
+	c.followKeepers(t, false)
 	return &wire.Outcome{}
 }
 

@@ -64,13 +64,15 @@ func (m *Merge) HasRunningPart() bool {
 
 // onlyJoinsFiles reports whether the merge is of one run, to make fewer files of it. One that isolates a bad file has had no round.
 func (m *Merge) onlyJoinsFiles() bool {
-	return len(m.saved.GetPositions()) == 1 && !m.saved.GetPurge() && m.saved.GetRounds() > 0
+	return len(m.saved.GetPositions()) == 1 && !m.saved.GetPurge() && m.rewrite() == nil && m.saved.GetRounds() > 0
 }
 
 // placeOfPack returns the run that a pack's outputs join: the oldest that has room for them, or else the smallest.
+// No row sinks below a fence.
 func (m *Merge) placeOfPack(j *Job, outputs int) Place {
-	runs := m.Runs()
-	if runs[0].Position != m.Span().First {
+	fence := m.Table.fenceBelow(m.Span().Cell, j.spans[0].Last)
+	runs := slices.DeleteFunc(m.Runs(), func(run Run) bool { return run.Position <= fence })
+	if first := m.Span().First; runs[0].Position != first && first > fence {
 		return m.Span().FirstPlace() // Earlier parts emptied it.
 	}
 	for i := range runs {
@@ -96,6 +98,9 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 		return nil
 	}
 	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
+	if first.GetRewrite() != wire.RewriteKind_REWRITE_KIND_DELETE && t.Fenced(s) {
+		return nil
+	}
 	t.runs.Check(s)
 	runs := t.runs.Around(s, 1, nil)
 	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
@@ -107,7 +112,7 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 	saved := &wire.SavedMerge{
 		Id: uint64(c.lastJob), Table: uint64(t.table), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
-		Purge: first.GetPurge(), MayCut: first.GetMayCut(),
+		Purge: first.GetPurge(), MayCut: first.GetMayCut(), Rewrite: first.GetRewrite(),
 	}
 	for i := range runs {
 		saved.Bytes += runs[i].Bytes
@@ -270,7 +275,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 func (c *Catalog) finishMerge(m *Merge) {
 	drafts, moved := c.drafts(m), false
 	for target, i := 0, 1; i < len(drafts); i++ {
-		if drafts[target].absorb(&drafts[i]) {
+		if !m.Table.Fenced(Span{Cell: drafts[i].Cell, First: drafts[target].Position, Last: drafts[i].Position}) && drafts[target].absorb(&drafts[i]) {
 			moved = true
 		} else {
 			target = i

@@ -87,6 +87,9 @@ func (c *Catalog) releaseKept() {
 		c.planRelease(t, budget, &r)
 		c.releaseFront(t, &t.kept.lingering, r.lingering)
 		c.releaseFront(t, &t.kept.recent, r.recent)
+		if r.cost < budget || t.kept.files == 0 {
+			c.followKeepers(t, true)
+		}
 		if budget -= r.cost; budget <= 0 {
 			b.ReleaseFrom, b.ReleaseLeft = uint64(next), r.left+1
 			return

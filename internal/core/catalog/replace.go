@@ -37,6 +37,9 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 		return invalid("the table is newest wins, and this could move keys from %s to %s, where later writes to the first would not hide them: "+
 			"keep each key in its cell, and replace one cell at a time, or roll up into another table", from.Describe(), to.Describe())
 	}
+	if answer := t.judgeAfterDeletions(r); answer != nil {
+		return answer
+	}
 	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
 	c.hiddenWork += scan.work()
 	if !scan.whole {

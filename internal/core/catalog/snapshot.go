@@ -118,7 +118,7 @@ func (j *Job) save() *wire.SavedJob {
 		Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
 		Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
 		Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
-		Merge: uint64(j.merge.ID()), Part: j.part,
+		Merge: uint64(j.merge.ID()), Part: j.part, Terms: j.terms,
 	}
 }
 
@@ -181,6 +181,7 @@ func (t *tableState) header() *wire.TableHeader {
 	return &wire.TableHeader{
 		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
+		Deletions: t.deletions, DeletedRows: t.deletedRows,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, Released: t.unneeded.Collected(),
 		Kept: t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),

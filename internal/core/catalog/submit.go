@@ -72,6 +72,9 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	if !t.NewestWins() && t.mayReorder(cell, positions) {
 		return wire.Refuse(conflict, "a run between the inputs may share keys with a later input, whose rows would then come before its own: give adjacent runs")
 	}
+	if t.Fenced(Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}) {
+		return wire.Refuse(conflict, "the inputs have rows from both before and after a deletion that is still open: merge each side by itself, or wait for it")
+	}
 	j := c.reserve(t, c.lastJob+1, cell, positions)
 	if j == nil {
 		return wire.Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")

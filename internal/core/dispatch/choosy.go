@@ -62,7 +62,7 @@ func (d *Dispatcher) largestFor(f *format, jobs *choosyJobs, by taker) (found *w
 		switch {
 		case !d.stillWaits(f, w):
 			gone = append(gone, w)
-		case !by.serves(w.Table), w.kind&by.barred() != 0, paused && w.kind&isFailing != 0, (paused || by.unheard) && d.now-w.since < headStart:
+		case !by.serves(w.Table), w.kind&by.barred(w.Table) != 0, paused && w.kind&isFailing != 0, (paused || by.unheard) && d.now-w.since < headStart:
 			d.passed = true
 		default:
 			found = w

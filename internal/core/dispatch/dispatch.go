@@ -105,6 +105,7 @@ type format struct {
 	cutterSeen time.Duration
 	forCutters []*table
 	cellsForCutters
+	forRewriters []*asideRewrites
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
 	lastCommit    lastCommit
@@ -253,6 +254,7 @@ func (t *table) moveTo(to *format) {
 	from := t.format
 	from.queue.remove(t)
 	from.forCutters, t.listedAside = slices.DeleteFunc(from.forCutters, func(other *table) bool { return other == t }), false
+	from.forgetRewrites(t)
 	from.ready.add(t.ready.negated())
 	to.ready.add(t.ready)
 	from.tentative, to.tentative = from.tentative-t.unsettled, to.tentative+t.unsettled

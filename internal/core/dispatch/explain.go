@@ -192,7 +192,7 @@ func (p *picker) hasTombstones() bool {
 // maySink reports whether a tombstone lies above another run that is not barred. It counts down the runs that it may read.
 func (p *picker) maySink(runsLeft *int) bool {
 	aboveOne := false
-	for run := range p.table.RunsIn(p.cell.Cell) {
+	for run := range p.allRuns() {
 		if *runsLeft--; *runsLeft < 0 {
 			break
 		}

@@ -100,8 +100,8 @@ func (d *Dispatcher) smaller(j *catalog.Job) *wire.Narrow {
 		return nil
 	}
 	p.partBytes = n.GetPartBytes()
-	islands := catalog.Islands(j.Inputs())
-	if parts := p.round(islands); len(parts) == 0 || isOnePack(parts, islands) {
+	islands := j.Merge().Islands(j.Inputs())
+	if parts := p.round(islands); len(parts) == 0 || p.inPlace || isOnePack(parts, islands) {
 		return nil
 	}
 	return n

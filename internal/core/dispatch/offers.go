@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,11 +75,14 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 func (d *Dispatcher) appendLimitedOffers(offers []*wire.Offer, f *format) []*wire.Offer {
 	add := func(o *wire.Offer) {
 		clock := int64(f.queue.clock + f.offset)
-		o.Format, o.Clock, o.Finish = f.name, clock, clock
+		o.Format, o.Clock, o.Finish = cmp.Or(o.Format, f.name), clock, clock
 		offers = append(offers, o)
 	}
 	if n := len(f.forCutters) + f.aside.Len(); n > 0 {
 		add(&wire.Offer{Jobs: uint32(n), NeedsCuts: true})
+	}
+	for _, aside := range f.forRewriters {
+		add(&wire.Offer{Format: aside.capability, Jobs: uint32(len(aside.tables))})
 	}
 	if w := d.leastChoosy(f, f.needRoom); w != nil {
 		add(&wire.Offer{Jobs: uint32(f.needRoom.Len()), NeedsMemoryBytes: w.needsMemory})
@@ -115,7 +119,10 @@ func (d *Dispatcher) NoteOwnDoorsClaim(claim *wire.Claim) {
 // ForOtherDoors returns those of the latest offers that the doors of other nodes should hear.
 func (d *Dispatcher) ForOtherDoors(offers []*wire.Offer) []*wire.Offer {
 	kept := func(o *wire.Offer) bool {
-		i, _ := d.findFormat(o.GetFormat())
+		i, found := d.findFormat(o.GetFormat())
+		if !found {
+			return false
+		}
 		f := d.formats[i]
 		ownDoorKeepsUp := d.now < f.ownDoorClaimsUntil && d.now >= f.sharedUntil && f.ready.chances() <= maxJobsForOwnDoor
 		return f.recent >= busyGrants && ownDoorKeepsUp && !o.GetNeedsCuts()

@@ -51,12 +51,16 @@ type partPlanner struct {
 	tidies bool
 	// The size of a part, if the policy's has proved too large.
 	partBytes uint64
+	// A rewrite takes only the files that it wants: each in place, or else with its island.
+	rewrites, inPlace bool
 }
 
 // plannerOf returns the planner of a merge's next round.
 func plannerOf(m *catalog.Merge) partPlanner {
 	state := m.State()
+	rewrites, inPlace := m.Rewrites()
 	return partPlanner{
+		rewrites: rewrites, inPlace: inPlace,
 		policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(), purge: state.GetPurge(),
 		mayCut: state.GetMayCut() && uint64(state.GetRounds()-state.GetNarrowedIn()) < cutRounds(m.Runs()), partBytes: state.GetPartBytes(),
 	}
@@ -127,8 +131,11 @@ func (d *Dispatcher) planNextRound() {
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
 		p, runs := plannerOf(m), m.Runs()
+		if f := d.formatOf(m.Table); state.GetRounds() == 0 && !f.lastClaimCuts && d.now-f.cutterSeen >= cutterPatience {
+			p.mayCut = false // A chore has started it, and knows nothing of the workers.
+		}
 		if !state.GetEnding() {
-			round.Parts = p.round(catalog.Islands(runs))
+			round.Parts = p.round(m.Islands(runs))
 		}
 		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && m.Table.Planned() {
 			d.noteSinking(d.table(m.Table), runs)
@@ -144,6 +151,9 @@ func (d *Dispatcher) planNextRound() {
 
 // round returns the cuts that are needed or, if there are none, the packs.
 func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
+	if p.inPlace {
+		return fitRound(wantedInPlace(islands))
+	}
 	for spacing := 1; p.mayCut && spacing <= 2*maxRunFiles; spacing *= 2 {
 		var cuts []*wire.Part
 		for i := 0; i < len(islands) && len(cuts) < maxRoundParts; i++ {
@@ -196,7 +206,11 @@ func (p *partPlanner) leavesOut(islands []catalog.Island, i int) bool {
 }
 
 // frees reports whether rewriting an island would drop tombstones, or sink them. Only a purge rewrites a file just in case.
+// A rewrite goes by the files that it wants instead.
 func (p *partPlanner) frees(island *catalog.Island) bool {
+	if p.rewrites {
+		return slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool { return f.Wanted })
+	}
 	return (p.drops || p.purge) && slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool {
 		first := f.Position == p.first
 		return (p.drops || !first) && f.Tombstones.NeedPurge(first || !p.purge)
@@ -209,8 +223,8 @@ func (p *partPlanner) spares(island *catalog.Island) bool {
 	if p.frees(island) {
 		return false
 	}
-	if len(island.Files) > 1 {
-		return p.purge
+	if len(island.Files) > 1 || p.rewrites {
+		return p.purge || p.rewrites
 	}
 	return island.Bytes >= p.policy.GetTargetFileBytes()/2
 }

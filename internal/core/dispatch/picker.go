@@ -80,13 +80,17 @@ type picker struct {
 	cell  *cell
 	// The worker honours cut keys, so full runs may be merged. Otherwise wantedCuts says whether it met any.
 	cuts, wantedCuts bool
+	// The run that it saw last, or 0 at the start of a look.
+	previous catalog.Position
 }
 
 func (p *picker) policy() *tampv1.Policy { return p.table.Spec().GetPolicy() }
 
 func (p *picker) see(run *catalog.Run) seenRun {
 	t, r := p.table, seenRun{Run: *run, Facts: run.Facts()}
-	r.barred = t.Quarantined(run.Position)
+	// The first run above a deletion's fence stands for the fence.
+	r.barred = t.Quarantined(run.Position) || p.previous != 0 && t.Fenced(catalog.Span{Cell: run.Cell, First: p.previous, Last: run.Position})
+	p.previous = run.Position
 	r.held = !r.barred && (t.Reserved(run.Position) || t.tentative.Has(run.Position))
 	// A run that counts in the backlog must be able to leave it, even if the policy has changed since.
 	if r.forCutters = t.TooLarge(run.Bytes, run.PackedBytes()) && (r.Full || !pressed(t.Table)); r.forCutters {
@@ -116,11 +120,17 @@ func (p *picker) look(position catalog.Position, margin int) []seenRun {
 
 func (p *picker) lookAround(first, last catalog.Position, margin int) []seenRun {
 	p.runs = p.table.Around(catalog.Span{Cell: p.cell.Cell, First: first, Last: last}, margin, p.runs)
-	p.view = p.view[:0]
+	p.view, p.previous = p.view[:0], 0
 	for i := range p.runs {
 		p.view = append(p.view, p.see(&p.runs[i]))
 	}
 	return p.view
+}
+
+// allRuns starts a look through the whole cell.
+func (p *picker) allRuns() func(yield func(*catalog.Run) bool) {
+	p.previous = 0
+	return p.table.RunsIn(p.cell.Cell)
 }
 
 // pick returns the cell's next merge. It strikes off what it has tried in vain, so it gives the same
@@ -258,7 +268,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 	var toTidy []seenRun
 	stretch, fromOldest := p.view[:0], true
 	defer func() { p.view = stretch }()
-	for run := range t.RunsIn(p.cell.Cell) {
+	for run := range p.allRuns() {
 		if forced && !t.Forced(run.Place) {
 			// Runs that came after the request are left to the other rules.
 			if runs := p.newest(stretch); p.worthwhile(runs) {

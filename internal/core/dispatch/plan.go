@@ -18,6 +18,7 @@ type taker struct {
 	name        string
 	memoryBytes uint64 // 0 if it does not say.
 	cuts        bool
+	declared    []string       // Its formats and capabilities. Nil stands for any worker.
 	tables      string         // The prefix of its pool, if it is in one.
 	failing     *failingWorker // Nil unless it has lately failed.
 	unheard     bool           // It has let a lease run out, and committed nothing since.
@@ -25,12 +26,12 @@ type taker struct {
 	broughtBack *table
 }
 
-// barred returns the kinds of job that the worker may never have.
-func (by taker) barred() jobKind {
+// barred returns the kinds of a table's jobs that the worker may never have.
+func (by taker) barred(t *catalog.Table) jobKind {
 	if by.cuts {
-		return 0
+		return by.undeclaredRewrites(t)
 	}
-	return hasCutKeys
+	return by.undeclaredRewrites(t) | hasCutKeys
 }
 
 // serves reports whether a table is in the worker's pool.
@@ -70,7 +71,7 @@ func (d *Dispatcher) nextInQueue(f *format, by taker) (c choice, ok bool) {
 	var passed []*table
 	for t := f.queue.next(by.tables); t != nil && len(passed) < maxPassed; t = f.queue.next(by.tables) {
 		d.searchIfInDoubt(t)
-		barred, paused := by.barred(), by.failing.paused(d.now, t.ID())
+		barred, paused := by.barred(t.Table), by.failing.paused(d.now, t.ID())
 		if paused {
 			barred |= isFailing
 		}
@@ -85,6 +86,7 @@ func (d *Dispatcher) nextInQueue(f *format, by taker) (c choice, ok bool) {
 			passed = append(passed, t)
 		} else {
 			d.setCutsAside(t)
+			d.setRewritesAside(t)
 		}
 		f.queue.remove(t)
 		f.granted = 0
@@ -133,7 +135,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	poll := claim.GetPoll()
 	by := taker{
 		name: poll.GetWorker(), memoryBytes: poll.GetMemoryBytes(), cuts: poll.GetHonoursCuts(), tables: poll.GetTables(),
-		failing: d.failures.workers[poll.GetWorker()],
+		failing: d.failures.workers[poll.GetWorker()], declared: poll.GetFormats(),
 	}
 	_, by.unheard = d.failures.lostAt[poll.GetWorker()]
 	d.turn++
@@ -149,10 +151,13 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		if by.cuts {
 			by.broughtBack = d.noteCutter(f)
 		}
+		f.bringRewritesBack(&by)
 		for c, ok := d.next(f, by); ok; c, ok = d.next(f, by) {
 			if g := d.take(&c, by); g != nil {
 				g.Session, g.Call, g.Worker, g.Build = claim.GetSession(), claim.GetCall(), poll.GetWorker(), poll.GetBuild()
-				g.Capability = c.table.NeededOfWorkers()
+				if g.Capability = c.table.NeededOfWorkers(); c.job != nil {
+					g.Capability = c.job.Needs()
+				}
 				d.account(&c, claim, batch)
 				by.failing.tries(d.now, c.table.ID())
 				return g

@@ -160,7 +160,7 @@ func (p *picker) sink(oldestMs int64) []seenRun {
 	var found []seenRun
 	stretch, blocked := p.view[:0], false
 	defer func() { p.view = stretch }()
-	for run := range p.table.RunsIn(c.Cell) {
+	for run := range p.allRuns() {
 		r := p.see(run)
 		if r.held || r.barred {
 			if blocked = true; r.held || found != nil {

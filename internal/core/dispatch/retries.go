@@ -122,6 +122,7 @@ type jobKind uint8
 const (
 	hasCutKeys jobKind = 1 << iota
 	isFailing
+	deletesRows
 	jobKinds
 )
 
@@ -161,7 +162,7 @@ func newWaitingJobs() (jobs waitingJobs) {
 }
 
 func (d *Dispatcher) newWaitingJob(j *catalog.Job) *waitingJob {
-	w := &waitingJob{Job: j, since: d.now, trouble: j.Trouble, needsMemory: j.Trouble.GetNeedsMemoryBytes()}
+	w := &waitingJob{Job: j, since: d.now, trouble: j.Trouble, needsMemory: j.Trouble.GetNeedsMemoryBytes(), kind: kindOfRewrite(j)}
 	if j.Merge() != nil && j.Trouble == nil {
 		w.rank = j.Merge().State().GetBytes()
 	}

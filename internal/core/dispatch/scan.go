@@ -130,8 +130,12 @@ func (d *Dispatcher) scanTable(of *catalog.Table) {
 		d.startScan(newScan(d.table(of), anyWork, rangeOf(allCells)))
 	}
 	d.leave(&sieve, rangeOf(allCells))
+	d.scanAllForced(of)
+}
+
+func (d *Dispatcher) scanAllForced(of *catalog.Table) {
 	for _, f := range of.ForcedMerges() {
-		if through := catalog.Position(f.GetThrough()); u.Forcible <= through {
+		if through := catalog.Position(f.GetThrough()); of.Unrest().Forcible <= through {
 			d.scanForced(of, f.GetCells(), through)
 		}
 	}

@@ -72,7 +72,8 @@ func (d *Dispatcher) overtake(formats []string, by taker) {
 		}
 		d.passed = true
 		for _, s := range f.stragglers {
-			if s.onOffer(d.now) && by.name != s.job.Worker() && by.serves(s.job.Table) && by.failing == nil && !by.unheard && (by.cuts || !s.job.HasCutKeys()) {
+			if s.onOffer(d.now) && by.name != s.job.Worker() && by.serves(s.job.Table) && by.failing == nil && !by.unheard && (by.cuts || !s.job.HasCutKeys()) &&
+				kindOfRewrite(s.job)&by.barred(s.job.Table) == 0 {
 				s.wanted = true
 				return
 			}

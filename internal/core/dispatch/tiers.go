@@ -46,7 +46,7 @@ func waitsForNext(t *catalog.Table, next []catalog.Run, number, size uint64) boo
 		return false
 	}
 	run, facts := &next[0], next[0].Facts()
-	mayDivide := t.Quarantined(run.Position) || facts.Full || t.TooLarge(run.Bytes, run.PackedBytes())
+	mayDivide := t.Quarantined(run.Position) || t.Fenced(catalog.Span{Cell: run.Cell, First: 1, Last: run.Position}) || facts.Full || t.TooLarge(run.Bytes, run.PackedBytes())
 	return !mayDivide && facts.First/size == number/size
 }
 

@@ -31,6 +31,7 @@ type Optional struct {
 	Flags        FileFlags
 	Digest       uint64
 	Checksum     uint32
+	Cleared      uint64 // The file has no row of its table's deletions up to this number.
 	ColumnDigest uint64
 	Tombstones   uint64
 	Bounds       string // Package predicate reads them.
@@ -45,6 +46,7 @@ const (
 	HasColumnDigest FileFlags = 2
 	HasTombstones   FileFlags = 4
 	HasDigest       FileFlags = 8
+	HasCleared      FileFlags = 256
 	hasMaker        FileFlags = 16
 	// Whatever the file declares, it hides no row: its job could drop tombstones, or was given none.
 	Purged FileFlags = 32
@@ -113,6 +115,9 @@ func appendOptional(b []byte, o *Optional) []byte {
 	if o.Has(HasChecksum) {
 		b = binary.LittleEndian.AppendUint32(b, o.Checksum)
 	}
+	if o.Has(HasCleared) {
+		b = binary.AppendUvarint(b, o.Cleared)
+	}
 	if o.Has(HasColumnDigest) {
 		b = binary.LittleEndian.AppendUint64(b, o.ColumnDigest)
 	}
@@ -157,6 +162,9 @@ func (r *FileReader) Next(f *File) {
 	}
 	if f.Has(HasChecksum) {
 		f.Checksum = r.Fixed32()
+	}
+	if f.Has(HasCleared) {
+		f.Cleared = r.Uvarint()
 	}
 	if f.Has(HasColumnDigest) {
 		f.ColumnDigest = r.Fixed64()

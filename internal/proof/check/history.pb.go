@@ -171,6 +171,7 @@ type Event struct {
 	//	*Event_Object
 	//	*Event_Inventory
 	//	*Event_Fault
+	//	*Event_Deletion
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -297,6 +298,15 @@ func (x *Event) GetFault() *Fault {
 	return nil
 }
 
+func (x *Event) GetDeletion() *RowDeletion {
+	if x != nil {
+		if x, ok := x.What.(*Event_Deletion); ok {
+			return x.Deletion
+		}
+	}
+	return nil
+}
+
 type isEvent_What interface {
 	isEvent_What()
 }
@@ -330,6 +340,10 @@ type Event_Fault struct {
 	Fault *Fault `protobuf:"bytes,10,opt,name=fault,proto3,oneof"`
 }
 
+type Event_Deletion struct {
+	Deletion *RowDeletion `protobuf:"bytes,35,opt,name=deletion,proto3,oneof"`
+}
+
 func (*Event_Settings) isEvent_What() {}
 
 func (*Event_Exchange) isEvent_What() {}
@@ -343,6 +357,8 @@ func (*Event_Object) isEvent_What() {}
 func (*Event_Inventory) isEvent_What() {}
 
 func (*Event_Fault) isEvent_What() {}
+
+func (*Event_Deletion) isEvent_What() {}
 
 // A call of the data path. A poll that its client declined is recorded without an answer.
 type Exchange struct {
@@ -706,6 +722,101 @@ func (*Admin_Release) isAdmin_Request() {}
 
 func (*Admin_Submit) isAdmin_Request() {}
 
+// A call that asks for a deletion of rows, looks at it or cancels it. All those of one deletion have the same first five fields.
+type RowDeletion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TableId uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Request uint64                 `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
+	Cells   *v1.Cells              `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
+	Keys    []*v1.KeyRange         `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	// It takes only the rows whose value is below this.
+	ValuesBelow *uint64 `protobuf:"fixed64,5,opt,name=values_below,json=valuesBelow,proto3,oneof" json:"values_below,omitempty"`
+	Cancel      bool    `protobuf:"varint,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// From the answer.
+	State         v1.DeletionState `protobuf:"varint,7,opt,name=state,proto3,enum=tamp.v1.DeletionState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowDeletion) Reset() {
+	*x = RowDeletion{}
+	mi := &file_internal_proof_check_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowDeletion) ProtoMessage() {}
+
+func (x *RowDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_proof_check_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowDeletion.ProtoReflect.Descriptor instead.
+func (*RowDeletion) Descriptor() ([]byte, []int) {
+	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RowDeletion) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RowDeletion) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *RowDeletion) GetCells() *v1.Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *RowDeletion) GetKeys() []*v1.KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RowDeletion) GetValuesBelow() uint64 {
+	if x != nil && x.ValuesBelow != nil {
+		return *x.ValuesBelow
+	}
+	return 0
+}
+
+func (x *RowDeletion) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *RowDeletion) GetState() v1.DeletionState {
+	if x != nil {
+		return x.State
+	}
+	return v1.DeletionState(0)
+}
+
 // A request to the object store.
 type Object struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -719,7 +830,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_proof_check_history_proto_msgTypes[4]
+	mi := &file_internal_proof_check_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +842,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_proof_check_history_proto_msgTypes[4]
+	mi := &file_internal_proof_check_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +855,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Object) GetAccess() Access {
@@ -780,7 +891,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_proof_check_history_proto_msgTypes[5]
+	mi := &file_internal_proof_check_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +903,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_proof_check_history_proto_msgTypes[5]
+	mi := &file_internal_proof_check_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +916,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Row) GetKey() []byte {
@@ -843,7 +954,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_proof_check_history_proto_msgTypes[6]
+	mi := &file_internal_proof_check_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +966,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_proof_check_history_proto_msgTypes[6]
+	mi := &file_internal_proof_check_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +979,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inventory) GetPaths() []string {
@@ -910,7 +1021,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_internal_proof_check_history_proto_msgTypes[7]
+	mi := &file_internal_proof_check_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1033,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_proof_check_history_proto_msgTypes[7]
+	mi := &file_internal_proof_check_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1046,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fault) GetKind() string {
@@ -985,7 +1096,7 @@ var File_internal_proof_check_history_proto protoreflect.FileDescriptor
 const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/proof/check/history.proto\x12\n" +
-	"tamp.check\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x18proto/tamp/v1/tamp.proto\"\xa9\x03\n" +
+	"tamp.check\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x18proto/tamp/v1/tamp.proto\"\xe0\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x17\n" +
 	"\asent_ns\x18\x02 \x01(\x03R\x06sentNs\x12\x1f\n" +
@@ -998,7 +1109,8 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x06object\x18\b \x01(\v2\x12.tamp.check.ObjectH\x00R\x06object\x125\n" +
 	"\tinventory\x18\t \x01(\v2\x15.tamp.check.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05fault\x18\n" +
-	" \x01(\v2\x11.tamp.check.FaultH\x00R\x05faultB\x06\n" +
+	" \x01(\v2\x11.tamp.check.FaultH\x00R\x05fault\x125\n" +
+	"\bdeletion\x18# \x01(\v2\x17.tamp.check.RowDeletionH\x00R\bdeletionB\x06\n" +
 	"\x04what\"V\n" +
 	"\bExchange\x12!\n" +
 	"\x04call\x18\x01 \x01(\v2\r.tamp.v1.CallR\x04call\x12'\n" +
@@ -1022,7 +1134,16 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x05table\x18\x05 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x17 \x03(\bR\apresent\x12\x14\n" +
 	"\x05merge\x18\x18 \x01(\x04R\x05mergeB\t\n" +
-	"\arequest\"m\n" +
+	"\arequest\"\x8e\x02\n" +
+	"\vRowDeletion\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\x06R\arequest\x12$\n" +
+	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12%\n" +
+	"\x04keys\x18\x04 \x03(\v2\x11.tamp.v1.KeyRangeR\x04keys\x12&\n" +
+	"\fvalues_below\x18\x05 \x01(\x06H\x00R\vvaluesBelow\x88\x01\x01\x12\x16\n" +
+	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12,\n" +
+	"\x05state\x18\a \x01(\x0e2\x16.tamp.v1.DeletionStateR\x05stateB\x0f\n" +
+	"\r_values_below\"m\n" +
 	"\x06Object\x12*\n" +
 	"\x06access\x18\x01 \x01(\x0e2\x12.tamp.check.AccessR\x06access\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12#\n" +
@@ -1075,7 +1196,7 @@ func file_internal_proof_check_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_proof_check_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_proof_check_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_proof_check_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_proof_check_history_proto_goTypes = []any{
 	(Access)(0),                   // 0: tamp.check.Access
 	(Effect)(0),                   // 1: tamp.check.Effect
@@ -1083,55 +1204,63 @@ var file_internal_proof_check_history_proto_goTypes = []any{
 	(*Exchange)(nil),              // 3: tamp.check.Exchange
 	(*Read)(nil),                  // 4: tamp.check.Read
 	(*Admin)(nil),                 // 5: tamp.check.Admin
-	(*Object)(nil),                // 6: tamp.check.Object
-	(*Row)(nil),                   // 7: tamp.check.Row
-	(*Inventory)(nil),             // 8: tamp.check.Inventory
-	(*Fault)(nil),                 // 9: tamp.check.Fault
-	(*v1.Settings)(nil),           // 10: tamp.v1.Settings
-	(*v1.Call)(nil),               // 11: tamp.v1.Call
-	(*v1.Answer)(nil),             // 12: tamp.v1.Answer
-	(*v1.ListFilesRequest)(nil),   // 13: tamp.v1.ListFilesRequest
-	(*v1.GetTableRequest)(nil),    // 14: tamp.v1.GetTableRequest
-	(*v1.Table)(nil),              // 15: tamp.v1.Table
-	(*v1.Run)(nil),                // 16: tamp.v1.Run
-	(*v1.CreateTableRequest)(nil), // 17: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),  // 18: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),   // 19: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),   // 20: tamp.v1.CancelJobRequest
-	(*v1.ImportRequest)(nil),      // 21: tamp.v1.ImportRequest
-	(*v1.Unneeded)(nil),           // 22: tamp.v1.Unneeded
-	(*v1.SubmitJobRequest)(nil),   // 23: tamp.v1.SubmitJobRequest
+	(*RowDeletion)(nil),           // 6: tamp.check.RowDeletion
+	(*Object)(nil),                // 7: tamp.check.Object
+	(*Row)(nil),                   // 8: tamp.check.Row
+	(*Inventory)(nil),             // 9: tamp.check.Inventory
+	(*Fault)(nil),                 // 10: tamp.check.Fault
+	(*v1.Settings)(nil),           // 11: tamp.v1.Settings
+	(*v1.Call)(nil),               // 12: tamp.v1.Call
+	(*v1.Answer)(nil),             // 13: tamp.v1.Answer
+	(*v1.ListFilesRequest)(nil),   // 14: tamp.v1.ListFilesRequest
+	(*v1.GetTableRequest)(nil),    // 15: tamp.v1.GetTableRequest
+	(*v1.Table)(nil),              // 16: tamp.v1.Table
+	(*v1.Run)(nil),                // 17: tamp.v1.Run
+	(*v1.CreateTableRequest)(nil), // 18: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),  // 19: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),   // 20: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),   // 21: tamp.v1.CancelJobRequest
+	(*v1.ImportRequest)(nil),      // 22: tamp.v1.ImportRequest
+	(*v1.Unneeded)(nil),           // 23: tamp.v1.Unneeded
+	(*v1.SubmitJobRequest)(nil),   // 24: tamp.v1.SubmitJobRequest
+	(*v1.Cells)(nil),              // 25: tamp.v1.Cells
+	(*v1.KeyRange)(nil),           // 26: tamp.v1.KeyRange
+	(v1.DeletionState)(0),         // 27: tamp.v1.DeletionState
 }
 var file_internal_proof_check_history_proto_depIdxs = []int32{
-	10, // 0: tamp.check.Event.settings:type_name -> tamp.v1.Settings
+	11, // 0: tamp.check.Event.settings:type_name -> tamp.v1.Settings
 	3,  // 1: tamp.check.Event.exchange:type_name -> tamp.check.Exchange
 	4,  // 2: tamp.check.Event.read:type_name -> tamp.check.Read
 	5,  // 3: tamp.check.Event.admin:type_name -> tamp.check.Admin
-	6,  // 4: tamp.check.Event.object:type_name -> tamp.check.Object
-	8,  // 5: tamp.check.Event.inventory:type_name -> tamp.check.Inventory
-	9,  // 6: tamp.check.Event.fault:type_name -> tamp.check.Fault
-	11, // 7: tamp.check.Exchange.call:type_name -> tamp.v1.Call
-	12, // 8: tamp.check.Exchange.answer:type_name -> tamp.v1.Answer
-	13, // 9: tamp.check.Read.list:type_name -> tamp.v1.ListFilesRequest
-	14, // 10: tamp.check.Read.get:type_name -> tamp.v1.GetTableRequest
-	15, // 11: tamp.check.Read.table:type_name -> tamp.v1.Table
-	16, // 12: tamp.check.Read.runs:type_name -> tamp.v1.Run
-	17, // 13: tamp.check.Admin.create:type_name -> tamp.v1.CreateTableRequest
-	18, // 14: tamp.check.Admin.alter:type_name -> tamp.v1.AlterTableRequest
-	19, // 15: tamp.check.Admin.drop:type_name -> tamp.v1.DropTableRequest
-	20, // 16: tamp.check.Admin.cancel:type_name -> tamp.v1.CancelJobRequest
-	21, // 17: tamp.check.Admin.import:type_name -> tamp.v1.ImportRequest
-	22, // 18: tamp.check.Admin.release:type_name -> tamp.v1.Unneeded
-	23, // 19: tamp.check.Admin.submit:type_name -> tamp.v1.SubmitJobRequest
-	15, // 20: tamp.check.Admin.table:type_name -> tamp.v1.Table
-	0,  // 21: tamp.check.Object.access:type_name -> tamp.check.Access
-	7,  // 22: tamp.check.Object.rows:type_name -> tamp.check.Row
-	1,  // 23: tamp.check.Fault.effect:type_name -> tamp.check.Effect
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 4: tamp.check.Event.object:type_name -> tamp.check.Object
+	9,  // 5: tamp.check.Event.inventory:type_name -> tamp.check.Inventory
+	10, // 6: tamp.check.Event.fault:type_name -> tamp.check.Fault
+	6,  // 7: tamp.check.Event.deletion:type_name -> tamp.check.RowDeletion
+	12, // 8: tamp.check.Exchange.call:type_name -> tamp.v1.Call
+	13, // 9: tamp.check.Exchange.answer:type_name -> tamp.v1.Answer
+	14, // 10: tamp.check.Read.list:type_name -> tamp.v1.ListFilesRequest
+	15, // 11: tamp.check.Read.get:type_name -> tamp.v1.GetTableRequest
+	16, // 12: tamp.check.Read.table:type_name -> tamp.v1.Table
+	17, // 13: tamp.check.Read.runs:type_name -> tamp.v1.Run
+	18, // 14: tamp.check.Admin.create:type_name -> tamp.v1.CreateTableRequest
+	19, // 15: tamp.check.Admin.alter:type_name -> tamp.v1.AlterTableRequest
+	20, // 16: tamp.check.Admin.drop:type_name -> tamp.v1.DropTableRequest
+	21, // 17: tamp.check.Admin.cancel:type_name -> tamp.v1.CancelJobRequest
+	22, // 18: tamp.check.Admin.import:type_name -> tamp.v1.ImportRequest
+	23, // 19: tamp.check.Admin.release:type_name -> tamp.v1.Unneeded
+	24, // 20: tamp.check.Admin.submit:type_name -> tamp.v1.SubmitJobRequest
+	16, // 21: tamp.check.Admin.table:type_name -> tamp.v1.Table
+	25, // 22: tamp.check.RowDeletion.cells:type_name -> tamp.v1.Cells
+	26, // 23: tamp.check.RowDeletion.keys:type_name -> tamp.v1.KeyRange
+	27, // 24: tamp.check.RowDeletion.state:type_name -> tamp.v1.DeletionState
+	0,  // 25: tamp.check.Object.access:type_name -> tamp.check.Access
+	8,  // 26: tamp.check.Object.rows:type_name -> tamp.check.Row
+	1,  // 27: tamp.check.Fault.effect:type_name -> tamp.check.Effect
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_proof_check_history_proto_init() }
@@ -1147,6 +1276,7 @@ func file_internal_proof_check_history_proto_init() {
 		(*Event_Object)(nil),
 		(*Event_Inventory)(nil),
 		(*Event_Fault)(nil),
+		(*Event_Deletion)(nil),
 	}
 	file_internal_proof_check_history_proto_msgTypes[2].OneofWrappers = []any{
 		(*Read_List)(nil),
@@ -1161,14 +1291,15 @@ func file_internal_proof_check_history_proto_init() {
 		(*Admin_Release)(nil),
 		(*Admin_Submit)(nil),
 	}
-	file_internal_proof_check_history_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_proof_check_history_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_proof_check_history_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_proof_check_history_proto_rawDesc), len(file_internal_proof_check_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,8 @@ type lease struct {
 	job               uint64
 	attempt           uint32
 	mayDropTombstones bool
+	// A rewrite that crosses a fence has inputs from both before and after one of its deletions.
+	rewrites, crossesFence bool
 	// An attempt was granted to this recorded client, which polled under the name worker.
 	client, worker string
 	// merge is the one that the job is a part of, or nil.

@@ -243,6 +243,9 @@ func (p *replay) applyJob(l *lease) {
 			}
 		}
 	}
+	if l.crossesFence {
+		lowest = highest // Its outputs stay above the fence.
+	}
 	for _, out := range l.result.files {
 		if out.highest > highest && !l.replacement {
 			p.violate(3, "output misplaced", by(l.granted), "%v is at position %d, and its inputs were at %d to %d", out, out.highest, lowest, highest)

@@ -41,6 +41,7 @@ type table struct {
 	reads                                 []*read
 	swaps                                 []*swap
 	cuts                                  []*cut
+	deletions                             []*deletion
 	// sequences holds the ingests that may have committed each step of a producer.
 	sequences map[step][]*lease
 	// jobs holds the attempts that may have committed each job.
@@ -94,6 +95,8 @@ func (c *Checker) Add(e *Event) {
 		c.addRead(at, what.Read)
 	case *Event_Admin:
 		c.addAdmin(at, what.Admin)
+	case *Event_Deletion:
+		c.addDeletion(at, what.Deletion)
 	case *Event_Object:
 		c.addObject(at, what.Object)
 	case *Event_Inventory:
@@ -189,12 +192,15 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	l.table.leases, l.table.shard = append(l.table.leases, l), l.token.shard
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
-	l.hasCuts = len(job.GetCutKeys()) > 0
+	l.hasCuts, l.rewrites = len(job.GetCutKeys()) > 0, job.GetRewrite() != nil
 	if job.GetMerge() != 0 {
 		l.joinMerge(job.GetMerge())
 	}
 	for _, input := range job.GetInputs() {
 		l.take(c.seeRun(at, input, !l.isPart()))
+	}
+	if deletes := job.GetRewrite().GetDeletes(); len(deletes) > 0 && len(l.inputRuns) > 0 {
+		l.crossesFence = deletes[0].GetThrough() < l.highestInput()
 	}
 }
 

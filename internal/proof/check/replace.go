@@ -16,6 +16,8 @@ type swap struct {
 	read map[*cellKey]uint64
 	// foreign is true if they were read in another incarnation than the token's.
 	foreign bool
+	// version is that of the listing.
+	version uint64
 
 	// sent is when the result was first sent, and done when it was first known to have committed, or never.
 	sent, done time.Duration
@@ -32,7 +34,7 @@ func (c *Checker) swapOf(l *lease, request *tampv1.Replacement) *swap {
 	}
 	s := &swap{
 		table: c.table(request.GetTableId()), cells: filterOf(cells), read: map[*cellKey]uint64{},
-		foreign: request.GetIncarnation() != l.token.incarnation, sent: never, done: never,
+		foreign: request.GetIncarnation() != l.token.incarnation, version: request.GetVersion(), sent: never, done: never,
 	}
 	for _, cell := range request.GetRead() {
 		s.read[c.cellKey(cellKey{cell.GetPartition(), cell.GetWindow()})] = cell.GetWritten()
@@ -42,6 +44,16 @@ func (c *Checker) swapOf(l *lease, request *tampv1.Replacement) *swap {
 
 func filterOf(cells *tampv1.Cells) *tampv1.ListFilesRequest {
 	return &tampv1.ListFilesRequest{Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow}
+}
+
+// readAfter returns a time before which the table had not passed the version that was read.
+func (s *swap) readAfter() (at time.Duration) {
+	for _, r := range s.table.reads {
+		if r.version <= s.version {
+			at = max(at, r.sent)
+		}
+	}
+	return at
 }
 
 // note follows each call that carried the swap's result.
@@ -176,7 +188,8 @@ func (c *Checker) checkConflict(l *lease, u use) {
 			return coversCell(s.cells, *cell) && (other.version == 0 || other.version > s.read[cell])
 		})
 	}
-	if s.table == t && !s.foreign && !slices.ContainsFunc(t.cuts, func(k *cut) bool { return k.sent < u.received }) && !slices.ContainsFunc(t.leases, changed) {
+	if s.table == t && !s.foreign && !t.mayBeDeleting(s.readAfter(), u.received) &&
+		!slices.ContainsFunc(t.cuts, func(k *cut) bool { return k.sent < u.received }) && !slices.ContainsFunc(t.leases, changed) {
 		c.violate(5, "false conflict", by(u.stamp), "%v got a conflict, although nothing but merges changed its cells", l.token)
 	}
 }

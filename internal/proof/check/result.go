@@ -24,12 +24,12 @@ type result struct {
 	flaw string
 }
 
-type drops struct{ overwritten, tombstones, digest, columnDigest uint64 }
+type drops struct{ overwritten, tombstones, deleted, digest, columnDigest uint64 }
 
 func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 	d := request.GetDrops()
 	r := &result{
-		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDigest(), d.GetColumnDigest()},
+		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDeleted(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
 		swap:  c.swapOf(l, request.GetReplace()),
 		first: stamp{sent: never},
@@ -90,7 +90,7 @@ func (l *lease) flawOf(r *result) string {
 		return ""
 	}
 	in, out := totalOf(l.inputs), totalOf(r.files)
-	dropped := r.drops.overwritten + r.drops.tombstones
+	dropped := r.drops.overwritten + r.drops.tombstones + r.drops.deleted
 	switch {
 	case len(r.runs) > 1 || r.step != (step{}):
 		return "an attempt gives more than one run, or a producer"
@@ -102,7 +102,9 @@ func (l *lease) flawOf(r *result) string {
 		return "an output has no digest, although every input has one"
 	case in.digest.contradicts(out.digest.plus(optional{r.drops.digest, true})), in.columnDigest.contradicts(out.columnDigest.plus(optional{r.drops.columnDigest, true})):
 		return "the digests do not add up"
-	case r.drops != (drops{}) && !l.table.newestWins():
+	case r.drops.deleted > 0 && !l.rewrites:
+		return "a plain merge deletes rows"
+	case r.drops != (drops{}) && !l.table.newestWins() && (r.drops.deleted == 0 || dropped > r.drops.deleted):
 		return "an append-only table loses rows"
 	case r.drops.tombstones > 0 && !l.mayDropTombstones:
 		return "tombstones are dropped above older runs"

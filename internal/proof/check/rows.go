@@ -16,8 +16,8 @@ type contents struct {
 	// newest holds each key's newest row, for a newest-wins table. It holds several only while the history does not
 	// show which of their runs came last.
 	newest map[string][]arrivedRow
-	// counts holds how often each row occurs, for an append-only table.
-	counts map[row]int
+	// arrivals holds the runs in which each row came.
+	arrivals map[row][]*arrival
 	// unknown is true if the rows of some file were not recorded.
 	unknown bool
 }
@@ -42,7 +42,7 @@ func (a *arrival) before(b *arrival) bool {
 
 func (c *contents) add(a *arrival, newestWins bool) {
 	if c.newest == nil {
-		c.newest, c.counts = map[string][]arrivedRow{}, map[row]int{}
+		c.newest, c.arrivals = map[string][]arrivedRow{}, map[row][]*arrival{}
 	}
 	for _, f := range a.files {
 		if f.object.contents == nil {
@@ -53,7 +53,7 @@ func (c *contents) add(a *arrival, newestWins bool) {
 			switch {
 			case f.hasLost(keyRange{r.key, r.key}):
 			case !newestWins:
-				c.counts[r]++
+				c.arrivals[r] = append(c.arrivals[r], a)
 			case !slices.ContainsFunc(c.newest[r.key], func(other arrivedRow) bool { return a.before(other.in) }):
 				rivals := slices.DeleteFunc(c.newest[r.key], func(other arrivedRow) bool { return other.in.before(a) })
 				c.newest[r.key] = append(rivals, arrivedRow{r, a})
@@ -89,12 +89,22 @@ func scanOf(runs []shownRun, newestWins bool) scan {
 }
 
 // wrongKeys returns, in order, the keys of which a scan has not what the model has.
-func (c *contents) wrongKeys(got scan) []string {
+// It also counts the rows that had to be gone.
+func (c *contents) wrongKeys(got scan, deleted deletedRows) (keys []string, gone int) {
+	judge := func(r arrivedRow) (may, must bool) {
+		if may, must = deleted.judge(r); must {
+			gone++
+		}
+		return may, must
+	}
 	wrong := map[string]bool{}
 	for key, candidates := range c.newest {
 		found, ok := got.newest[key]
 		absent := !ok || found.tombstone
-		if !slices.ContainsFunc(candidates, func(want arrivedRow) bool { return want.row == found && ok || want.tombstone && absent }) {
+		if !slices.ContainsFunc(candidates, func(want arrivedRow) bool {
+			mayBeGone, mustBeGone := judge(want)
+			return want.row == found && ok && !mustBeGone || (want.tombstone || mayBeGone) && absent
+		}) {
 			wrong[key] = true
 		}
 	}
@@ -103,14 +113,25 @@ func (c *contents) wrongKeys(got scan) []string {
 			wrong[key] = true
 		}
 	}
-	for _, counts := range []map[row]int{c.counts, got.counts} {
-		for r := range counts {
-			if c.counts[r] != got.counts[r] {
-				wrong[r.key] = true
+	for r, arrivals := range c.arrivals {
+		least, most := len(arrivals), len(arrivals)
+		for _, in := range arrivals {
+			if may, must := judge(arrivedRow{r, in}); must {
+				least, most = least-1, most-1
+			} else if may {
+				least--
 			}
 		}
+		if n := got.counts[r]; n < least || n > most {
+			wrong[r.key] = true
+		}
 	}
-	return slices.Sorted(maps.Keys(wrong))
+	for r := range got.counts {
+		if c.arrivals[r] == nil {
+			wrong[r.key] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(wrong)), gone
 }
 
 // checkRows compares a scan through a listing's files with a scan through all that was ever ingested.
@@ -133,7 +154,10 @@ func (p *replay) checkRows(r *read) {
 			continue
 		}
 		p.report.Verified["rows"] += len(got.newest) + len(got.counts)
-		wrong := cell.rows.wrongKeys(got)
+		wrong, gone := cell.rows.wrongKeys(got, p.table.deletedIn(cell.key, r.stamp))
+		if gone > 0 {
+			p.report.Verified["deleted rows"] += gone
+		}
 		if len(wrong) == 0 {
 			continue
 		}

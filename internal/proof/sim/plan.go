@@ -44,6 +44,8 @@ type plan struct {
 	blocks bool
 	// In a replacing run, a writer replaces cells that it has read.
 	replacing bool
+	// In an erasing run, an operator deletes rows.
+	erasing bool
 	// If set, many outputs that commit were never stored.
 	losingOutputs bool
 	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.

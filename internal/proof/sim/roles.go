@@ -131,7 +131,7 @@ const busy = time.Duration(-1)
 func (c *client) poll(slot int, formats []string) {
 	again := func() { c.poll(slot, formats) }
 	request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
-	request.MemoryBytes = c.memoryBytes()
+	request.MemoryBytes, request.Capabilities = c.memoryBytes(), c.capabilities()
 	c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
 		switch lease := a.GetLease(); {
 		case lease == nil:
@@ -192,7 +192,7 @@ func (h *holder) attempt() {
 			}
 		}
 	}
-	h.workAtOwnPace(len(rows), func() { h.finish(merge(h.lease, rows)) })
+	h.workAtOwnPace(len(rows), func() { h.finish(h.rewrite(rows)) })
 }
 
 // merge takes the inputs' rows, newest run first.

@@ -233,6 +233,9 @@ func (u *upload) run(rows []*check.Row) *tampv1.Run {
 				tombstones++
 			}
 		}
+		if u.plan.erasing && u.build.countsTombstones {
+			f.Bounds = boundsOf(o.rows)
+		}
 		if u.build.countsTombstones {
 			f.Tombstones = &tombstones
 		}

@@ -84,6 +84,9 @@ func (w *world) start() {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
 	}
+	if w.plan.erasing {
+		w.startClient("eraser", startEraser)
+	}
 	if w.plan.replacing {
 		w.startClient("replacer", startReplacer)
 	}

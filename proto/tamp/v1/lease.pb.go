@@ -482,7 +482,9 @@ type Job struct {
 	// Only a poll with honours_cuts is given a job that has any.
 	CutKeys [][]byte `protobuf:"bytes,5,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
 	// The id of the merge that the job is a part of, or 0. A part's inputs may be only some files of their runs.
-	Merge         uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
+	Merge uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
+	// Set if the job also changes rows.
+	Rewrite       *Rewrite `protobuf:"bytes,350,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Job) GetMerge() uint64 {
 		return x.Merge
 	}
 	return 0
+}
+
+func (x *Job) GetRewrite() *Rewrite {
+	if x != nil {
+		return x.Rewrite
+	}
+	return nil
 }
 
 // A capability is a name, such as "parquet+cells", for rules that a program keeps. A table may need one of its writers,
@@ -966,7 +975,9 @@ type Drops struct {
 	// Rows hidden by a newer row with the same key.
 	Overwritten uint64 `protobuf:"varint,1,opt,name=overwritten,proto3" json:"overwritten,omitempty"`
 	Tombstones  uint64 `protobuf:"varint,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// The sum of the hashes of both kinds.
+	// Rows that the job's rewrite deletes.
+	Deleted uint64 `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The sum of the hashes of all kinds.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The same, of the hashes that make a file's column_digest. In a Parquet table, both sums also have what the
 	// hashes of the rows that are kept lose as columns are dropped or converted.
@@ -1015,6 +1026,13 @@ func (x *Drops) GetOverwritten() uint64 {
 func (x *Drops) GetTombstones() uint64 {
 	if x != nil {
 		return x.Tombstones
+	}
+	return 0
+}
+
+func (x *Drops) GetDeleted() uint64 {
+	if x != nil {
+		return x.Deleted
 	}
 	return 0
 }
@@ -1544,7 +1562,7 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -1565,14 +1583,15 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +
 	"\vstore_moved\x18[ \x01(\bR\n" +
-	"storeMoved\"\xb6\x01\n" +
+	"storeMoved\"\xe3\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x06inputs\x18\x03 \x03(\v2\f.tamp.v1.RunR\x06inputs\x12.\n" +
 	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
 	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\x12\x14\n" +
-	"\x05merge\x18F \x01(\x04R\x05merge\"N\n" +
+	"\x05merge\x18F \x01(\x04R\x05merge\x12+\n" +
+	"\arewrite\x18\xde\x02 \x01(\v2\x10.tamp.v1.RewriteR\arewrite\"N\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\"\n" +
 	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\"b\n" +
@@ -1599,12 +1618,13 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05polls\x18\x02 \x03(\x04R\x05polls\"P\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\x86\x01\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xa0\x01\n" +
 	"\x05Drops\x12 \n" +
 	"\voverwritten\x18\x01 \x01(\x04R\voverwritten\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
-	"tombstones\x12\x16\n" +
+	"tombstones\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
 	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xa2\x02\n" +
 	"\rCommitRequest\x12$\n" +
@@ -1718,7 +1738,8 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*TableSpec)(nil),          // 19: tamp.v1.TableSpec
 	(*Store)(nil),              // 20: tamp.v1.Store
 	(*Run)(nil),                // 21: tamp.v1.Run
-	(*Cells)(nil),              // 22: tamp.v1.Cells
+	(*Rewrite)(nil),            // 22: tamp.v1.Rewrite
+	(*Cells)(nil),              // 23: tamp.v1.Cells
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
@@ -1726,22 +1747,23 @@ var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	5,  // 2: tamp.v1.Lease.job:type_name -> tamp.v1.Job
 	20, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
 	21, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
-	3,  // 5: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
-	3,  // 6: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
-	21, // 7: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
-	12, // 8: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
-	14, // 9: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
-	22, // 10: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
-	15, // 11: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
-	3,  // 12: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 13: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 14: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 15: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 5: tamp.v1.Job.rewrite:type_name -> tamp.v1.Rewrite
+	3,  // 6: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
+	3,  // 7: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
+	21, // 8: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
+	12, // 9: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
+	14, // 10: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
+	23, // 11: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
+	15, // 12: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
+	3,  // 13: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 14: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 15: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 16: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1750,6 +1772,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_cluster_proto_init()
+	file_proto_tamp_v1_rewrite_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

@@ -402,9 +402,13 @@ type Table struct {
 	IngestedBytes uint64 `protobuf:"varint,150,opt,name=ingested_bytes,json=ingestedBytes,proto3" json:"ingested_bytes,omitempty"`
 	MergedBytes   uint64 `protobuf:"varint,151,opt,name=merged_bytes,json=mergedBytes,proto3" json:"merged_bytes,omitempty"`
 	// All the runs that imports have added, whatever became of them. Set only in the answer to a dry run of Import.
-	ImportedRuns  uint64 `protobuf:"varint,22,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImportedRuns uint64 `protobuf:"varint,22,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
+	// The number of the latest deletion of rows, how many are open, and the most that one of those has still to rewrite.
+	LastDeletion      uint64 `protobuf:"varint,350,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`
+	OpenDeletions     uint64 `protobuf:"varint,351,opt,name=open_deletions,json=openDeletions,proto3" json:"open_deletions,omitempty"`
+	DeletionBytesLeft uint64 `protobuf:"varint,352,opt,name=deletion_bytes_left,json=deletionBytesLeft,proto3" json:"deletion_bytes_left,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -643,6 +647,27 @@ func (x *Table) GetMergedBytes() uint64 {
 func (x *Table) GetImportedRuns() uint64 {
 	if x != nil {
 		return x.ImportedRuns
+	}
+	return 0
+}
+
+func (x *Table) GetLastDeletion() uint64 {
+	if x != nil {
+		return x.LastDeletion
+	}
+	return 0
+}
+
+func (x *Table) GetOpenDeletions() uint64 {
+	if x != nil {
+		return x.OpenDeletions
+	}
+	return 0
+}
+
+func (x *Table) GetDeletionBytesLeft() uint64 {
+	if x != nil {
+		return x.DeletionBytesLeft
 	}
 	return 0
 }
@@ -1348,7 +1373,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xde\a\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\xdd\b\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1382,7 +1407,10 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\frunning_jobs\x18x \x01(\x04R\vrunningJobs\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\"\n" +
 	"\fmerged_bytes\x18\x97\x01 \x01(\x04R\vmergedBytes\x12#\n" +
-	"\rimported_runs\x18\x16 \x01(\x04R\fimportedRuns\"|\n" +
+	"\rimported_runs\x18\x16 \x01(\x04R\fimportedRuns\x12$\n" +
+	"\rlast_deletion\x18\xde\x02 \x01(\x04R\flastDeletion\x12&\n" +
+	"\x0eopen_deletions\x18\xdf\x02 \x01(\x04R\ropenDeletions\x12/\n" +
+	"\x13deletion_bytes_left\x18\xe0\x02 \x01(\x04R\x11deletionBytesLeft\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

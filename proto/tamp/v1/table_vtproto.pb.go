@@ -223,6 +223,27 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletionBytesLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionBytesLeft))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.OpenDeletions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenDeletions))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.LastDeletion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDeletion))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MergedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedBytes))
 		i--
@@ -1182,6 +1203,15 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.MergedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedBytes))
+	}
+	if m.LastDeletion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastDeletion))
+	}
+	if m.OpenDeletions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenDeletions))
+	}
+	if m.DeletionBytesLeft != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletionBytesLeft))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2553,6 +2583,63 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MergedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDeletion", wireType)
+			}
+			m.LastDeletion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastDeletion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 351:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenDeletions", wireType)
+			}
+			m.OpenDeletions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenDeletions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 352:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionBytesLeft", wireType)
+			}
+			m.DeletionBytesLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionBytesLeft |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

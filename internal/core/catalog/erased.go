@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Once a deletion is done, its rows are only in files that have left the table: garbage, and those that backups keep.
+
+// Deletions describes a table's, at a time in Unix ms.
+func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
+	for _, d := range t.allDeletions() {
+		shown := t.show(d)
+		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
+			if shown.KeptBy, shown.ErasedUnixMs = c.keeperOf(t, d, nowMs); shown.KeptBy == "" {
+				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
+			}
+		}
+		all = append(all, shown)
+	}
+	return all
+}
+
+// keeperOf says what may keep a deletion's rows in the store for longest, or "", and until when. That is 0 if it takes an operator.
+func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
+	settings, delayMs := c.Settings(), int64(c.deleteDelayMs())
+	n, _ := findHold(c.backups.Holds, d.LastHold+1)
+	older, newer := c.backups.Holds[:n], c.backups.Holds[n:]
+	isKept := d.LastHold != 0 && (t.kept.files > 0 || d.LastMark != 0)
+	inBackup, isGarbage := isKept && len(older) > 0, isKept || d.LastMark != 0 || t.garbage.Collected() < d.LastGarbage
+	switch {
+	case t.borrowed:
+		return "imported files, which are another cluster's to delete", 0
+	case t.deletingPaused && isGarbage:
+		return `the table's pause of deleting: see "tamp resume --deleting"`, 0
+	case t.garbage.Holds():
+		return `replaced files that are held: see "tamp status"`, 0
+	case t.unneeded.Totals().Files > 0:
+		return `imported files, until they are released: see "tamp unneeded"`, 0
+	case inBackup:
+		toCome := int64(settings.GetBackupsKept()) - int64(len(slices.DeleteFunc(slices.Clone(newer), func(h *wire.BackupHold) bool {
+			return h.Epoch || h.State != wire.BackupState_BACKUP_STATE_COMPLETE
+		})))
+		if toCome <= 0 {
+			return `a backup that is past the count, and may be exported or cloned: see "tamp backup list"`, 0
+		}
+		return "backups, until they expire", nowMs + toCome*int64(settings.GetBackupEveryMs()) + delayMs
+	case isGarbage && t.garbageBlocked():
+		return "a reader's pin", nowMs + max(delayMs, int64(settings.GetMaxPinMs()))
+	case isGarbage && d.Shown.DoneUnixMs+delayMs > nowMs:
+		return "the delete delay", d.Shown.DoneUnixMs + delayMs
+	case isGarbage:
+		return "the delete delay", nowMs + delayMs
+	}
+	return "", 0
+}
+
+// noteKeepers follows the end of a deletion.
+func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
+	if d.LastGarbage = t.garbage.Last(); t.Tidying() {
+		d.LastMark = uint64(t.runs.Marks[len(t.runs.Marks)-1].Through)
+	}
+	if t.kept.files > 0 || t.Tidying() {
+		d.LastHold = c.backups.GetLast()
+	}
+}
+
+// followKeepers follows the making of garbage from files that left the table earlier: dropped runs, or all those that ended backups had kept.
+func (c *Catalog) followKeepers(t *Table, released bool) {
+	waits := func(d *wire.SavedDeletion) bool { return d.LastMark != 0 || released && d.LastHold != 0 }
+	if !slices.ContainsFunc(t.deletions.GetEnded(), waits) {
+		return
+	}
+	ended := c.changeDeletions(t).Ended
+	for i, d := range ended {
+		if !waits(d) {
+			continue
+		}
+		d = copyOfDeletion(d)
+		if ended[i], d.LastGarbage = d, t.garbage.Last(); !t.Tidying() || uint64(t.runs.Marks[0].Through) > d.LastMark {
+			d.LastMark = 0
+		}
+		if older, _ := findHold(c.backups.Holds, d.LastHold+1); released && older == 0 {
+			d.LastHold = 0
+		}
+	}
+}
+
+// UndoneBy returns the table's deletions that going back to a past state of it would undo. That may be nil.
+// Those that were open then are among them, unless they go on.
+func (t *tableState) UndoneBy(past *Image, openOnesGoOn bool) (undone []*tampv1.Deletion) {
+	var had []*wire.SavedDeletion
+	if past != nil && openOnesGoOn {
+		had = past.allDeletions()
+	} else if past != nil {
+		had = past.deletions.GetEnded()
+	}
+	for _, d := range t.allDeletions() {
+		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_CANCELLED && indexOfRequest(had, d.Shown.Request) < 0 {
+			undone = append(undone, t.show(d))
+		}
+	}
+	return undone
+}

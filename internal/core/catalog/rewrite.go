@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A rewrite is a Merge that also changes rows. It is reserved, cut, retried and narrowed as any other. But a chore finds its
+// runs, it takes only the files that its kind wants, and its jobs go only to workers that declare a capability.
+
+// No rewrite starts in a table with this many merges in parts. Their runs stay in memory.
+const maxOpenRewrites = 1024
+
+// A rewriteKind is all that differs between rewrites.
+type rewriteKind struct {
+	// capability follows the table's format in the name that a worker must declare.
+	capability string
+	// admits reports whether the table has any use for such a rewrite of a cell now.
+	admits func(t *Table, cell Cell) bool
+	// wanted returns a test of the files that the merge must rewrite.
+	wanted func(m *Merge) func(Position, *File) bool
+	// inPlace reports whether each of those can be rewritten by itself. Otherwise it is packed with its island, and parts in place only cut.
+	inPlace func(t *Table) bool
+	// terms returns a number that fixes what an attempt does, from its grant to its commit.
+	terms func(m *Merge) uint64
+	// describe tells that to the worker, and stamp notes it in the outputs.
+	describe func(j *Job) *tampv1.Rewrite
+	stamp    func(j *Job, outputs []File)
+}
+
+// rewriteKinds is filled while the program starts.
+var rewriteKinds = map[wire.RewriteKind]*rewriteKind{}
+
+func init() {
+	register[*wire.Command_StartRewrites]((*wire.Command).GetStartRewrites, command[*wire.StartRewrites]{
+		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.StartRewrites], tableID: (*wire.StartRewrites).GetTable,
+		needs: (*Catalog).needsOfRewrites, apply: (*Catalog).startRewrites,
+		work: func(_ *Catalog, req *wire.StartRewrites) int { return len(req.GetStarts()) },
+	})
+}
+
+// RewriteCapability returns what a worker of a format declares to get the jobs of a kind of rewrite.
+func RewriteCapability(format string, kind wire.RewriteKind) string {
+	return format + rewriteKinds[kind].capability
+}
+
+// RoomForRewrites returns how many more may start.
+func (t *Table) RoomForRewrites() int {
+	if !t.Merging() {
+		return 0
+	}
+	return max(0, maxOpenRewrites-len(t.merges))
+}
+
+func (c *Catalog) needsOfRewrites(req *wire.StartRewrites) {
+	for _, s := range req.GetStarts() {
+		c.pager.Try(func() {
+			c.needsOfRuns(req.GetTable(), Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, s.GetPositions())
+		})
+	}
+}
+
+func (c *Catalog) startRewrites(req *wire.StartRewrites) *wire.Outcome {
+	t := c.table(TableID(req.GetTable()))
+	for _, s := range req.GetStarts() {
+		if t == nil || !t.MayStart(s) {
+			continue
+		}
+		positions := wire.Convert[Position](s.GetPositions())
+		for _, position := range positions {
+			if t.Reserved(position) {
+				c.cancel(t.yieldingJob(position))
+			}
+		}
+		if m := c.startMerge(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, positions, &wire.MergeRound{MayCut: true, Rewrite: s.GetKind()}); m != nil {
+			c.observer.RoundEnded(m)
+		}
+	}
+	return &wire.Outcome{}
+}
+
+// MayStart reports whether a rewrite is wanted, and no job keeps its runs from it. It reads none of them.
+func (t *Table) MayStart(s *wire.RewriteStart) bool {
+	kind := rewriteKinds[s.GetKind()]
+	if t.RoomForRewrites() == 0 || kind != nil && !kind.admits(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()}) {
+		return false
+	}
+	return !slices.ContainsFunc(s.GetPositions(), func(p uint64) bool {
+		return t.Reserved(Position(p)) && (s.GetKind() != wire.RewriteKind_REWRITE_KIND_DELETE || t.yieldingJob(Position(p)) == nil)
+	})
+}
+
+func (m *Merge) rewrite() *rewriteKind {
+	if m == nil || m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_NONE {
+		return nil
+	}
+	return rewriteKinds[m.saved.GetRewrite()]
+}
+
+// Rewrites reports whether the merge is a rewrite, and if so whether it rewrites each file in place.
+func (m *Merge) Rewrites() (rewrites, inPlace bool) {
+	kind := m.rewrite()
+	return kind != nil, kind != nil && kind.inPlace(m.Table)
+}
+
+// Islands is [Islands] for some of the merge's runs, with the files marked that a rewrite wants. The merge may be nil.
+func (m *Merge) Islands(runs []Run) []Island {
+	if kind := m.rewrite(); kind != nil {
+		return islandsOf(runs, kind.wanted(m))
+	}
+	return Islands(runs)
+}
+
+// rewrite returns nil for a job that only merges or cuts.
+func (j *Job) rewrite() *rewriteKind {
+	kind := j.merge.rewrite()
+	if kind == nil || j.part.GetPosition() != 0 && !kind.inPlace(j.Table) {
+		return nil
+	}
+	return kind
+}
+
+// RewriteKind returns what the job does to its rows.
+func (j *Job) RewriteKind() wire.RewriteKind {
+	if j.rewrite() == nil {
+		return wire.RewriteKind_REWRITE_KIND_NONE
+	}
+	return j.merge.saved.GetRewrite()
+}
+
+// Needs returns the capability that a grant of the job must name, or "".
+func (j *Job) Needs() string {
+	if j.rewrite() != nil {
+		return RewriteCapability(j.Table.spec.GetFormat(), j.RewriteKind())
+	}
+	return j.Table.NeededOfWorkers()
+}
+
+func (j *Job) fixTerms() {
+	if kind := j.rewrite(); kind != nil {
+		j.terms = kind.terms(j.merge)
+	}
+}
+
+func (j *Job) describeRewrite() *tampv1.Rewrite {
+	if kind := j.rewrite(); kind != nil {
+		return kind.describe(j)
+	}
+	return nil
+}
+
+// stampOutputs notes in a job's outputs what has been done to their rows.
+func (j *Job) stampOutputs(outputs []File) {
+	j.inheritCleared(outputs)
+	if kind := j.rewrite(); kind != nil {
+		kind.stamp(j, outputs)
+	}
+}

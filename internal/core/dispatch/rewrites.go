@@ -1,0 +1,99 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A rewrite's jobs wait with their table's others, and take their turns as the parts of any merge. When the claim of a worker
+// that lacks their capability finds nothing else there, the table is set aside and offered under that capability's name.
+
+// rewriteJobs gives each kind of rewrite its kind of job.
+var rewriteJobs = [...]jobKind{wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows}
+
+func kindOfRewrite(j *catalog.Job) jobKind { return rewriteJobs[j.RewriteKind()] }
+
+func capabilityFor(t *catalog.Table, rewrite int) string {
+	return catalog.RewriteCapability(t.Spec().GetFormat(), wire.RewriteKind(rewrite))
+}
+
+func (by taker) undeclaredRewrites(t *catalog.Table) (kinds jobKind) {
+	if by.declared == nil || t.OpenMerges() == 0 {
+		return 0
+	}
+	for rewrite, kind := range rewriteJobs {
+		if kind != 0 && !slices.Contains(by.declared, capabilityFor(t, rewrite)) {
+			kinds |= kind
+		}
+	}
+	return kinds
+}
+
+// asideRewrites are the tables, one or more, that wait for a capability.
+type asideRewrites struct {
+	capability string
+	tables     []*table
+}
+
+// setRewritesAside notes a table that leaves the queue while it has such jobs.
+func (d *Dispatcher) setRewritesAside(t *table) {
+	if t.ready.jobs == 0 {
+		return
+	}
+	for rewrite, kind := range rewriteJobs {
+		if kind == 0 || cmp.Or(d.firstDue(t, kind), d.firstDue(t, kind|isFailing)) == nil {
+			continue
+		}
+		f, capability := t.format, capabilityFor(t.Table, rewrite)
+		if i := slices.IndexFunc(f.forRewriters, func(a *asideRewrites) bool { return a.capability == capability }); i < 0 {
+			f.forRewriters = append(f.forRewriters, &asideRewrites{capability, []*table{t}})
+		} else if aside := f.forRewriters[i]; !slices.Contains(aside.tables, t) {
+			aside.tables = append(aside.tables, t)
+		}
+	}
+}
+
+// bringRewritesBack puts a table back in the queue for each capability that a worker has.
+func (f *format) bringRewritesBack(by *taker) {
+	f.forRewriters = slices.DeleteFunc(f.forRewriters, func(aside *asideRewrites) bool {
+		if slices.Contains(by.declared, aside.capability) {
+			if t := popFirst(&aside.tables); t.ready.jobs > 0 {
+				t.enqueue()
+				by.broughtBack = t
+			}
+		}
+		return len(aside.tables) == 0
+	})
+}
+
+func (f *format) forgetRewrites(t *table) {
+	f.forRewriters = slices.DeleteFunc(f.forRewriters, func(aside *asideRewrites) bool {
+		aside.tables = slices.DeleteFunc(aside.tables, func(other *table) bool { return other == t })
+		return len(aside.tables) == 0
+	})
+}
+
+// wantedInPlace returns a part for each file that a rewrite wants.
+func wantedInPlace(islands []catalog.Island) (parts []*wire.Part) {
+	for i := range islands {
+		for _, f := range islands[i].Files {
+			if f.Wanted {
+				parts = append(parts, f.InPlace(nil))
+			}
+		}
+	}
+	slices.SortStableFunc(parts, func(a, b *wire.Part) int { return cmp.Compare(a.GetPosition(), b.GetPosition()) })
+	return parts
+}
+
+// Unfenced implements catalog.Observer.
+func (d *Dispatcher) Unfenced(of *catalog.Table, first catalog.Cell, last *catalog.Cell) {
+	if !of.Planned() {
+		return
+	}
+	d.startScan(newScan(d.table(of), anyWork, cellRange{first, *cmp.Or(last, &catalog.Cell{}), last == nil}))
+	d.scanAllForced(of)
+}

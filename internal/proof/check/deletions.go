@@ -1,0 +1,94 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A deletion of rows takes effect among the ingests at some moment of its call, and each row then goes at some moment
+// before it is seen to be done. Where the history leaves either open, a listing may have the row or lack it.
+type deletion struct {
+	*RowDeletion
+	// When it was first sent and first acknowledged, when a cancel was first sent, and when it was first seen to have ended.
+	sent, acknowledged, cancelSent, ended time.Duration
+	done                                  stamp
+}
+
+func (c *Checker) addDeletion(at stamp, e *RowDeletion) {
+	t := c.table(e.GetTableId())
+	i := slices.IndexFunc(t.deletions, func(d *deletion) bool { return d.GetRequest() == e.GetRequest() })
+	if i < 0 {
+		i, t.deletions = len(t.deletions), append(t.deletions, &deletion{e, never, never, never, never, stamp{received: never}})
+	}
+	d := t.deletions[i]
+	if d.sent = min(d.sent, at.sent); e.GetCancel() {
+		d.cancelSent = min(d.cancelSent, at.sent)
+	}
+	switch e.GetState() {
+	case tampv1.DeletionState_DELETION_STATE_DONE, tampv1.DeletionState_DELETION_STATE_ERASED:
+		if at.received < d.done.received {
+			d.done = at
+		}
+		fallthrough
+	case tampv1.DeletionState_DELETION_STATE_CANCELLED:
+		d.ended = min(d.ended, at.received)
+		fallthrough
+	case tampv1.DeletionState_DELETION_STATE_OPEN:
+		d.acknowledged = min(d.acknowledged, at.received)
+	default:
+	}
+}
+
+func (d *deletion) matches(in *cellKey, r row) bool {
+	inRange := func(k *tampv1.KeyRange) bool {
+		return string(k.GetMinKey()) <= r.key && (k.MaxKey == nil || r.key <= string(k.GetMaxKey()))
+	}
+	return (d.GetCells() == nil || coversCell(filterOf(d.GetCells()), *in)) && (len(d.GetKeys()) == 0 || slices.ContainsFunc(d.GetKeys(), inRange)) &&
+		(d.ValuesBelow == nil || r.value < d.GetValuesBelow())
+}
+
+// A deletedRows says which rows of a cell are deleted in one listing.
+type deletedRows struct {
+	deletions []*deletion
+	cell      *cellKey
+	listing   stamp
+}
+
+func (t *table) deletedIn(cell *cellKey, listing stamp) deletedRows {
+	return deletedRows{slices.DeleteFunc(slices.Clone(t.deletions), func(d *deletion) bool { return d.sent > listing.received }), cell, listing}
+}
+
+// judge reports whether a row may have gone, and whether it must have.
+func (v deletedRows) judge(r arrivedRow) (may, must bool) {
+	for _, d := range v.deletions {
+		if ingest := r.in.lease; ingest.result.first.sent <= d.acknowledged && d.matches(v.cell, r.row) {
+			may, must = true, must || ingest.acknowledged.received < d.sent && d.done.received < v.listing.sent
+		}
+	}
+	return may, must
+}
+
+// mayBeDeleting reports whether a deletion may have been open at some moment between two times. Its fence then holds merges back.
+func (t *table) mayBeDeleting(from, to time.Duration) bool {
+	return slices.ContainsFunc(t.deletions, func(d *deletion) bool { return d.sent <= to && from <= d.ended })
+}
+
+// endedByDeletionFrom is when a deletion may first have ended a job: a cancel ends the merges that carry one out, and
+// a new one takes a run out of quarantine.
+func (l *lease) endedByDeletionFrom() time.Duration {
+	from := never
+	for _, d := range l.table.deletions {
+		if d.ended < l.lastOpen.sent {
+			continue
+		}
+		if l.isPart() {
+			from = min(from, d.cancelSent)
+		}
+		if l.mayBeSuspected() {
+			from = min(from, d.sent)
+		}
+	}
+	return from
+}
