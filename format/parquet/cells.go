@@ -84,21 +84,25 @@ func partitionSetter(leaf *node) func(*Cell, *column.Vector, int) error {
 	}
 }
 
-// windowSetter takes a time that has no zone to be in UTC.
 func windowSetter(table columns.Ties, leaf *node) func(*Cell, *column.Vector, int) error {
-	perSecond := int64(time.Second / leaf.unit().Multiplier())
+	seconds := unixSecondsOf(leaf)
 	return func(cell *Cell, v *column.Vector, row int) error {
-		switch leaf.Type.V {
-		case footer.Int96:
+		if leaf.Type.V == footer.Int96 {
 			cell.Window = table.Window(timeOfInt96(v.Texts[row].Data).Unix())
-		case footer.Int32:
-			cell.Window = table.Window(int64(v.Numbers[row]) * secondsPerDay)
-		default:
-			count := int64(v.Numbers[row])
-			cell.Window = table.Window(count/perSecond - int64(column.One(count%perSecond < 0)))
+		} else {
+			cell.Window = table.Window(seconds(int64(v.Numbers[row])))
 		}
 		return nil
 	}
+}
+
+// unixSecondsOf is for a column of dates or timestamps that are integers. It takes a time that has no zone to be in UTC.
+func unixSecondsOf(leaf *node) func(count int64) int64 {
+	if leaf.Type.V == footer.Int32 {
+		return func(days int64) int64 { return days * secondsPerDay }
+	}
+	perSecond := int64(time.Second / leaf.unit().Multiplier())
+	return func(count int64) int64 { return count/perSecond - int64(column.One(count%perSecond < 0)) }
 }
 
 // cellOf returns given, with each half that is tied as all of a file's rows have it. The table has admitted the file.
@@ -146,6 +150,10 @@ func misplaced(found, given Cell) error {
 // CellOf returns the cell of a file that is stored as it is: given, with each half that the table ties to a column as the
 // file's rows have it. It fails if they have several.
 func CellOf(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64, given Cell) (Cell, error) {
+	return cellOfFile(ctx, table, file, size, given, 0)
+}
+
+func cellOfFile(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64, given Cell, joinedSeconds int64) (Cell, error) {
 	c, err := newCodec(table)
 	if err != nil || !c.table.IsTied() {
 		return given, err
@@ -157,12 +165,18 @@ func CellOf(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size
 	if err != nil {
 		return given, err
 	}
-	return (&pass{ctx: ctx}).cellOf(c.table.Ties, in, given)
+	return (&pass{ctx: ctx}).cellOf(c.table.Ties.Joined(joinedSeconds), in, given)
 }
 
 // CheckCell fails unless all of a file's rows belong in a cell.
 func CheckCell(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64, cell Cell) error {
-	found, err := CellOf(ctx, table, file, size, cell)
+	return CheckRun(ctx, table, file, size, &tampv1.Run{Partition: cell.Partition, Window: cell.Window})
+}
+
+// CheckRun is [CheckCell] for the cell of a listed run, which may be a joined one.
+func CheckRun(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64, run *tampv1.Run) error {
+	cell := Cell{run.GetPartition(), run.GetWindow()}
+	found, err := cellOfFile(ctx, table, file, size, cell, run.GetWindowSeconds())
 	if err == nil && found != cell {
 		return misplaced(found, cell)
 	}

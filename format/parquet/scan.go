@@ -39,18 +39,24 @@ func Scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs
 func ScanRange(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, keys format.KeyRange,
 	visit func(cell *tampv1.Run, columns map[string]any) error,
 ) error {
+	return scan(ctx, store, table, runs, keys, everyWindow, visit)
+}
+
+func scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, keys format.KeyRange, windows windowRange,
+	visit func(cell *tampv1.Run, columns map[string]any) error,
+) error {
 	c, err := newCodec(table)
 	if err != nil {
 		return err
 	}
-	s := &scanner{codec: c, numbers: map[string]uint64{}}
+	s := &scanner{codec: c, numbers: map[string]uint64{}, windows: windows}
 	dropped := map[string]bool{}
 	for _, name := range c.table.Dropped {
 		dropped[name] = true
 	}
 	show := func(cell *tampv1.Run, value []byte) error {
 		columns, err := s.decode(value[versionBytes:])
-		if err != nil {
+		if err != nil || columns == nil {
 			return err
 		}
 		if len(dropped) > 0 {
@@ -99,7 +105,8 @@ func parseVersion(value []byte) version {
 type scanner struct {
 	parquetFormat
 	*codec
-	mu sync.RWMutex
+	windows windowRange
+	mu      sync.RWMutex
 	// numbers has the place in columns of each schema's signature. columns has each one's top-level nodes by their ids.
 	numbers map[string]uint64
 	columns []map[uint64]*node
@@ -169,6 +176,7 @@ type item struct {
 }
 
 // decode reads a value that a reader made. Its framing is sound, but its levels are the file's.
+// It returns nil for a row of a window that was not asked for.
 func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 	defer func() {
 		if p := recover(); p != nil {
@@ -204,6 +212,9 @@ func (s *scanner) decode(value []byte) (_ map[string]any, err error) {
 			columns[c.Name] = nil
 			for it, more := next(c); more; it, more = next(c) {
 				if it.definition == c.maxDefinition {
+					if !s.wants(c, it.plain) {
+						return nil, nil
+					}
 					columns[c.Name] = c.show(it.plain)
 				}
 			}

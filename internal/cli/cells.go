@@ -49,7 +49,7 @@ func measure(ctx context.Context, conn *connection, table string, cells *tampv1.
 		if last == nil || run.Partition != last.Partition || run.Window != last.Window {
 			e.cells++
 		}
-		last, e.minWindow, e.maxWindow = run, min(e.minWindow, run.Window), max(e.maxWindow, run.Window)
+		last, e.minWindow, e.maxWindow = run, min(e.minWindow, run.Window), max(e.maxWindow, run.LastWindow())
 		for _, f := range run.Files {
 			e.files, e.rows, e.bytes = e.files+1, e.rows+f.Rows, e.bytes+f.Bytes
 		}
@@ -171,18 +171,17 @@ func (*tableRetainCmd) Help() string {
 
 func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(ctx context.Context, conn *connection) (err error) {
+		r, e := &tampv1.Retention{}, extent{}
+		e.table, err = conn.GetTable(ctx, c.Table)
 		if c.Period != 0 && c.WindowLength == nil {
-			table, _ := conn.GetTable(ctx, c.Table)
-			if c.WindowLength = new(windowLength(tiesOf(table.GetSpec()).WindowSeconds)); *c.WindowLength == 0 {
+			if c.WindowLength = new(windowLength(tiesOf(e.table.GetSpec()).WindowSeconds)); *c.WindowLength == 0 {
 				return usagef("say how long a window is, such as --window-length 1h, so that the period can count from its end")
 			}
 		}
-		r, e := &tampv1.Retention{}, extent{}
-		if c.Period == 0 {
-			e.table, err = conn.GetTable(ctx, c.Table)
-		} else {
+		if err == nil && c.Period != 0 {
 			r = retention.At(&tampv1.Retention{Seconds: uint64(c.Period), WindowSeconds: uint64(*c.WindowLength)}, time.Now())
-			e, err = measure(ctx, conn, c.Table, &tampv1.Cells{MaxWindow: new(r.Cutoff - 1)})
+			kept, _ := e.table.Joining.HomeOf("", r.Cutoff)
+			e, err = measure(ctx, conn, c.Table, &tampv1.Cells{MaxWindow: new(kept - 1)})
 		}
 		if err == nil {
 			err = retention.CheckWindows(r, e.table)

@@ -118,7 +118,7 @@ func settleVersions(ctx context.Context, conn *connection, listed []*tampv1.Tabl
 func exportTable(ctx context.Context, conn *connection, name string, lent bool, w *manifest.Writer) (*tampv1.Table, error) {
 	ctx, cancel := conn.bound(ctx)
 	defer cancel()
-	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true})
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true, CopiesJoining: true})
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ type importing struct {
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
+	joining   *tampv1.Joining // The table's.
 	// importName comes from the manifest, so that a repeat has the same.
 	importName string
 	edited     bool
@@ -215,7 +216,7 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 	firstFresh := map[catalog.Cell]int{}
 	err := t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
 		for i, run := range runs {
-			cell := cellOf(run)
+			cell := t.cellOf(run)
 			switch line := firstFresh[cell]; {
 			case present[i] && line != 0:
 				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
@@ -258,7 +259,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
 	}
-	t.id, t.retention = table.GetId(), table.GetRetention()
+	t.id, t.retention, t.joining = table.GetId(), table.GetRetention(), table.GetJoining()
 	if table.GetImporting() && table.GetImportName() != t.importName {
 		t.unfinished = table
 	}
@@ -327,7 +328,7 @@ type importBatch struct {
 // batches makes at least one, since even an empty request ends an unfinished import. Their runs are not yet decoded.
 func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch) {
 	for sequences, more := t.Sequences, true; more; {
-		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed}
+		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed, Joining: t.Joining}
 		if t.unfinished.GetImportName() != "" { // Nothing is sent unless checkGoesOn allows this.
 			request.TakeOverVersion = &t.unfinished.Version
 		}

@@ -54,7 +54,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 					return cmp.Or(group.Wait(), ctx.Err())
 				}
 				group.Go(func() error {
-					if err := checkObject(checking, sizes, inspectors[i], cellOfRun(decoded), f); err != nil {
+					if err := checkObject(checking, sizes, inspectors[i], decoded, f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
 					}
 					bar.add(1)
@@ -74,7 +74,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 
 const unchecked = "\nTo import without checking the store, add --no-check-store"
 
-func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, cell parquet.Cell, f *tampv1.File) error {
+func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, run *tampv1.Run, f *tampv1.File) error {
 	size, stored := sizes[f.Path]
 	switch {
 	case !stored:
@@ -84,7 +84,7 @@ func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspect
 	case !canInspect(inspector.spec):
 		return nil
 	}
-	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error { return parquet.CheckCell(ctx, inspector.spec, object, size, cell) })
+	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error { return parquet.CheckRun(ctx, inspector.spec, object, size, run) })
 	if _, down := errors.AsType[*worker.StoreDownError](err); down {
 		return fmt.Errorf("%w"+unchecked, err)
 	}

@@ -25,7 +25,7 @@ func (t *importing) checkExport(ctx context.Context, conn *connection) error {
 	for sign, runs := range map[int64][]manifest.Run{1: t.Runs, -1: t.fresh} {
 		for _, encoded := range runs {
 			run := encoded.Decode()
-			lacking[cellOf(run)] += sign * rowsIn(run)
+			lacking[t.cellOf(run)] += sign * rowsIn(run)
 		}
 	}
 	isNamed, err := t.namedFiles(ctx, conn)
@@ -35,13 +35,13 @@ func (t *importing) checkExport(ctx context.Context, conn *connection) error {
 	used := map[catalog.Cell]bool{}
 	var stranger *tampv1.Run
 	err = eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
-		if t.Retention != nil && run.Window < t.Retention.Cutoff {
+		if t.Retention != nil && run.LastWindow() < t.Retention.Cutoff {
 			return nil
 		}
-		lacking[cellOf(run)] -= rowsIn(run)
+		lacking[t.cellOf(run)] -= rowsIn(run)
 		for _, f := range run.Files {
 			if conn.isOwn(f) {
-				used[cellOf(run)] = true
+				used[t.cellOf(run)] = true
 			}
 			if stranger == nil && !isNamed(f) {
 				stranger = run
@@ -60,15 +60,22 @@ func (t *importing) checkExport(ctx context.Context, conn *connection) error {
 	t.uncompared = len(t.fresh) == 0 && len(used) > 0
 	// A run counts as imported even once it has been dropped, and its path is never imported again.
 	for _, encoded := range t.Runs {
-		cell := cellOf(encoded.Decode())
+		run := encoded.Decode()
+		cell := t.cellOf(run)
 		mayHaveShrunk := t.uncompared && used[cell] && t.spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
-		if lacking[cell] > 0 && !mayHaveShrunk && !t.expiresInBoth(cell.Window) {
+		if lacking[cell] > 0 && !mayHaveShrunk && !t.expiresInBoth(run.LastWindow()) {
 			return fmt.Errorf("table %q no longer has rows in partition %q and window %d that this export names. They were imported, "+
 				`and have since been dropped, removed or merged away: %s. Or, to do without them, delete the export's "begin" and "end" lines, and import it with --edited`,
 				t.Name, cell.Partition, cell.Window, t.wayToStartAgain(ctx, conn))
 		}
 	}
 	return nil
+}
+
+// cellOf returns the table's cell for a run. It may have joined more than the export's table had.
+func (t *importing) cellOf(run *tampv1.Run) catalog.Cell {
+	window, _ := t.joining.HomeOf(run.Partition, run.Window)
+	return catalog.Cell{Partition: run.Partition, Window: window}
 }
 
 // namedFiles returns a test of whether a live file has no imported rows but the export's.

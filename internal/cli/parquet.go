@@ -10,7 +10,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -21,9 +20,7 @@ func (c *scanCmd) scanParquet(ctx context.Context, out *console, store worker.St
 	w := &unfinishedLines{out: out.stdout}
 	var rows uint64
 	var encoder rowEncoder
-	request := c.request(c.Table)
-	keys := format.KeyRange{Min: request.MinKey, Max: request.MaxKey}
-	err := parquet.ScanRange(ctx, store, snapshot.Table.Spec, snapshot.Runs, keys, func(_ *tampv1.Run, columns map[string]any) error {
+	err := parquet.ScanListed(ctx, store, snapshot.Table.Spec, snapshot.Runs, c.request(c.Table), func(_ *tampv1.Run, columns map[string]any) error {
 		line, err := encoder.line(columns)
 		if err == nil {
 			_, err = w.Write(line)

@@ -46,6 +46,8 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 		MaxWindow: cells.MaxWindow,
 		MinKey:    bound(f.MinKey),
 		MaxKey:    bound(f.MaxKey),
+
+		FiltersRows: true,
 	}
 }
 
@@ -85,7 +87,7 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 				}
 				for _, f := range run.Files {
 					for _, text := range [...]string{
-						cmp.Or(run.Partition, "-"), strconv.FormatInt(run.Window, 10), strconv.FormatUint(run.Position, 10), count(f.Rows), byteSize(f.Bytes).String(),
+						cmp.Or(run.Partition, "-"), showWindow(run), strconv.FormatUint(run.Position, 10), count(f.Rows), byteSize(f.Bytes).String(),
 					} {
 						addCell(g, text)
 					}
@@ -179,7 +181,9 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		defer store.Close()
 		askCtx, cancel := conn.bound(ctx)
 		defer cancel()
-		snapshot, err := conn.Snapshot(askCtx, c.request(c.Table))
+		request := c.request(c.Table)
+		request.FiltersRows = c.Guard == "" // Only whole cells can be replaced.
+		snapshot, err := conn.Snapshot(askCtx, request)
 		if err != nil {
 			return err
 		}

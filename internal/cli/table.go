@@ -258,6 +258,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 		g.row("deleting", switchWord(t.DeletingPaused))
 	}
 	g.row("retention", describeRetention(t.Retention))
+	showJoining(g, t.Joining)
 	g.row("fan-in", policy.GetFanIn())
 	g.row("weight", max(1, policy.GetWeight()))
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))
@@ -290,6 +291,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 type tableAlterCmd struct {
 	tableArg
 	policyFlags `group:"Changes"`
+	joinFlags   `group:"Changes"`
 	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
 	Deleting    *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the deleting of its replaced files."`
 	connectFlags
@@ -304,7 +306,10 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 		return new(*word == "paused")
 	}
 	request := &tampv1.AlterTableRequest{Table: c.Table, Policy: c.policy(), MergingPaused: paused(c.Merging), DeletingPaused: paused(c.Deleting)}
-	if proto.Size(request.Policy) == 0 && c.Merging == nil && c.Deleting == nil {
+	if err := c.setJoining(request); err != nil {
+		return err
+	}
+	if proto.Size(request.Policy) == 0 && request.Joining == nil && c.Merging == nil && c.Deleting == nil {
 		return usagef(`nothing to change; give a flag, such as --fan-in 4 or --merging paused. See "tamp table alter --help".`)
 	}
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {

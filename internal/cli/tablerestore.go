@@ -285,7 +285,7 @@ func producersOf(image *catalog.Image) []*tampv1.Sequence {
 	return slices.DeleteFunc(slices.Collect(image.Producers), isRestorer)
 }
 
-// create makes the table, pauses its merging and gives it the backup's producers. Each step is safe to repeat.
+// create makes the table, pauses its merging and gives it the backup's joined windows and producers. Each step is safe to repeat.
 func (r *tableRestore) create(ctx context.Context, image *catalog.Image, producer string) (err error) {
 	ctx, cancel := r.conn.bound(ctx)
 	defer cancel()
@@ -300,6 +300,11 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 	pause.MergingPaused = new(true)
 	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
 		return err
+	}
+	if image.Joining() != nil {
+		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Joining: image.Joining()}); err != nil {
+			return err
+		}
 	}
 	for sequences := range slices.Chunk(producersOf(image), importBatchSequences/2) {
 		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Sequences: sequences}); err != nil {

@@ -112,7 +112,7 @@ func (c *tableTieCmd) try(ctx context.Context, conn *connection, store worker.St
 			}
 			checked[file.Path] = true
 			group.Go(func() error {
-				if err := parquet.CheckCell(reading, spec, task.ReaderAt(reading, file), int64(file.Bytes), cellOfRun(run)); err != nil {
+				if err := parquet.CheckRun(reading, spec, task.ReaderAt(reading, file), int64(file.Bytes), run); err != nil {
 					return fmt.Errorf("nothing was changed: %q: %w", file.Path, err)
 				}
 				return nil
@@ -128,8 +128,4 @@ func (c *tableTieCmd) try(ctx context.Context, conn *connection, store worker.St
 	defer cancel()
 	_, err = conn.AlterTable(altering, request)
 	return err
-}
-
-func cellOfRun(run *tampv1.Run) parquet.Cell {
-	return parquet.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
 }

@@ -25,6 +25,14 @@ func (t Ties) Window(unixSeconds int64) int64 {
 	return unixSeconds - (unixSeconds%t.WindowSeconds+t.WindowSeconds)%t.WindowSeconds
 }
 
+// Joined returns the ties of a cell that has some length, which is 0 unless it is a joined one.
+func (t Ties) Joined(seconds int64) Ties {
+	if t.WindowBy != "" {
+		t.WindowSeconds = max(t.WindowSeconds, seconds)
+	}
+	return t
+}
+
 func (t Ties) check() error {
 	if (t.WindowBy == "") != (t.WindowSeconds == 0) || t.WindowSeconds < 0 || t.WindowSeconds > maxWindowSeconds {
 		return errors.New("window_by goes with window_seconds, which is from 1 to a year's")

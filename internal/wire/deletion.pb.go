@@ -104,11 +104,13 @@ func (x *DeleteRows) GetColumns() uint64 {
 
 // What the leader has found of some open deletions. It may be old: a cell that has none of a deletion's rows never gets any.
 type DeletionProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Incarnation   uint32                 `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Counts        []*DeletionCount       `protobuf:"bytes,4,rep,name=counts,proto3" json:"counts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The table's, when the count began.
+	Version       uint64           `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	Table         uint64           `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Incarnation   uint32           `protobuf:"fixed32,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	UnixMs        int64            `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Counts        []*DeletionCount `protobuf:"bytes,4,rep,name=counts,proto3" json:"counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,13 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
 	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeletionProgress) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 func (x *DeletionProgress) GetTable() uint64 {
@@ -320,7 +329,9 @@ func (x *CellRange) GetLastWindow() int64 {
 // A table's deletions.
 type Deletions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// The version at which runs last changed their cell while any was open.
+	JoinedVersion uint64 `protobuf:"varint,30,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
+	Last          uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	// By number.
 	Open []*SavedDeletion `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
 	// In the order in which they ended. They have no filter.
@@ -360,6 +371,13 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
 	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deletions) GetJoinedVersion() uint64 {
+	if x != nil {
+		return x.JoinedVersion
+	}
+	return 0
 }
 
 func (x *Deletions) GetLast() uint64 {
@@ -512,8 +530,9 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\bdeletion\x18\x02 \x01(\v2\x11.tamp.v1.DeletionR\bdeletion\x12*\n" +
 	"\x06filter\x18\x03 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12#\n" +
 	"\rlast_deletion\x18\x04 \x01(\x04R\flastDeletion\x12\x18\n" +
-	"\acolumns\x18\x05 \x01(\x06R\acolumns\"\x95\x01\n" +
-	"\x10DeletionProgress\x12\x14\n" +
+	"\acolumns\x18\x05 \x01(\x06R\acolumns\"\xaf\x01\n" +
+	"\x10DeletionProgress\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\x04R\aversion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x120\n" +
@@ -529,8 +548,9 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\xc8\x01\n" +
-	"\tDeletions\x12\x12\n" +
+	"lastWindow\"\xef\x01\n" +
+	"\tDeletions\x12%\n" +
+	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12,\n" +
 	"\x04open\x18\x02 \x03(\v2\x18.tamp.wire.SavedDeletionR\x04open\x12.\n" +
 	"\x05ended\x18\x03 \x03(\v2\x18.tamp.wire.SavedDeletionR\x05ended\x12\x1c\n" +

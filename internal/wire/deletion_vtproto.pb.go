@@ -144,6 +144,13 @@ func (m *DeletionProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Counts) > 0 {
 		for iNdEx := len(m.Counts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Counts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -325,6 +332,13 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JoinedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JoinedVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ForgottenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenVersion))
@@ -540,6 +554,9 @@ func (m *DeletionProgress) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -620,6 +637,9 @@ func (m *Deletions) SizeVT() (n int) {
 	}
 	if m.ForgottenVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenVersion))
+	}
+	if m.JoinedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -972,6 +992,25 @@ func (m *DeletionProgress) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1455,6 +1494,25 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForgottenVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JoinedVersion", wireType)
+			}
+			m.JoinedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JoinedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

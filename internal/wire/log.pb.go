@@ -123,6 +123,7 @@ type Command struct {
 	//	*Command_Tidy
 	//	*Command_StartRewrites
 	//	*Command_DeletionProgress
+	//	*Command_Join
 	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
@@ -360,6 +361,15 @@ func (x *Command) GetDeletionProgress() *DeletionProgress {
 	if x != nil {
 		if x, ok := x.Op.(*Command_DeletionProgress); ok {
 			return x.DeletionProgress
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetJoin() *Join {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Join); ok {
+			return x.Join
 		}
 	}
 	return nil
@@ -691,6 +701,10 @@ type Command_DeletionProgress struct {
 	DeletionProgress *DeletionProgress `protobuf:"bytes,351,opt,name=deletion_progress,json=deletionProgress,proto3,oneof"`
 }
 
+type Command_Join struct {
+	Join *Join `protobuf:"bytes,300,opt,name=join,proto3,oneof"`
+}
+
 type Command_Condemn struct {
 	// From the collector.
 	Condemn *Condemn `protobuf:"bytes,201,opt,name=condemn,proto3,oneof"`
@@ -849,6 +863,8 @@ func (*Command_Tidy) isCommand_Op() {}
 func (*Command_StartRewrites) isCommand_Op() {}
 
 func (*Command_DeletionProgress) isCommand_Op() {}
+
+func (*Command_Join) isCommand_Op() {}
 
 func (*Command_Condemn) isCommand_Op() {}
 
@@ -1251,12 +1267,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xd6\x14\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xfe\x14\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1280,7 +1296,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"merge_step\x18F \x01(\v2\x14.tamp.wire.MergeStepH\x00R\tmergeStep\x12\x14\n" +
 	"\x04tidy\x18G \x01(\x04H\x00R\x04tidy\x12B\n" +
 	"\x0estart_rewrites\x18\xde\x02 \x01(\v2\x18.tamp.wire.StartRewritesH\x00R\rstartRewrites\x12K\n" +
-	"\x11deletion_progress\x18\xdf\x02 \x01(\v2\x1b.tamp.wire.DeletionProgressH\x00R\x10deletionProgress\x12/\n" +
+	"\x11deletion_progress\x18\xdf\x02 \x01(\v2\x1b.tamp.wire.DeletionProgressH\x00R\x10deletionProgress\x12&\n" +
+	"\x04join\x18\xac\x02 \x01(\v2\x0f.tamp.wire.JoinH\x00R\x04join\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
@@ -1374,30 +1391,31 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*MergeStep)(nil),                  // 18: tamp.wire.MergeStep
 	(*StartRewrites)(nil),              // 19: tamp.wire.StartRewrites
 	(*DeletionProgress)(nil),           // 20: tamp.wire.DeletionProgress
-	(*Condemn)(nil),                    // 21: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 22: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 23: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 24: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 25: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 26: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 27: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 28: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 29: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 30: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 31: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 32: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 33: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 34: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 35: tamp.v1.CancelJobRequest
-	(*DeleteRows)(nil),                 // 36: tamp.wire.DeleteRows
-	(*v1.CancelDeletionRequest)(nil),   // 37: tamp.v1.CancelDeletionRequest
-	(*v1.ConfigureRequest)(nil),        // 38: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 39: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 40: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 41: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 42: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 43: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 44: tamp.v1.SubmitJobRequest
+	(*Join)(nil),                       // 21: tamp.wire.Join
+	(*Condemn)(nil),                    // 22: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 23: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 24: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 25: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 26: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 27: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 28: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 29: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 30: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 31: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 32: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 33: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 34: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 35: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 36: tamp.v1.CancelJobRequest
+	(*DeleteRows)(nil),                 // 37: tamp.wire.DeleteRows
+	(*v1.CancelDeletionRequest)(nil),   // 38: tamp.v1.CancelDeletionRequest
+	(*v1.ConfigureRequest)(nil),        // 39: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 40: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 41: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 42: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 43: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 44: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 45: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1417,38 +1435,39 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	18, // 14: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
 	19, // 15: tamp.wire.Command.start_rewrites:type_name -> tamp.wire.StartRewrites
 	20, // 16: tamp.wire.Command.deletion_progress:type_name -> tamp.wire.DeletionProgress
-	21, // 17: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
-	2,  // 18: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 19: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	22, // 20: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	23, // 21: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	24, // 22: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	25, // 23: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 24: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	26, // 25: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	27, // 26: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	28, // 27: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	29, // 28: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	30, // 29: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	31, // 30: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	32, // 31: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	33, // 32: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	34, // 33: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	35, // 34: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	36, // 35: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
-	37, // 36: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
-	38, // 37: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	39, // 38: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	40, // 39: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	41, // 40: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	42, // 41: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	43, // 42: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	44, // 43: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 17: tamp.wire.Command.join:type_name -> tamp.wire.Join
+	22, // 18: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	2,  // 19: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 20: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	23, // 21: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	24, // 22: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	25, // 23: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	26, // 24: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 25: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	27, // 26: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	28, // 27: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	29, // 28: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	30, // 29: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	31, // 30: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	32, // 31: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	33, // 32: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	34, // 33: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	35, // 34: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	36, // 35: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	37, // 36: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
+	38, // 37: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
+	39, // 38: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	40, // 39: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	41, // 40: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	42, // 41: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	43, // 42: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	44, // 43: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	45, // 44: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1461,6 +1480,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_deletion_proto_init()
 	file_internal_wire_import_proto_init()
 	file_internal_wire_job_proto_init()
+	file_internal_wire_join_proto_init()
 	file_internal_wire_lease_proto_init()
 	file_internal_wire_migration_proto_init()
 	file_internal_wire_record_proto_init()
@@ -1485,6 +1505,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Tidy)(nil),
 		(*Command_StartRewrites)(nil),
 		(*Command_DeletionProgress)(nil),
+		(*Command_Join)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),

@@ -443,6 +443,7 @@ type TableHeader struct {
 	// Only in a checkpoint's root or on a shelf, in place of the records: the packed roots and totals of the table's queues.
 	StoredQueues []byte         `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
 	Retention    *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	Joining      *v1.Joining    `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	Forced       []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
 	// The fingerprints of the latest alterations, oldest first.
 	RecentAlters []uint64   `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
@@ -656,6 +657,13 @@ func (x *TableHeader) GetStoredQueues() []byte {
 func (x *TableHeader) GetRetention() *v1.Retention {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *TableHeader) GetJoining() *v1.Joining {
+	if x != nil {
+		return x.Joining
 	}
 	return nil
 }
@@ -1102,7 +1110,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1143,8 +1151,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xd9\n" +
-	"\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x86\v\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1171,7 +1178,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +
-	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12.\n" +
+	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
 	"\rrecent_alters\x18\r \x03(\x06R\frecentAlters\x12\x1a\n" +
 	"\bexported\x18\x0e \x01(\bR\bexported\x123\n" +
@@ -1244,8 +1252,9 @@ var file_internal_wire_snapshot_proto_goTypes = []any{
 	(*v1.TableSpec)(nil),      // 16: tamp.v1.TableSpec
 	(*Condemned)(nil),         // 17: tamp.wire.Condemned
 	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
-	(*Deletions)(nil),         // 19: tamp.wire.Deletions
-	(*v1.Cells)(nil),          // 20: tamp.v1.Cells
+	(*v1.Joining)(nil),        // 19: tamp.v1.Joining
+	(*Deletions)(nil),         // 20: tamp.wire.Deletions
+	(*v1.Cells)(nil),          // 21: tamp.v1.Cells
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	9,  // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -1262,17 +1271,18 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	8,  // 11: tamp.wire.TableHeader.held:type_name -> tamp.wire.HeldGarbage
 	17, // 12: tamp.wire.TableHeader.condemned:type_name -> tamp.wire.Condemned
 	18, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
-	5,  // 14: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	19, // 15: tamp.wire.TableHeader.deletions:type_name -> tamp.wire.Deletions
-	6,  // 16: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	4,  // 17: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	20, // 18: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	20, // 19: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 14: tamp.wire.TableHeader.joining:type_name -> tamp.v1.Joining
+	5,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	20, // 16: tamp.wire.TableHeader.deletions:type_name -> tamp.wire.Deletions
+	6,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	4,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	21, // 19: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	21, // 20: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }

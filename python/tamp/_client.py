@@ -15,6 +15,7 @@ from ._describing import readers_metadata
 from ._errors import Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError, flush
 from ._follow import Follower
+from ._joining import joining
 from ._keys import Key
 from ._lease import Grant, Lease
 from ._listing import Selection, columns_of_files
@@ -148,6 +149,16 @@ class Client:
     def drop_columns(self, table: str, columns: Sequence[str]) -> None:
         """Hides columns at once. Merges then discard their values, and their names cannot be used again."""
         self._schemas.drop(name("table", table), names("columns", columns))
+
+    def join_windows(self, table: str, steps: Mapping[dt.timedelta, dt.timedelta]) -> None:
+        """Has the cluster join old windows into longer ones, which cannot be undone.
+
+        steps gives the age at which each length is made, such as {timedelta(days=1): timedelta(days=2)}.
+        With none, nothing more is joined.
+        """
+        path, change = table_path(name("table", table)), {"joining": joining(steps)}
+        seen = self._nodes.call("GET", path)["table"]
+        self._nodes.call("PATCH", path, change | {"id": seen["id"], "revision": seen["revision"]})
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""

@@ -11,6 +11,7 @@ import pyarrow as pa
 from ._arguments import WINDOWS, name, text, whole_number
 from ._columns import Columns, columns_in
 from ._errors import Error
+from ._joining import Times
 from ._keys import Key, KeyRange
 from ._nodes import Message, table_path
 from ._opening import File
@@ -59,6 +60,8 @@ class Selection:
     def path(self, **more: object) -> str:
         past = {"backup": self.backup, "at": self.at}
         query = self.cells() | more | {key: value for key, value in past.items() if value}
+        if self.min_window is not None or self.max_window is not None:
+            query["filters_rows"] = "true"
         return f"{table_path(self.table)}/files?{urlencode(query)}"
 
     def snapshot(
@@ -81,7 +84,8 @@ class Selection:
         snapshot = Snapshot(
             hold, store, self.table, int(listed["version"]), options, files, rows, lambda: schemas.whole(spec)
         )
-        if self.min_key is None and self.max_key is None and not self.backup and not self.at:
+        snapshot._times = Times.of(files, options, self.min_window, self.max_window)
+        if self.min_key is None and self.max_key is None and not (self.backup or self.at or snapshot._times):
             snapshot._read = self._replacement(listed, runs)
         return snapshot
 
@@ -97,7 +101,8 @@ class Selection:
 
 def _file_of(file: Message, run: Message, store: Store) -> File:
     path, sizes = f"{store.bucket}/{file['path']}", (int(file["bytes"]), int(file["rows"]))
-    return File(path, *sizes, run["partition"], int(run["window"]), int(run["position"]), file.get("checksum"))
+    place = run["partition"], int(run["window"]), int(run["position"])
+    return File(path, *sizes, *place, file.get("checksum"), int(run.get("window_seconds", 0)))
 
 
 def columns_of_files(files: Sequence[File], store: Store) -> Iterator[Columns]:

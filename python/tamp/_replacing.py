@@ -20,11 +20,15 @@ class Replacement:
     def __init__(self, read: Snapshot) -> None:
         instance("read", read, Snapshot, "one Snapshot")
         if read._read is None:
-            raise ValueError("only whole cells can be replaced, and this snapshot is of a range of keys or of the past")
+            raise ValueError(
+                "only whole cells can be replaced, and this snapshot is of a range of keys or of the past, "
+                "or has only some of a joined cell's windows"
+            )
         self._snapshot, self._read = read, read._read
         self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)
         for file in read.files:
             self._cells[file.partition, file.window].append(file)
+        self._lengths = {file.window_seconds for file in read.files} - {0}
         # The cluster needs no word on the others.
         self._keys_stay = read._options.newest_wins and len(self._cells) > 1
 
@@ -43,8 +47,15 @@ class Replacement:
 
     def note(self, partition: str, window: int, keys: list[pa.ChunkedArray]) -> None:
         """Takes the sort keys of some of the new rows, and looks for them among those that their cell had."""
-        if self._keys_stay and not self._had(self._cells.get((partition, window), []), keys):
+        if self._keys_stay and not self._had(self._files_of(partition, window), keys):
             self._keys_stay = False
+
+    def _files_of(self, partition: str, window: int) -> list[File]:
+        for length in self._lengths:
+            files = self._cells.get((partition, window - window % length))
+            if files and files[0].window_seconds == length:
+                return files
+        return self._cells.get((partition, window), [])
 
     def _had(self, files: list[File], keys: list[pa.ChunkedArray]) -> bool:
         read, options = self._snapshot, self._snapshot._options

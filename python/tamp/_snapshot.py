@@ -9,6 +9,7 @@ from ._columns import schema_of
 from ._dataset import files_dataset
 from ._errors import Error
 from ._forks import refuse_a_fork
+from ._joining import Times
 from ._nodes import Message
 from ._opening import File
 from ._options import Options
@@ -51,6 +52,8 @@ class Snapshot(Reader):
         self._hold = hold
         # The files reach beyond a range of keys.
         self._rows = rows
+        # Joined cells reach beyond a range of windows.
+        self._times: Times | None = None
         self._closed = False
         # What Client.replace commits against. None if the snapshot is not of whole, live cells.
         self._read: Message | None = None
@@ -74,7 +77,8 @@ class Snapshot(Reader):
             [list(run) for _, run in groupby(cell, lambda file: file.position)]
             for _, cell in groupby(self.files, lambda file: (file.partition, file.window))
         )
-        return files_dataset(cells, self._options, schema, self._store.opener, self._rows, for_view=for_view)
+        dataset = files_dataset(cells, self._options, schema, self._store.opener, self._rows, for_view=for_view)
+        return dataset.filter(self._times.filter(self.schema, schema)) if self._times else dataset
 
     def close(self) -> None:
         self._closed = True

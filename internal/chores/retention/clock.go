@@ -59,6 +59,9 @@ func (c *Clock) limit(ctx context.Context, own time.Time) (time.Time, error) {
 	return own, nil
 }
 
+// Now returns this node's time, as far as most clocks have reached it.
+func (c *Clock) Now(ctx context.Context) (time.Time, error) { return c.limit(ctx, time.Now()) }
+
 // CheckCutoff refuses a caller's cutoff that is far ahead of most clocks. The caller may share this node's, wrong as it is.
 func (c *Clock) CheckCutoff(ctx context.Context, r *tampv1.Retention, own time.Time) error {
 	limit, err := c.limit(ctx, own)

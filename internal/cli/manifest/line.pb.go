@@ -22,20 +22,23 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One line of a manifest: a run, a spec, a sequence, a retention, a begin or an end.
+// One line of a manifest: a run, a spec, a sequence, a retention, a joining, a begin or an end.
 type Line struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Partition string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Window    int64                  `protobuf:"varint,3,opt,name=window,proto3" json:"window,omitempty"`
-	Files     []*Object              `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
-	Spec      *v1.TableSpec          `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The length of a joined cell.
+	WindowSeconds int64         `protobuf:"varint,30,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	Files         []*Object     `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	Spec          *v1.TableSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The format's version. A manifest that has a begin must have an end, so that a cut one shows.
 	Begin uint32 `protobuf:"varint,6,opt,name=begin,proto3" json:"begin,omitempty"`
 	End   bool   `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// Each of these goes with a table.
 	Sequence  *v1.Sequence  `protobuf:"bytes,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Retention *v1.Retention `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
+	Joining   *v1.Joining   `protobuf:"bytes,31,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Ends each line of an export: the CRC32C, in hex, of all lines so far, without their checks and line ends.
 	Check string `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
 	// Goes with a begin. The runs are those of one folder, and not all that their table has.
@@ -101,6 +104,13 @@ func (x *Line) GetWindow() int64 {
 	return 0
 }
 
+func (x *Line) GetWindowSeconds() int64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
 func (x *Line) GetFiles() []*Object {
 	if x != nil {
 		return x.Files
@@ -139,6 +149,13 @@ func (x *Line) GetSequence() *v1.Sequence {
 func (x *Line) GetRetention() *v1.Retention {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *Line) GetJoining() *v1.Joining {
+	if x != nil {
+		return x.Joining
 	}
 	return nil
 }
@@ -383,17 +400,19 @@ var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x19proto/tamp/v1/table.proto\"\xd3\x03\n" +
+	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x04\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
-	"\x06window\x18\x03 \x01(\x03R\x06window\x12+\n" +
+	"\x06window\x18\x03 \x01(\x03R\x06window\x12%\n" +
+	"\x0ewindow_seconds\x18\x1e \x01(\x03R\rwindowSeconds\x12+\n" +
 	"\x05files\x18\x04 \x03(\v2\x15.tamp.manifest.ObjectR\x05files\x12&\n" +
 	"\x04spec\x18\x05 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x14\n" +
 	"\x05begin\x18\x06 \x01(\rR\x05begin\x12\x10\n" +
 	"\x03end\x18\a \x01(\bR\x03end\x12-\n" +
 	"\bsequence\x18\b \x01(\v2\x11.tamp.v1.SequenceR\bsequence\x120\n" +
-	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x14\n" +
+	"\tretention\x18\t \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12*\n" +
+	"\ajoining\x18\x1f \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12\x14\n" +
 	"\x05check\x18\n" +
 	" \x01(\tR\x05check\x12\x16\n" +
 	"\x06folder\x18\v \x01(\bR\x06folder\x12$\n" +
@@ -448,17 +467,19 @@ var file_internal_cli_manifest_line_proto_goTypes = []any{
 	(*v1.TableSpec)(nil), // 2: tamp.v1.TableSpec
 	(*v1.Sequence)(nil),  // 3: tamp.v1.Sequence
 	(*v1.Retention)(nil), // 4: tamp.v1.Retention
+	(*v1.Joining)(nil),   // 5: tamp.v1.Joining
 }
 var file_internal_cli_manifest_line_proto_depIdxs = []int32{
 	1, // 0: tamp.manifest.Line.files:type_name -> tamp.manifest.Object
 	2, // 1: tamp.manifest.Line.spec:type_name -> tamp.v1.TableSpec
 	3, // 2: tamp.manifest.Line.sequence:type_name -> tamp.v1.Sequence
 	4, // 3: tamp.manifest.Line.retention:type_name -> tamp.v1.Retention
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: tamp.manifest.Line.joining:type_name -> tamp.v1.Joining
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cli_manifest_line_proto_init() }

@@ -40,6 +40,7 @@ type Table struct {
 	// Each is nil if the manifest has none.
 	Spec      *tampv1.TableSpec
 	Retention *tampv1.Retention
+	Joining   *tampv1.Joining
 	Sequences []*tampv1.Sequence
 	// WasRunning is set if the retention is paused only because the manifest is a backup's.
 	WasRunning bool
@@ -189,7 +190,7 @@ func (r *reader) addAll(chunk []parsed) error {
 
 func (r *reader) add(line *Line) error {
 	kinds := 0
-	isState := line.GetSequence() != nil || line.GetRetention() != nil
+	isState := line.GetSequence() != nil || line.GetRetention() != nil || line.GetJoining() != nil
 	isRun := line.GetTable() != "" && !isState || len(line.GetFiles()) > 0 || line.GetPartition() != "" || line.GetWindow() != 0
 	for _, is := range [...]bool{isRun, isState, line.GetSpec() != nil, line.GetBegin() != 0, line.GetEnd()} {
 		if is {
@@ -279,6 +280,10 @@ func (r *reader) addState(line *Line) error {
 	if line.GetRetention() != nil {
 		t.Retention, t.WasRunning = line.GetRetention(), line.GetWasRunning()
 	}
+	t.Joining = cmp.Or(line.GetJoining(), t.Joining)
+	if err := rules.CheckJoining(line.GetJoining()); err != nil {
+		return err
+	}
 	if s := line.GetSequence(); s != nil {
 		t.Sequences = append(t.Sequences, s)
 		return rules.CheckSequence(s)
@@ -291,7 +296,7 @@ func (r *reader) addRun(line *Line) error {
 	if err != nil {
 		return err
 	}
-	run := &tampv1.Run{Partition: line.GetPartition(), Window: line.GetWindow()}
+	run := &tampv1.Run{Partition: line.GetPartition(), Window: line.GetWindow(), WindowSeconds: line.GetWindowSeconds()}
 	for _, o := range line.GetFiles() {
 		if o.GetMin() == nil || o.GetMax() == nil {
 			return fmt.Errorf("%q lacks its key range: give min_key_text and max_key_text, or min_key_base64 and max_key_base64", o.GetPath())

@@ -63,6 +63,9 @@ func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *
 		r.Paused = r.Paused || pause
 		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})
 	}
+	if table.GetJoining() != nil {
+		err = w.write(&Line{Table: name, Joining: table.GetJoining()})
+	}
 	for _, s := range sequences {
 		err = w.write(&Line{Table: name, Sequence: s})
 	}
@@ -72,10 +75,11 @@ func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *
 // A runJSON is a Line that has a run, as protojson would write it. Nearly every line is one, and
 // encoding/json is seven times as fast: 1.2 µs a line against 8. FuzzRoundTrip keeps the two in step.
 type runJSON struct {
-	Table     string       `json:"table"`
-	Partition string       `json:"partition,omitempty"`
-	Window    int64        `json:"window,omitempty,string"`
-	Files     []objectJSON `json:"files"`
+	Table         string       `json:"table"`
+	Partition     string       `json:"partition,omitempty"`
+	Window        int64        `json:"window,omitempty,string"`
+	WindowSeconds int64        `json:"window_seconds,omitempty,string"`
+	Files         []objectJSON `json:"files"`
 }
 
 type objectJSON struct {
@@ -96,7 +100,7 @@ type objectJSON struct {
 
 // Run writes one run. Give a cell's runs oldest first, as a listing does.
 func (w *Writer) Run(table string, run *tampv1.Run) error {
-	w.run = runJSON{Table: table, Partition: run.GetPartition(), Window: run.GetWindow(), Files: w.run.Files[:0]}
+	w.run = runJSON{Table: table, Partition: run.GetPartition(), Window: run.GetWindow(), WindowSeconds: run.GetWindowSeconds(), Files: w.run.Files[:0]}
 	for _, f := range run.GetFiles() {
 		o := objectJSON{
 			Path: f.GetPath(), Bytes: f.GetBytes(), Rows: f.GetRows(), Digest: f.Digest, BlobBase64: f.GetBlob(),

@@ -43,6 +43,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (TableID(req.GetId()) != t.table || req.GetRevision() != t.revision) {
 		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
+			proto.Equal(t.joiningAfter(req), t.joining) &&
 			(req.GetRetention() == nil || (TableID(req.GetId()) == t.table && proto.Equal(req.GetRetention(), t.retention)))
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
@@ -60,7 +61,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
-	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req)); refusal != nil {
+	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req)); refusal != nil {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)
@@ -82,6 +83,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	}
 	c.touch(t)
 	t.revision++
+	c.setJoining(t, t.joiningAfter(req))
 	if exported != t.exported || !proto.Equal(spec, t.spec) {
 		c.epoch++
 	}
@@ -92,7 +94,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if !routine {
 		t.rememberAlter(fingerprint)
 	}
-	if cells := req.GetMerge(); cells != nil {
+	if cells := t.Widened(req.GetMerge()); cells != nil {
 		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
 		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: uint64(t.lastPosition)})
 	}
@@ -107,7 +109,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
 	} else if req.GetMerge() != nil {
-		c.observer.Forced(t, req.GetMerge())
+		c.observer.Forced(t, t.Widened(req.GetMerge()))
 	}
 	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 }

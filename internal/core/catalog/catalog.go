@@ -98,6 +98,7 @@ type Catalog struct {
 	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
 	keeping        btree.Set[TableID]   // Tables that keep files for backups.
 	retaining      btree.Set[TableID]   // Tables with a retention.
+	joiningTables  btree.Set[TableID]   // Tables with steps that join windows.
 	tidying        btree.Set[TableID]   // Tables with marks.
 	tidyBudget     int                  // What is left of it in the entry being applied.
 	slabPool       runstore.Pool

@@ -57,6 +57,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	c.lastTable++
 	t, image := c.addTable(c.tableID(c.lastTable), old.spec), old.Image()
 	c.name(t)
+	c.setJoining(t, old.joining)
 	c.raiseSequences(t, slices.Collect(image.Producers))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		e := c.entryOf(t, run)

@@ -96,7 +96,7 @@ func (s *Survey) Step(im *Image, maxRuns int) (read int, more bool) {
 }
 
 func (s *Survey) begin(im *Image, deletions []*wire.SavedDeletion) {
-	s.deletions, s.progress = deletions, &wire.DeletionProgress{Table: uint64(im.table), Incarnation: im.incarnation}
+	s.deletions, s.progress = deletions, &wire.DeletionProgress{Table: uint64(im.table), Incarnation: im.incarnation, Version: uint64(im.version)}
 	for _, d := range deletions {
 		s.progress.Counts = append(s.progress.Counts, &wire.DeletionCount{Request: d.Shown.Request})
 	}

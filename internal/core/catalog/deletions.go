@@ -60,7 +60,7 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	had := t.deletions
 	t.deletions = &wire.Deletions{
 		Last: had.GetLast(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
-		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(),
+		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(),
 	}
 	return t.deletions
 }
@@ -99,6 +99,8 @@ func (t *tableState) RefuseDeletion(req *wire.DeleteRows) *wire.Outcome {
 	switch {
 	case t.Phase() != PhaseOpen:
 		return wire.Refuse(conflict, "%s", cmp.Or(t.Phase().NoReads(t.spec.GetName()), t.noWrites()))
+	case t.CutBy(req.Deletion.GetCells()) != "":
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.CutBy(req.Deletion.GetCells()))
 	case len(open) >= maxOpenDeletions || bytes > maxOpenDeletionBytes:
 		return wire.Refuse(conflict, "with this, table %q would have %d open deletions of %d bytes, and the limits are %d and %d: "+
 			"wait for some, and name many values or keys in one", t.spec.GetName(), len(open)+1, bytes, maxOpenDeletions, maxOpenDeletionBytes)
@@ -153,7 +155,8 @@ func (t *tableState) show(d *wire.SavedDeletion) *tampv1.Deletion {
 
 func (c *Catalog) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
 	t := c.table(TableID(req.Table))
-	if t == nil || req.Incarnation != c.Incarnation() || len(t.deletions.GetOpen()) == 0 {
+	// A join moves runs to an earlier cell, which a count that was under way may have passed.
+	if t == nil || req.Incarnation != c.Incarnation() || len(t.deletions.GetOpen()) == 0 || req.Version < t.deletions.JoinedVersion {
 		return &wire.Outcome{}
 	}
 	deletions := c.changeDeletions(t)

@@ -30,6 +30,7 @@
 //   - Package runstore holds a table's runs. live.go works out what their records say, and marks.go drops them.
 //   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go say what may be deleted.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
+//   - joining.go says how a table may join its windows, join.go does that, and joined.go has what follows for the rest.
 //   - image.go, listing.go and history.go serve readers.
 //   - checkpoint.go and shed.go keep the bulk on disk, needs.go fetches it, and idle.go packs unused tables.
 //   - snapshot.go and load.go save and load the state. A part of it in parts.go does so by itself.

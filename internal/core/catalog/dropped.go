@@ -104,6 +104,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.spec = clone(t.spec)
 	t.spec.FormatOptions, t.spec.Schema = "", ""
 	c.setRetention(t, nil)
+	c.setJoining(t, nil)
 	c.formats[t.spec.GetFormat()]--
 	if c.formats[t.spec.GetFormat()] == 0 {
 		delete(c.formats, t.spec.GetFormat())

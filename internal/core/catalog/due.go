@@ -226,10 +226,11 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 			removal.imported = append(removal.imported, g.image.path(from, name))
 		}
 	}
+	r.By = g.image.successorNow(r.By)
 	// One commit's removals are side by side, and its files may take a long search.
 	if r.By.From != g.outputsFrom {
 		g.outputs, g.outputsFrom = nil, r.By.From
-		g.image.runs.LiveFiles(r.By, func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
+		g.image.runs.LiveFiles(g.image.searchFor(r.By), func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
 	}
 	removal.Outputs, removal.overwritten = g.outputs, r.By.In != nil
 	if removal.OutputsLeft = r.By.At.Position != 0 && !g.image.runs.Untouched(r.By); removal.OutputsLeft {

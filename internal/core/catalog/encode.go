@@ -39,6 +39,9 @@ type runEncoder struct {
 	builds  []string
 	listing bool                             // A job's inputs have no "written".
 	keep    func(minKey, maxKey string) bool // Nil keeps all.
+	// In a listing of a table that has joined windows. A run whose cell ends before minWindow is left out.
+	joining   *tampv1.Joining
+	minWindow int64
 
 	run, file, path []byte
 }
@@ -70,6 +73,12 @@ func (e *runEncoder) encode(run *Run) bool {
 	e.run = appendTextField(appendNumberField(b, 4, uint64(run.Position)), 5, buildName(files.Usual.Build, e.builds))
 	if e.listing {
 		e.run = appendNumberField(e.run, 6, uint64(run.Facts().Written))
+	}
+	if e.joining != nil {
+		_, seconds := e.joining.HomeOf(run.Partition, run.Window)
+		if e.run = appendNumberField(e.run, 7, uint64(seconds)); run.Window+max(0, seconds-1) < e.minWindow {
+			return false
+		}
 	}
 	return len(b) > empty
 }

@@ -86,7 +86,7 @@ func (t *tableState) Fenced(s Span) bool {
 	return t.deletions != nil && t.fenceBelow(s.Cell, s.Last) >= s.First
 }
 
-// Deleting reports whether an open deletion may have rows in some cells. Their runs must then keep their cells and positions.
+// Deleting reports whether an open deletion may have rows in some cells.
 func (t *tableState) Deleting(cells *tampv1.Cells) bool { return t.deletionOver(cells) != nil }
 
 func (t *tableState) deletionOver(cells *tampv1.Cells) *wire.SavedDeletion {
@@ -117,8 +117,9 @@ func (t *tableState) mayHaveRows(d *wire.SavedDeletion, at Place, f *File) bool 
 	if at.Position > fenceOf(d) || f.Cleared >= d.Shown.Number || !d.Filter.HasKeysBetween(f.MinKey, f.MaxKey) {
 		return false
 	}
+	_, seconds := t.HomeOf(at.Cell)
 	return d.Filter.Condition == nil || predicate.MayMatch(d.Filter.Condition, &predicate.File{
-		Cell: predicate.Cell{Partition: at.Partition, First: at.Window, Last: at.Window + t.cached.windowSeconds - 1}, MinKey: f.MinKey, MaxKey: f.MaxKey, Bounds: f.Bounds,
+		Cell: predicate.Cell{Partition: at.Partition, First: at.Window, Last: at.Window + max(seconds, t.cached.windowSeconds) - 1}, MinKey: f.MinKey, MaxKey: f.MaxKey, Bounds: f.Bounds,
 	})
 }
 

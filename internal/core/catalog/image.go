@@ -23,7 +23,7 @@ func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
 		return t.image
 	}
 	cells, _ := t.cellsAroundStart(filter)
-	runs, whole := t.runs.FrozenIn(cells)
+	runs, whole := t.runs.FrozenIn(t.Widened(cells))
 	image := t.imageWith(runs)
 	if whole {
 		t.image = image

@@ -66,6 +66,10 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			outcome.Table.ImportedRuns = t.importedRuns
 		}
 	}
+	joining := t.joiningAfterImport(req)
+	if refusal := judgeFit(t.spec, joining); refusal != nil {
+		return refusal
+	}
 	for i, run := range req.GetRuns() {
 		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
@@ -84,7 +88,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
-		if reason := cmp.Or(t.expired(run.GetWindow()), t.impossibleWindow(run.GetWindow())); reason != "" && !outcome.Present[i] {
+		if reason := cmp.Or(t.expired(run.LastWindow()), t.impossibleWindow(run.GetWindow()), unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.exported {
@@ -141,6 +145,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		return outcome
 	}
 	c.touch(t)
+	c.setJoining(t, t.joiningAfterImport(req))
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {
 		if !outcome.GetPresent()[i] {

@@ -92,10 +92,10 @@ func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
 
 func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.raiseVersion(t)
-	s := t.runs.SlabFor(&c.slabPool, uint64(t.table), run.Cell, t.NewestWins())
+	s := t.runs.SlabFor(&c.slabPool, uint64(t.table), t.home(run.Cell), t.NewestWins())
 	cell, number := s.Next()
 	t.lastPosition++
-	t.lowestWindow = min(t.lowestWindow, run.Window)
+	t.lowestWindow = min(t.lowestWindow, cell.Window)
 	at := Place{Cell: cell, Position: t.lastPosition}
 	facts := Facts{
 		First: number, Last: number, Written: t.version,

@@ -76,8 +76,11 @@ func (c *Catalog) checkTable(t *Table) error {
 		if run.Window < t.lowestWindow && !t.Tidying() {
 			return fmt.Errorf("the run at %v is below the lowest window, %d", run.Place, t.lowestWindow)
 		}
-		if t.retention != nil && run.Window < t.retention.GetCutoff() {
-			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.retention.GetCutoff())
+		if t.retention != nil && run.Window < t.cutoff() {
+			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.cutoff())
+		}
+		if home := t.home(run.Cell); home != run.Cell {
+			return fmt.Errorf("the run at %v belongs in the joined cell %v", run.Place, home)
 		}
 	}
 	seen := map[string]bool{}
@@ -137,6 +140,7 @@ func (c *Catalog) checkTable(t *Table) error {
 }
 
 // checkRuns verifies that each run's files are key-disjoint and match its facts, and that a cell's numbers rise.
+// Only the runs that a join has stacked share one, which is 0.
 func (t *tableState) checkRuns() error {
 	var previous Run
 	for run := range t.Runs {
@@ -144,7 +148,7 @@ func (t *tableState) checkRuns() error {
 		if facts.Rows != sum.rows || facts.Files != sum.files || (t.NewestWins() && facts.Tombstones != sum.tombstones) {
 			return fmt.Errorf("the run at %v has the facts %+v, and holds %+v", run.Place, facts, sum)
 		}
-		if previous.Record != "" && previous.Cell == run.Cell && previous.Facts().Last >= facts.First {
+		if previous.Record != "" && previous.Cell == run.Cell && previous.Facts().Last >= max(facts.First, flagBits(t.IsJoined(run.Cell))) {
 			return fmt.Errorf("the run at %v starts at number %d, which an older run has", run.Place, facts.First)
 		}
 		files := run.AppendFiles(nil)

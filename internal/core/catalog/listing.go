@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -10,6 +11,7 @@ import (
 func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
 	const runsField = 2
 	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter)}, cellsOf(filter)
+	e.joining, e.minWindow, cells = u.joining, runstore.FirstPlaceIn(cells).Window, u.Widened(cells)
 	var buffer []byte
 	encode := func(packed string) []byte {
 		buffer = e.appendRuns(buffer[:0], runsField, packed)

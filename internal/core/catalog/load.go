@@ -133,6 +133,7 @@ func (c *Catalog) indexTable(t *Table) {
 		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
 	}
 	c.setRetention(t, t.retention)
+	c.setJoining(t, t.joining)
 	if name := t.spec.GetName(); t.dropped {
 		c.droppedIDs.add(name, t.table)
 	} else {
@@ -176,7 +177,7 @@ func (t *tableState) load(h *wire.TableHeader, of common) {
 	t.folder, t.incarnation, t.producers = folder{of.root, TableID(h.GetId())}, of.incarnation, newProducers()
 	t.setSpec(h.GetSpec())
 	t.openQueues(h, of.pager)
-	t.condemned, t.retention = h.GetCondemned(), h.GetRetention()
+	t.condemned, t.retention, t.joining = h.GetCondemned(), h.GetRetention(), h.GetJoining()
 	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), of.builds

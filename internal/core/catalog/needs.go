@@ -102,7 +102,7 @@ func (c *Catalog) needsOfAdding(t *Table, packed string) {
 
 // needsOfEnd is for a cell's next run. It has a Try of its own, so that the reads for many cells overlap.
 func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
-	if !t.runs.HasSlab(cell) {
+	if cell = t.home(cell); !t.runs.HasSlab(cell) {
 		c.pager.Try(func() { t.runs.Touch(endOf(cell)) })
 	}
 }
@@ -151,8 +151,8 @@ func (c *Catalog) needsOfAlter(cmd *wire.Command) {
 	if req.GetDrop() != nil {
 		t.needsOfDropping(req.GetDrop())
 	}
-	if r := req.GetRetention(); r.GetSeconds() != 0 && r.GetCutoff() > t.lowestWindow {
-		t.needsOfDropping(&tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+	if kept := t.home(Cell{Window: req.GetRetention().GetCutoff()}); req.GetRetention().GetSeconds() != 0 && kept.Window > t.lowestWindow {
+		t.needsOfDropping(&tampv1.Cells{MaxWindow: new(kept.Window - 1)})
 	}
 }
 

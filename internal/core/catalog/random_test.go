@@ -22,6 +22,7 @@ type scrambler struct {
 	// These make tables of many pages.
 	moreWindows int64
 	blobBytes   int
+	joins       bool
 }
 
 func pickOne[T any](s *scrambler, from []T) (one T) {
@@ -114,9 +115,14 @@ func (s *scrambler) command() *wire.Command {
 		}
 		return &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}
 	}
+	if s.joins {
+		if cmd := s.joinCommand(t); cmd != nil {
+			return cmd
+		}
+	}
 	var runs []*tampv1.Run
 	var positions []uint64
-	id, window := uint64(t.table), s.Int64N(2+s.moreWindows)
+	id, window := uint64(t.table), t.home(Cell{Window: s.Int64N(2 + s.moreWindows)}).Window
 	t.Image().List(&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}, func(run *tampv1.Run) bool {
 		if s.IntN(6) > 0 {
 			runs, positions = append(runs, run), append(positions, run.GetPosition())

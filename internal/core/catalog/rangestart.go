@@ -37,8 +37,11 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.
 	return cells, true
 }
 
-// CheckRangeStart refuses a range of windows that starts inside one that has rows.
+// CheckRangeStart refuses a range of windows that starts inside one that has rows, or that cuts a joined cell unawares.
 func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
+	if err := im.checkJoinedCells(filter); err != nil {
+		return err
+	}
 	around, may := im.cellsAroundStart(filter)
 	if !may {
 		return nil
@@ -48,6 +51,10 @@ func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
 	if length == 0 || before <= start-length {
 		return nil
 	}
+	return startsInside(start, before, length)
+}
+
+func startsInside(start, before, length int64) error {
 	return fmt.Errorf("the min window, %d, is inside the window from %d to %d, whose rows would be left out: start at one of those two, and filter the rows by their time",
 		start, before, before+length)
 }

@@ -38,16 +38,16 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
 	c.setRetention(t, r)
-	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (r.GetCutoff() <= t.lowestWindow && !t.Tidying()) {
+	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (t.cutoff() <= t.lowestWindow && !t.Tidying()) {
 		return
 	}
 	t.lowestWindow = math.MaxInt64
-	c.dropCells(t, &tampv1.Cells{MaxWindow: new(r.GetCutoff() - 1)})
+	c.dropCells(t, &tampv1.Cells{MaxWindow: new(t.cutoff() - 1)})
 }
 
 // expired says why the table takes no runs in a window, or "".
 func (t *tableState) expired(window int64) string {
-	if cutoff := t.retention.GetCutoff(); t.retention != nil && window < cutoff {
+	if cutoff := t.cutoff(); t.retention != nil && window < cutoff {
 		return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
 			window, cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
 	}

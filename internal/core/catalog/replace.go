@@ -33,6 +33,9 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
 	}
+	if cut := t.CutBy(r.GetCells()); cut != "" {
+		return invalid("nothing was replaced, since %s", cut)
+	}
 	if from, to, may := t.mayMoveKeys(r, runs); may {
 		return invalid("the table is newest wins, and this could move keys from %s to %s, where later writes to the first would not hide them: "+
 			"keep each key in its cell, and replace one cell at a time, or roll up into another table", from.Describe(), to.Describe())
@@ -79,7 +82,7 @@ func (t *Table) mayMoveKeys(r *tampv1.Replacement, runs string) (from, to Cell, 
 	for run := range runstore.Each(runs) {
 		// The cells that were read differ, so this ends by the second.
 		for _, read := range r.GetRead() {
-			if from = rules.CellRead(read); from != run.Cell {
+			if from = rules.CellRead(read); t.home(from) != t.home(run.Cell) {
 				return from, run.Cell, true
 			}
 		}

@@ -49,6 +49,7 @@ type tableState struct {
 	optionsRevision uint64
 	lowestWindow    int64             // While the table is not tidying, no run has a lower one.
 	retention       *tampv1.Retention // Nil if it is off. Replaced, never changed.
+	joining         *tampv1.Joining   // The same.
 	incarnation     uint32            // The catalog's.
 	dropped         bool
 	mergingPaused   bool
@@ -217,6 +218,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
 		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
+		Joining: t.joining,
 	}
 }
 

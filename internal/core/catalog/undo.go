@@ -32,7 +32,7 @@ type undoLog struct {
 
 type notedTable struct {
 	lastPosition Position
-	positions    map[Position]bool
+	places       map[Place]bool
 }
 
 // begin follows the taking of an epoch's hold.
@@ -52,20 +52,20 @@ func (u *undoLog) noteTable(t *Table) {
 
 func (u *undoLog) addTable(h *wire.TableHeader) {
 	u.last().Tables = append(u.last().Tables, h)
-	u.tables[TableID(h.GetId())] = &notedTable{Position(h.GetLastPosition()), map[Position]bool{}}
+	u.tables[TableID(h.GetId())] = &notedTable{Position(h.GetLastPosition()), map[Place]bool{}}
 	u.sum += new(digests).hash(h)
 }
 
 // noteRun follows noteTable, and precedes every change to a place that is not new. The record is "" if no run is there.
 func (u *undoLog) noteRun(t *Table, at Place, record string) {
-	if noted := u.tables[t.table]; noted != nil && at.Position <= noted.lastPosition && !noted.positions[at.Position] {
+	if noted := u.tables[t.table]; noted != nil && at.Position <= noted.lastPosition && !noted.places[at] {
 		u.addRun(&wire.FormerRun{Table: uint64(t.table), PlaceAndRecord: append(runstore.AppendPlace(nil, at), record...)}, at)
 	}
 }
 
 func (u *undoLog) addRun(run *wire.FormerRun, at Place) {
 	u.last().Runs = append(u.last().Runs, run)
-	u.tables[TableID(run.Table)].positions[at.Position] = true
+	u.tables[TableID(run.Table)].places[Place{Cell: at.Detached(), Position: at.Position}] = true
 	u.sum += hashOfFormer(run)
 }
 

@@ -49,6 +49,7 @@ func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
 	if jobs > troubled || t.OpenMerges() > quarantined {
 		found.add(tampv1.FindingKind_FINDING_KIND_MERGING, "It is merging. Jobs under way: %d.%s", jobs-troubled, explainMerges(t))
 	}
+	explainJoins(t, &found)
 	var rest string
 	inMemory := d.explainSetAside(t, &found) && foreseen && t.Try(func() {
 		if d.explainTimers(t, &found); len(found) == 0 {

@@ -8,7 +8,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// The picker chooses adjacent free runs of one cell. The first rule that gives any wins:
+// The picker chooses adjacent free runs of one cell. Those that a join has stacked go first (stacks.go). Then the first rule that gives any wins:
 //
 //  1. Space: in a newest-wins table, the oldest runs once they are large and the first is at most twice the rest.
 //  2. Tiers: a cell numbers its ingested runs, and the numbers form aligned blocks of fan-in, its square, and so on.
@@ -137,6 +137,9 @@ func (p *picker) allRuns() func(yield func(*catalog.Run) bool) {
 // choice until that is taken. It may also stop for having missed too often.
 func (p *picker) pick() (choice, bool) {
 	c := p.cell
+	if runs := p.stacked(); runs != nil {
+		return choice{cell: c, since: c.since, inputs: runs}, true
+	}
 	if c.spaceUntried {
 		if runs := p.space(); p.worthwhile(runs) {
 			return choice{cell: c, since: c.since, inputs: runs}, true

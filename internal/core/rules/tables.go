@@ -61,7 +61,7 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
 		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
-		checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
+		CheckJoining(req.GetJoining()), checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
 }
 
 func checkCells(cells *tampv1.Cells) error {

@@ -29,6 +29,8 @@ type Facts struct {
 	Inherited bool
 	// MadeInParts is set if a merge in parts has changed the run's files, so that they may be small ones that it could join.
 	MadeInParts bool
+	// Stacked is set if a join has put the run beside those of other windows, and it has not been merged since.
+	Stacked bool
 }
 
 const (
@@ -36,6 +38,7 @@ const (
 	fullFlag       = 4
 	inheritedFlag  = 8
 	inPartsFlag    = 16
+	stackedFlag    = 32
 )
 
 // Facts unpacks the run's facts.
@@ -44,7 +47,7 @@ func (run *Run) Facts() (f Facts) {
 	r := Reader{s: packed}
 	flags := r.Uvarint()
 	f.Tombstones, f.Full, f.Inherited = Tombstones(flags&tombstonesMask), flags&fullFlag != 0, flags&inheritedFlag != 0
-	f.MadeInParts = flags&inPartsFlag != 0
+	f.MadeInParts, f.Stacked = flags&inPartsFlag != 0, flags&stackedFlag != 0
 	f.Rows = r.Uvarint()
 	f.Files = r.Uvarint()
 	f.First = r.Uvarint()
@@ -69,6 +72,9 @@ func appendFacts(b []byte, f *Facts) []byte {
 	if f.MadeInParts {
 		flags |= inPartsFlag
 	}
+	if f.Stacked {
+		flags |= stackedFlag
+	}
 	// Eight varints always fit a length of one byte.
 	b = append(b, 0, 0, flags)
 	start := len(b) - 1
@@ -85,7 +91,7 @@ func appendFacts(b []byte, f *Facts) []byte {
 // TakeRows accounts for rows that come from another run.
 func (f *Facts) TakeRows(from Facts) {
 	f.Written, f.ArrivedMs, f.TombstoneMs = max(f.Written, from.Written), max(f.ArrivedMs, from.ArrivedMs), min(f.TombstoneMs, from.TombstoneMs)
-	f.Inherited = false
+	f.Inherited, f.Stacked = false, false
 }
 
 // TakePlace accounts for a newer run that ceases to be.
@@ -110,6 +116,12 @@ func AppendRecord(b []byte, at Place, bytes uint64, facts *Facts, files []File) 
 		b = appendFile(b, &files[i], usual)
 	}
 	return Frame(b, start)
+}
+
+// AppendMoved packs a live run again, for another cell and with other facts.
+func (run *Run) AppendMoved(b []byte, to Cell, facts *Facts) []byte {
+	_, files := run.Open()
+	return Frame(append(AppendHead(b, Place{to, run.Position}, run.Bytes, files.Usual, facts), files.Rest()...), len(b))
 }
 
 // AppendHead packs what precedes a run's files, without the length.

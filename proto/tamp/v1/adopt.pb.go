@@ -46,7 +46,10 @@ type ImportRequest struct {
 	TakeOverVersion *uint64 `protobuf:"varint,9,opt,name=take_over_version,json=takeOverVersion,proto3,oneof" json:"take_over_version,omitempty"`
 	// Whether another cluster may still use the objects. If so, none of the table's imported objects ever becomes unneeded.
 	// Unset, they count as borrowed if a Tamp cluster named any of them.
-	Borrowed      *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
+	Borrowed *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
+	// That of the table which is being copied. A table that has never had a run takes it, though it keeps any steps of its own.
+	// A run with window_seconds is refused unless its windows are joined in the table.
+	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +152,13 @@ func (x *ImportRequest) GetBorrowed() bool {
 		return *x.Borrowed
 	}
 	return false
+}
+
+func (x *ImportRequest) GetJoining() *Joining {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
 }
 
 type ImportResponse struct {
@@ -485,7 +495,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"\xd2\x02\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xff\x02\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -497,7 +507,8 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12/\n" +
 	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01\x12\x1f\n" +
 	"\bborrowed\x18\n" +
-	" \x01(\bH\x01R\bborrowed\x88\x01\x01B\x14\n" +
+	" \x01(\bH\x01R\bborrowed\x88\x01\x01\x12+\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
 	"\t_borrowed\"P\n" +
 	"\x0eImportResponse\x12$\n" +
@@ -543,18 +554,20 @@ var file_proto_tamp_v1_adopt_proto_goTypes = []any{
 	(*SubmitJobResponse)(nil),      // 6: tamp.v1.SubmitJobResponse
 	(*Run)(nil),                    // 7: tamp.v1.Run
 	(*Sequence)(nil),               // 8: tamp.v1.Sequence
-	(*Table)(nil),                  // 9: tamp.v1.Table
+	(*Joining)(nil),                // 9: tamp.v1.Joining
+	(*Table)(nil),                  // 10: tamp.v1.Table
 }
 var file_proto_tamp_v1_adopt_proto_depIdxs = []int32{
-	7, // 0: tamp.v1.ImportRequest.runs:type_name -> tamp.v1.Run
-	8, // 1: tamp.v1.ImportRequest.sequences:type_name -> tamp.v1.Sequence
-	9, // 2: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
-	7, // 3: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: tamp.v1.ImportRequest.runs:type_name -> tamp.v1.Run
+	8,  // 1: tamp.v1.ImportRequest.sequences:type_name -> tamp.v1.Sequence
+	9,  // 2: tamp.v1.ImportRequest.joining:type_name -> tamp.v1.Joining
+	10, // 3: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
+	7,  // 4: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_adopt_proto_init() }
@@ -562,6 +575,7 @@ func file_proto_tamp_v1_adopt_proto_init() {
 	if File_proto_tamp_v1_adopt_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_adopt_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}

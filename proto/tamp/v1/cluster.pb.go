@@ -107,6 +107,8 @@ const (
 	FindingKind_FINDING_KIND_OWN_PLANNER      FindingKind = 12
 	// The shard has a leader, which gave no diagnosis. This is then the only finding.
 	FindingKind_FINDING_KIND_NO_ANSWER FindingKind = 13
+	// Old windows are being joined.
+	FindingKind_FINDING_KIND_JOINING FindingKind = 30
 )
 
 // Enum value maps for FindingKind.
@@ -126,6 +128,7 @@ var (
 		11: "FINDING_KIND_NOTHING_TO_MERGE",
 		12: "FINDING_KIND_OWN_PLANNER",
 		13: "FINDING_KIND_NO_ANSWER",
+		30: "FINDING_KIND_JOINING",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -142,6 +145,7 @@ var (
 		"FINDING_KIND_NOTHING_TO_MERGE": 11,
 		"FINDING_KIND_OWN_PLANNER":      12,
 		"FINDING_KIND_NO_ANSWER":        13,
+		"FINDING_KIND_JOINING":          30,
 	}
 )
 
@@ -2879,7 +2883,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
 	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\x99\x03\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xb3\x03\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -2895,7 +2899,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x12!\n" +
 	"\x1dFINDING_KIND_NOTHING_TO_MERGE\x10\v\x12\x1c\n" +
 	"\x18FINDING_KIND_OWN_PLANNER\x10\f\x12\x1a\n" +
-	"\x16FINDING_KIND_NO_ANSWER\x10\rB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x16FINDING_KIND_NO_ANSWER\x10\r\x12\x18\n" +
+	"\x14FINDING_KIND_JOINING\x10\x1eB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once

@@ -484,7 +484,9 @@ type Job struct {
 	// The id of the merge that the job is a part of, or 0. A part's inputs may be only some files of their runs.
 	Merge uint64 `protobuf:"varint,70,opt,name=merge,proto3" json:"merge,omitempty"`
 	// Set if the job also changes rows.
-	Rewrite       *Rewrite `protobuf:"bytes,350,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
+	Rewrite *Rewrite `protobuf:"bytes,350,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
+	// The length of the inputs' cell, if that is a joined one.
+	WindowSeconds int64 `protobuf:"varint,300,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *Job) GetRewrite() *Rewrite {
 		return x.Rewrite
 	}
 	return nil
+}
+
+func (x *Job) GetWindowSeconds() int64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
 }
 
 // A capability is a name, such as "parquet+cells", for rules that a program keeps. A table may need one of its writers,
@@ -1583,7 +1592,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +
 	"\vstore_moved\x18[ \x01(\bR\n" +
-	"storeMoved\"\xe3\x01\n" +
+	"storeMoved\"\x8b\x02\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
@@ -1591,7 +1600,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x13may_drop_tombstones\x18\x04 \x01(\bR\x11mayDropTombstones\x12\x19\n" +
 	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12+\n" +
-	"\arewrite\x18\xde\x02 \x01(\v2\x10.tamp.v1.RewriteR\arewrite\"N\n" +
+	"\arewrite\x18\xde\x02 \x01(\v2\x10.tamp.v1.RewriteR\arewrite\x12&\n" +
+	"\x0ewindow_seconds\x18\xac\x02 \x01(\x03R\rwindowSeconds\"N\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\"\n" +
 	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\"b\n" +

@@ -255,6 +255,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.WindowSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowSeconds))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Merge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Merge))
 		i--
@@ -1263,6 +1270,9 @@ func (m *Job) SizeVT() (n int) {
 	}
 	if m.Merge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Merge))
+	}
+	if m.WindowSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowSeconds))
 	}
 	if m.Rewrite != nil {
 		l = m.Rewrite.SizeVT()
@@ -2283,6 +2293,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Merge |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowSeconds", wireType)
+			}
+			m.WindowSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowSeconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -385,6 +385,8 @@ type Table struct {
 	HeldByBackupUnixMs uint64 `protobuf:"varint,100,opt,name=held_by_backup_unix_ms,json=heldByBackupUnixMs,proto3" json:"held_by_backup_unix_ms,omitempty"`
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Unset if the table has never joined windows.
+	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
 	// Ids and versions may be given again after a restore or an override, which changes this.
@@ -577,6 +579,13 @@ func (x *Table) GetHeldByBackupUnixMs() uint64 {
 func (x *Table) GetRetention() *Retention {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *Table) GetJoining() *Joining {
+	if x != nil {
+		return x.Joining
 	}
 	return nil
 }
@@ -1044,7 +1053,9 @@ type Run struct {
 	Build string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
 	// Set by Tamp, in a listing. The greatest among a cell's runs is the cell's "written": the table's version at the
 	// cell's last change other than a merge. It is 0 for rows that the first release stored.
-	Written       uint64 `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
+	// Set by Tamp, in a listing, if the cell is a joined one: it has the rows of all the windows that start within this long of its own.
+	WindowSeconds int64 `protobuf:"varint,7,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1128,13 @@ func (x *Run) GetBuild() string {
 func (x *Run) GetWritten() uint64 {
 	if x != nil {
 		return x.Written
+	}
+	return 0
+}
+
+func (x *Run) GetWindowSeconds() int64 {
+	if x != nil {
+		return x.WindowSeconds
 	}
 	return 0
 }
@@ -1351,7 +1369,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\"\xcb\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1373,7 +1391,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\xdd\b\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\"\x8a\t\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1397,7 +1415,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x12\x1a\n" +
 	"\bborrowed\x18\x18 \x01(\bR\bborrowed\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
-	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\x1a\n" +
+	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +
 	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
@@ -1452,14 +1471,15 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\t_checksumB\x10\n" +
 	"\x0e_column_digestB\r\n" +
 	"\v_tombstonesB\b\n" +
-	"\x06_build\"\xac\x01\n" +
+	"\x06_build\"\xd3\x01\n" +
 	"\x03Run\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tamp.v1.FileR\x05files\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05build\x18\x05 \x01(\tR\x05build\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x04R\awritten\"\xb3\x01\n" +
+	"\awritten\x18\x06 \x01(\x04R\awritten\x12%\n" +
+	"\x0ewindow_seconds\x18\a \x01(\x03R\rwindowSeconds\"\xb3\x01\n" +
 	"\x06Sketch\x12\x1d\n" +
 	"\n" +
 	"cell_count\x18\x01 \x01(\x04R\tcellCount\x12\x1f\n" +
@@ -1519,21 +1539,23 @@ var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(*Sketch)(nil),     // 10: tamp.v1.Sketch
 	(*CellSketch)(nil), // 11: tamp.v1.CellSketch
 	(*RunSketch)(nil),  // 12: tamp.v1.RunSketch
+	(*Joining)(nil),    // 13: tamp.v1.Joining
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
 	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
 	3,  // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
 	5,  // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	8,  // 4: tamp.v1.Run.files:type_name -> tamp.v1.File
-	11, // 5: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	12, // 6: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
-	1,  // 7: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 4: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
+	8,  // 5: tamp.v1.Run.files:type_name -> tamp.v1.File
+	11, // 6: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	12, // 7: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	1,  // 8: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -1541,6 +1563,7 @@ func file_proto_tamp_v1_table_proto_init() {
 	if File_proto_tamp_v1_table_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[6].OneofWrappers = []any{}

@@ -587,7 +587,12 @@ type ListFilesRequest struct {
 	Unfinished bool `protobuf:"varint,121,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// List the table as it was at this time, by the store's clock, such as 2026-01-02T15:04:05Z. The table need not exist now,
 	// and it cannot be followed. It is refused if any of its files is past the delete delay. They then stay as any listing's do.
-	At            string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
+	At string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
+	// The caller keeps only the rows whose time is in the range of windows. Without this, or in a table whose windows are not tied
+	// to a column, a range that has only a part of a joined cell with rows is refused.
+	FiltersRows bool `protobuf:"varint,300,opt,name=filters_rows,json=filtersRows,proto3" json:"filters_rows,omitempty"`
+	// With sequences, for a table that has joined windows: if the caller copies the table, it copies its joining too.
+	CopiesJoining bool `protobuf:"varint,301,opt,name=copies_joining,json=copiesJoining,proto3" json:"copies_joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +716,20 @@ func (x *ListFilesRequest) GetAt() string {
 		return x.At
 	}
 	return ""
+}
+
+func (x *ListFilesRequest) GetFiltersRows() bool {
+	if x != nil {
+		return x.FiltersRows
+	}
+	return false
+}
+
+func (x *ListFilesRequest) GetCopiesJoining() bool {
+	if x != nil {
+		return x.CopiesJoining
+	}
+	return false
 }
 
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
@@ -1133,7 +1152,9 @@ type AlterTableRequest struct {
 	// A request that would leave a table exported, and its deleting on, is a conflict.
 	Exported *bool `protobuf:"varint,12,opt,name=exported,proto3,oneof" json:"exported,omitempty"`
 	// Ends the table's restore, so that anyone may read and write it.
-	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Replaces the steps by which the table joins its windows. What is joined stays so.
+	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1292,13 @@ func (x *AlterTableRequest) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *AlterTableRequest) GetJoining() *Joining {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
 }
 
 // Takes one live file, and so its rows, out of a table.
@@ -2393,7 +2421,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2423,7 +2451,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\rBatchResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xc0\x03\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\x8c\x04\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2442,7 +2470,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18y \x01(\bR\n" +
 	"unfinished\x12\x0e\n" +
-	"\x02at\x18z \x01(\tR\x02atB\f\n" +
+	"\x02at\x18z \x01(\tR\x02at\x12\"\n" +
+	"\ffilters_rows\x18\xac\x02 \x01(\bR\vfiltersRows\x12&\n" +
+	"\x0ecopies_joining\x18\xad\x02 \x01(\bR\rcopiesJoiningB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -2484,7 +2514,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xfc\x04\n" +
+	"\v_dropped_id\"\xa9\x05\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2501,7 +2531,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
 	"\bexported\x18\f \x01(\bH\x03R\bexported\x88\x01\x01\x12\x1a\n" +
-	"\brestored\x18x \x01(\bR\brestoredB\x11\n" +
+	"\brestored\x18x \x01(\bR\brestored\x12+\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
@@ -2706,51 +2737,52 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Policy)(nil),                  // 50: tamp.v1.Policy
 	(*Retention)(nil),               // 51: tamp.v1.Retention
 	(*Cells)(nil),                   // 52: tamp.v1.Cells
-	(*Job)(nil),                     // 53: tamp.v1.Job
-	(*Genesis)(nil),                 // 54: tamp.v1.Genesis
-	(*Settings)(nil),                // 55: tamp.v1.Settings
-	(*CheckOutputsRequest)(nil),     // 56: tamp.v1.CheckOutputsRequest
-	(*GetSchemaRequest)(nil),        // 57: tamp.v1.GetSchemaRequest
-	(*DeclareSchemaRequest)(nil),    // 58: tamp.v1.DeclareSchemaRequest
-	(*ImportRequest)(nil),           // 59: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 60: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 61: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 62: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 63: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 64: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 65: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 66: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 67: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 68: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 69: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 70: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 71: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 72: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 73: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 74: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 75: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 76: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 77: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 78: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 79: tamp.v1.CheckOutputsResponse
-	(*TableSchema)(nil),             // 80: tamp.v1.TableSchema
-	(*ImportResponse)(nil),          // 81: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 82: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 83: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 84: tamp.v1.Credential
-	(*CredentialList)(nil),          // 85: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 86: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 87: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 88: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 89: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 90: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 91: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 92: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 93: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 94: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 95: tamp.v1.Placement
-	(*AddressList)(nil),             // 96: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 97: tamp.v1.ClusterStatus
+	(*Joining)(nil),                 // 53: tamp.v1.Joining
+	(*Job)(nil),                     // 54: tamp.v1.Job
+	(*Genesis)(nil),                 // 55: tamp.v1.Genesis
+	(*Settings)(nil),                // 56: tamp.v1.Settings
+	(*CheckOutputsRequest)(nil),     // 57: tamp.v1.CheckOutputsRequest
+	(*GetSchemaRequest)(nil),        // 58: tamp.v1.GetSchemaRequest
+	(*DeclareSchemaRequest)(nil),    // 59: tamp.v1.DeclareSchemaRequest
+	(*ImportRequest)(nil),           // 60: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 61: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 62: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 63: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 67: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 68: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 69: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 70: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 71: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 72: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 73: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 74: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 75: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 76: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 77: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 78: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 79: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 80: tamp.v1.CheckOutputsResponse
+	(*TableSchema)(nil),             // 81: tamp.v1.TableSchema
+	(*ImportResponse)(nil),          // 82: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 83: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 84: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 85: tamp.v1.Credential
+	(*CredentialList)(nil),          // 86: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 87: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 88: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 89: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 90: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 91: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 92: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 93: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 94: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 95: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 96: tamp.v1.Placement
+	(*AddressList)(nil),             // 97: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 98: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2781,112 +2813,113 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	52, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
 	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
 	52, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	52, // 28: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	44, // 29: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	53, // 30: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 31: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	19, // 32: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	54, // 33: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	55, // 34: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 35: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	33, // 36: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	34, // 37: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	35, // 38: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	36, // 39: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	37, // 40: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	38, // 41: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 42: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	56, // 43: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
-	7,  // 44: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	10, // 45: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12, // 46: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13, // 47: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	57, // 48: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	58, // 49: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	15, // 50: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 51: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 52: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 53: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 54: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22, // 55: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	59, // 56: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	60, // 57: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	61, // 58: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	62, // 59: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	63, // 60: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	64, // 61: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	65, // 62: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	66, // 63: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	67, // 64: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	68, // 65: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	69, // 66: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26, // 67: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29, // 68: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27, // 69: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30, // 70: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	70, // 71: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	71, // 72: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	72, // 73: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	73, // 74: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	74, // 75: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	75, // 76: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	76, // 77: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	77, // 78: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	78, // 79: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 80: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 81: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 82: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 83: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 84: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 85: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 86: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 87: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 88: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 89: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	79, // 90: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,  // 91: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 92: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 93: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 94: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	80, // 95: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	80, // 96: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	44, // 97: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 98: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 99: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 100: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 101: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 102: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	81, // 103: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	82, // 104: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 105: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	83, // 106: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	84, // 107: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	84, // 108: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	85, // 109: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	86, // 110: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	87, // 111: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	86, // 112: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	86, // 113: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	88, // 114: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	55, // 115: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 116: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	88, // 117: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	89, // 118: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	90, // 119: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	91, // 120: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	92, // 121: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	93, // 122: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	94, // 123: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	95, // 124: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	95, // 125: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	96, // 126: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	88, // 127: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	97, // 128: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	82, // [82:129] is the sub-list for method output_type
-	35, // [35:82] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	53, // 28: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
+	52, // 29: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	44, // 30: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	54, // 31: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,  // 32: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19, // 33: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	55, // 34: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	56, // 35: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,  // 36: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	33, // 37: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34, // 38: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35, // 39: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36, // 40: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37, // 41: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	38, // 42: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,  // 43: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	57, // 44: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,  // 45: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	10, // 46: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12, // 47: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13, // 48: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	58, // 49: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	59, // 50: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	15, // 51: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16, // 52: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18, // 53: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21, // 54: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24, // 55: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22, // 56: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	60, // 57: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	61, // 58: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	62, // 59: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	63, // 60: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	64, // 61: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	65, // 62: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	66, // 63: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	67, // 64: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	68, // 65: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	69, // 66: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	70, // 67: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26, // 68: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29, // 69: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27, // 70: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30, // 71: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	71, // 72: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	72, // 73: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	73, // 74: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	74, // 75: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	75, // 76: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	76, // 77: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	77, // 78: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	78, // 79: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	79, // 80: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31, // 81: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32, // 82: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,  // 83: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41, // 84: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41, // 85: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41, // 86: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42, // 87: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42, // 88: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42, // 89: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,  // 90: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	80, // 91: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,  // 92: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11, // 93: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	44, // 94: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	44, // 95: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	81, // 96: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	81, // 97: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	44, // 98: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17, // 99: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20, // 100: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	44, // 101: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25, // 102: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23, // 103: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	82, // 104: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	83, // 105: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	44, // 106: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	84, // 107: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	85, // 108: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	85, // 109: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	86, // 110: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	87, // 111: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	88, // 112: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	87, // 113: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	87, // 114: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	89, // 115: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	56, // 116: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28, // 117: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	89, // 118: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	90, // 119: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	91, // 120: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	92, // 121: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	93, // 122: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	94, // 123: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	95, // 124: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	96, // 125: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	96, // 126: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	97, // 127: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	89, // 128: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	98, // 129: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	83, // [83:130] is the sub-list for method output_type
+	36, // [36:83] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2900,6 +2933,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_check_proto_init()
 	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
+	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_recovery_proto_init()

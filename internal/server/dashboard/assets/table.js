@@ -7,10 +7,17 @@ const PAGE_CELLS = 32;
 
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
-  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent",
+  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good",
 };
 
 const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
+
+const utc = (window) => `${new Date(window * 1000).toISOString().slice(0, 16).replace("T", " ").replace(" 00:00", "")} UTC`;
+
+const joins = (joining) => Object.fromEntries([
+  ...(joining?.steps ?? []).map((step) => [`Joins to ${seconds(step.seconds)} after`, seconds(step.age_seconds)]),
+  ...(joining?.joined ?? []).filter((done) => done.before > 0).map((done) => [`Joined to ${seconds(done.seconds)} before`, utc(done.before)]),
+]);
 
 const describe = (table, slots) => facts({
   Backlog: count(table.backlog_runs),
@@ -30,6 +37,7 @@ const describe = (table, slots) => facts({
   "Fan-in": table.spec.policy.fan_in,
   "Full run": bytes(table.spec.policy.full_run_bytes),
   "Quiet time": seconds(table.spec.policy.quiet_ms / 1000),
+  ...joins(table.joining),
 });
 
 // The whole table from left to right. Each bar is a link to its cells.

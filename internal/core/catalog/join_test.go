@@ -1,0 +1,266 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func joiningOf(lengths ...int64) *tampv1.Joining {
+	joining := &tampv1.Joining{KeysDecideWindows: true}
+	for _, seconds := range lengths {
+		joining.Steps = append(joining.Steps, &tampv1.JoinStep{Seconds: seconds})
+	}
+	return joining
+}
+
+func alterCommand(t *Table, req *tampv1.AlterTableRequest) *wire.Command {
+	req.Table, req.Id, req.Revision = t.spec.GetName(), uint64(t.table), t.revision
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
+}
+
+// joinCommand goes by a clock that passes a window every few seconds of the shard's. It may return nil.
+func (s *scrambler) joinCommand(t *Table) *wire.Command {
+	now := s.c.TimeMs() / 6000
+	switch n := s.IntN(100); {
+	case t.joining == nil && t.size.runs == 0:
+		return alterCommand(t, &tampv1.AlterTableRequest{Joining: joiningOf(2, 8)})
+	case n < 1:
+		return alterCommand(t, &tampv1.AlterTableRequest{Retention: &tampv1.Retention{Seconds: 1, Cutoff: s.Int64N(4)}})
+	case n < 10 && t.retention != nil:
+		return alterCommand(t, &tampv1.AlterTableRequest{Retention: &tampv1.Retention{}})
+	case n < 30:
+		return t.Image().NextJoin(now)
+	}
+	return nil
+}
+
+func joiningScrambler(seed uint64, c *Catalog) *scrambler {
+	return &scrambler{Rand: rand.New(rand.NewPCG(seed, 2)), c: c, moreWindows: int64(2 + seed%4*4), blobBytes: 1 << (5 + seed%6), joins: true}
+}
+
+func TestAColdFollowerJoinsAlikeAndNeverWaits(t *testing.T) {
+	t.Parallel()
+	stacked := 0
+	for seed := range uint64(20) {
+		s, r := joiningScrambler(seed, New(0, 1, nil)), onDisk(t, New(0, 1, nil))
+		for i := range 500 {
+			data := s.next()
+			r.replay(data)
+			for range s.IntN(4) {
+				r.sweep()
+			}
+			if _, stalls := r.pager.Counts(); stalls > 0 || r.Digest() != s.c.Digest() {
+				entry, _ := wire.DecodeEntry(data)
+				t.Fatalf("seed %d, entry %d: there were %d stalls, or the digests differ: %.2000v", seed, i, stalls, entry)
+			}
+			if s.IntN(30) > 0 {
+				continue
+			}
+			r.restart()
+			r.must(r.Check())
+			for table := range s.c.TablesAfter(0) {
+				for run := range table.Runs {
+					stacked += int(flagBits(run.Facts().Stacked))
+				}
+			}
+		}
+	}
+	if stacked == 0 {
+		t.Error("no run was stacked")
+	}
+}
+
+// A mirror keeps a listing current, as the API says to.
+type mirror struct {
+	filter *tampv1.ListFilesRequest
+	cursor Cursor
+	runs   []*tampv1.Run
+}
+
+func (m *mirror) update(c *Catalog, t *Table) {
+	u := c.FollowFor(t, m.cursor, m.filter)
+	if m.cursor = u.Cursor; !u.ChangesOnly {
+		m.runs = nil
+	}
+	var added []*tampv1.Run
+	u.Changes(m.filter, func(s *tampv1.Span) bool {
+		m.runs = slices.DeleteFunc(m.runs, func(run *tampv1.Run) bool {
+			return run.Partition == s.Partition && run.Window == s.Window && s.First <= run.Position && run.Position <= s.Last
+		})
+		return true
+	}, func(run *tampv1.Run) bool {
+		added = append(added, run)
+		return true
+	})
+	m.runs = slices.SortedFunc(slices.Values(append(added, m.runs...)), func(a, b *tampv1.Run) int {
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Window, b.Window), cmp.Compare(a.Position, b.Position))
+	})
+}
+
+// check compares it with the runs of a whole listing whose cells overlap its range.
+func (m *mirror) check(t *testing.T, c *Catalog, table *Table) {
+	t.Helper()
+	m.update(c, table)
+	var want []*tampv1.Run
+	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		if run.LastWindow() >= m.filter.GetMinWindow() && run.Window <= m.filter.GetMaxWindow() {
+			want = append(want, run)
+		}
+		return true
+	})
+	if !slices.EqualFunc(m.runs, want, func(a, b *tampv1.Run) bool { return proto.Equal(a, b) }) {
+		t.Fatalf("a follower of %v has %d runs, which are not the %d that overlap it", m.filter, len(m.runs), len(want))
+	}
+}
+
+func TestFollowersAndTheCollectorFindRunsThatWereJoined(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		s := joiningScrambler(seed, New(0, 1, nil))
+		s.blobBytes = 0
+		first := s.Int64N(4)
+		m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: &first, MaxWindow: new(first + s.Int64N(6))}}
+		for i := range 500 {
+			s.next()
+			table := s.c.Table([]string{"newest", "appended"}[seed%2])
+			if table == nil || s.IntN(5) > 0 {
+				continue
+			}
+			m.check(t, s.c, table)
+			g, live := s.c.garbageOf(table), map[Origin]int{}
+			for run := range table.Runs {
+				for f := range run.EachFile() {
+					live[f.Origin]++
+				}
+			}
+			for record := range table.garbage.All {
+				if got := len(g.removal(0, record).Outputs); record.By.Exists() && got != live[record.By.From] {
+					t.Fatalf("seed %d, entry %d: a removal waits for %d outputs, and %d are live", seed, i, got, live[record.By.From])
+				}
+			}
+		}
+	}
+}
+
+func TestAJoinHasAWayBackToTheStartOfItsEpoch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		c := newBackedUp()
+		s := joiningScrambler(seed, c.Catalog)
+		for range 30 + s.IntN(100) {
+			s.next()
+		}
+		c.do(c.coldStart(1))
+		want := describeTables(c.Catalog)
+		for range 200 {
+			s.next()
+		}
+		past := reloaded(t, s.c)
+		if err := past.BackToEpoch(1); err != nil || describeTables(past) != want {
+			t.Fatalf("seed %d: the tag has\n%s\nand its epoch began with\n%s\n%v", seed, describeTables(past), want, err)
+		}
+		wantRestorable(t, s.c, past)
+	}
+}
+
+const someWeek = 2975 * 7 * daySeconds
+
+// withCells returns a catalog whose table t has so many runs, and joins to some lengths.
+func withCells(t testing.TB, runs int, cell func(int) Cell, lengths ...int64) (*Catalog, *Table) {
+	c := withImported(runs, func(i int) *tampv1.Run {
+		return &tampv1.Run{Partition: cell(i).Partition, Window: cell(i).Window, Files: []*tampv1.File{{Path: fmt.Sprint("old/", i), Bytes: 1, Rows: 1}}}
+	})
+	if o := applyOne(c, alterCommand(c.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(lengths...), MergingPaused: new(false)})); o.GetRefusal() != nil {
+		t.Fatal(o)
+	}
+	return c, c.Table("t")
+}
+
+func TestAPassThroughManyPartitionsTakesSmallStepsAndIsRightAfterEach(t *testing.T) {
+	t.Parallel()
+	const partitions, hours = 200, 48
+	c, table := withCells(t, partitions*hours, func(i int) Cell {
+		return Cell{Partition: fmt.Sprint("p", i%partitions), Window: someWeek + int64(i/partitions)*hourSeconds}
+	}, daySeconds)
+	m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 5*hourSeconds)), MaxWindow: new(int64(someWeek + 30*hourSeconds))}}
+	steps := 0
+	for ; ; steps++ {
+		m.check(t, c, table)
+		next := table.Image().NextJoin(someWeek + daySeconds)
+		if next == nil {
+			break
+		}
+		applyOne(c, next)
+		if before := c.Digest(); applyOne(c, next).GetRefusal() != nil || reloaded(t, c).Digest() != before {
+			t.Fatal("a step that was sent again changed something")
+		}
+	}
+	if cells := table.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions; steps < 10 || steps > 30 || len(cells) != partitions*25 {
+		t.Errorf("%d steps left %d cells", steps, len(cells))
+	}
+}
+
+func TestACellThatWouldHaveTooManyRunsWaitsAndHoldsUpNoShorterStep(t *testing.T) {
+	t.Parallel()
+	c, table := withCells(t, maxJoinedRuns+1, func(i int) Cell { return Cell{Window: someWeek + int64(i)} }, hourSeconds, daySeconds)
+	joinAll := func() string {
+		for next := table.Image().NextJoin(someWeek + daySeconds); next != nil; next = table.Image().NextJoin(someWeek + daySeconds) {
+			applyOne(c, next)
+		}
+		return fmt.Sprint(len(table.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions), table.joining.Joined[1].Crowded)
+	}
+	if got := joinAll(); got != "5 true" {
+		t.Fatalf("the cells, and whether the day is crowded: %s", got)
+	}
+	applyOne(c, alterCommand(table, &tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: "old/0", Force: true}}))
+	if got := joinAll(); got != "1 false" {
+		t.Fatalf("with one run less: %s", got)
+	}
+}
+
+func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T) {
+	t.Parallel()
+	c, table := withCells(t, 48, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
+	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
+	hours := func(first, last float64, filters bool) *tampv1.ListFilesRequest {
+		return &tampv1.ListFilesRequest{MinWindow: new(someWeek + int64(first*hourSeconds)), MaxWindow: new(someWeek + int64(last*hourSeconds)), FiltersRows: filters}
+	}
+	const cut, inside = "are joined in one cell", "is inside the window"
+	cases := []struct {
+		filter       *tampv1.ListFilesRequest
+		untied, tied string
+	}{
+		{&tampv1.ListFilesRequest{}, "", ""},
+		{hours(0, 24, false), "", ""},
+		{hours(24, 30, false), "", ""},
+		{hours(-5, -3, false), "", ""},
+		{hours(0, 23, false), cut, ""},
+		{hours(0, 0, false), cut, cut},
+		{hours(5, 30, false), cut, cut},
+		{hours(5, 5, true), cut, ""},
+		{hours(5.5, 30, true), cut, inside},
+		{hours(23.5, 30, true), cut, inside},
+		{&tampv1.ListFilesRequest{Sequences: true}, "upgrade", "upgrade"},
+		{&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: true}, "", ""},
+	}
+	for _, tied := range []int64{0, hourSeconds} {
+		for _, each := range cases {
+			image, want := *table.Image(), each.untied
+			if image.cached.windowSeconds = tied; tied != 0 {
+				want = each.tied
+			}
+			if err := image.CheckRangeStart(each.filter); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("with tied windows of %d s, %v gets %v, and should get %q", tied, each.filter, err, want)
+			}
+		}
+	}
+}
