@@ -45,6 +45,12 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: pick[uint32](excused, 5, 3), Inputs: []*tampv1.Run{s.ingest()}})
 			s.idle(leaseTime + time.Minute)
 		}},
+		{"a job that is split may leave a file out, but its halves start on time", "late reassignment", func(s *script, excused bool) {
+			runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+			s.release(s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 3, Inputs: runs}))
+			s.idleBeside(pick(excused, 900*time.Millisecond, 1100*time.Millisecond))
+			s.merge(runs[1:]...)
+		}},
 		{"a job that keeps making no progress may back off", "late reassignment", func(s *script, excused bool) {
 			l := s.grant(pollCall(), &tampv1.Job{Id: 9, Attempt: 3, Inputs: []*tampv1.Run{s.ingest()}})
 			for range pick(excused, 119, 100) {

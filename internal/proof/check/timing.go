@@ -206,13 +206,27 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 	if l.attempt > freeRetries && c.earliest(l.limit) <= due {
 		return // It may have been ended for making no progress, which is a failure.
 	}
-	if l.mayBeSuspected() || l.mayHaveBeenSplitForSize() {
-		return
-	}
+	switch {
+	case l.mayBeSuspected():
+	case l.mayHaveBeenSplitForSize():
+		c.checkSplit(room, l, cause, due)
 	// The second failure of a job that has been split is its last.
-	if l.attempt == 1 || c.quarantineFrom(l) > due+startBound {
+	case l.attempt == 1 || c.quarantineFrom(l) > due+startBound:
 		c.checkStart(7, room, l, cause, due, l.successor())
 	}
+}
+
+// checkSplit times the first job that takes any of a split job's files. Those of a part wait for the merge's next round.
+func (c *Checker) checkSplit(room waitingRoom, l *lease, cause stamp, due time.Duration) {
+	next, started, ready := l.nextTakerOf(l.inputs), never, moment{at: due, cause: cause}
+	if next != nil {
+		started = next.granted.received
+	}
+	if in := l.inputs[0].place.cell; l.isPart() && in != nil {
+		c.pastOf(l.table, in).ends.advance(&ready, started, func(other *lease) bool { return other.merge == l.merge })
+	}
+	c.verified("split jobs")
+	c.checkStart(7, room, l, ready.cause, ready.at, next)
 }
 
 // mayHaveBeenSplitForSize reports whether an attempt was its job's last, and the job's files had been handed back or
@@ -252,11 +266,15 @@ func (l *lease) lastHeard() stamp {
 	return heard
 }
 
-func (l *lease) successor() *lease {
-	var next *lease
-	for _, other := range l.inputs[0].takers {
-		if other.token.counter > l.token.counter && (next == nil || other.token.counter < next.token.counter) {
-			next = other
+func (l *lease) successor() *lease { return l.nextTakerOf(l.inputs[:1]) }
+
+// nextTakerOf returns the first later attempt that has any of some files, or nil.
+func (l *lease) nextTakerOf(files []*file) (next *lease) {
+	for _, f := range files {
+		for _, other := range f.takers {
+			if other.follows(l) && (next == nil || next.follows(other)) {
+				next = other
+			}
 		}
 	}
 	return next
