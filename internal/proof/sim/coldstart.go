@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,17 +19,26 @@ func (h *host) inspectEpoch(number uint64) {
 	}
 	g.epoch = number
 	since := g.epochAt
-	g.epochAt = h.now
+	g.epochAt = cmp.Or(g.proposedAt[g.applied+1], h.now)
 	h.takeLoan()
 	if h.takenOver {
 		return
 	}
 	h.reach("cold start")
 	for _, seat := range h.placement.Shards[g.id].Voters() {
-		// A loss just before the last epoch's entry was applied may have come too late for it.
+		// A loss just before the last epoch's entry was proposed may have come too late for it.
 		if !slices.ContainsFunc(seat.Claimants(), func(id uint64) bool { return h.world.node(id).forgotAt > max(0, since-epochSlack) }) {
 			h.fail("%v begins epoch %d, although node %d has kept its marker since %v", h, number, seat.Holder, since)
 		}
 	}
 	h.recordFault(&check.Fault{Kind: "cold start", Effect: check.Effect_EFFECT_COLD_START, Shard: &g.id}, h.now, 0)
+}
+
+// noteProposed precedes a write.
+func (g *group) noteProposed(write *storedWrite, now time.Duration) {
+	for _, e := range write.entries {
+		if e.index > g.applied && g.proposedAt[e.index] == 0 {
+			g.proposedAt[e.index] = now
+		}
+	}
 }

@@ -138,6 +138,7 @@ func (s *store) rollBack(to storeSnapshot) {
 			s.takenBack[value] = s.takenBack[value] || written[head] && has[value] == 0
 		}
 	}
+	s.noteSealsTakenBack(written)
 }
 
 // isCopyOfAnUnsealedStore reports whether some shard has never settled a link here, and is still at home in the other store.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestDisasters(t *testing.T) {
@@ -73,6 +74,12 @@ func TestNarrowDisasters(t *testing.T) {
 			for _, table := range p.tables {
 				table.Policy.FanIn = 2
 			}
+		}},
+		{"moves beside overrides of disks from their middle", []string{"an override", "a takeover"}, func(p *plan) {
+			plain := func() *tampv1.ConfigureRequest { return &tampv1.ConfigureRequest{} }
+			sealed := func(s *story, w *world) bool { return s.moveAsAsked(w, plain) }
+			p.disasters = append(p.disasters, disaster{"a move", sealed})
+			p.faults, p.faultGap, p.faultsFor = only("coordinators cut off"), 3*time.Second, 10*time.Second
 		}},
 		{"links that are named and never written", []string{"an image starts at once", "a takeover"}, func(p *plan) {
 			p.faults, p.faultGap = slices.Concat(only("lost and late"), only("isolation"), only("process crash")), 300*ms

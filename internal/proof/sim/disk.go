@@ -112,6 +112,7 @@ func (h *host) Write(write *replica.Write) {
 	}
 	stored := h.serialize(write)
 	h.writing = stored
+	h.group.noteProposed(stored, h.now)
 	h.after(h.diskTime(), func() {
 		h.writing = nil
 		if h.disk.forgetful && stored.seated {

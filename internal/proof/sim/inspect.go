@@ -39,9 +39,12 @@ type group struct {
 	adoptedAs uint32
 	// opened is set once a leader's chain has been open.
 	opened bool
-	// epoch is the latest that a replica has begun, and epochAt when.
+	// epoch is the latest that a replica has begun, and epochAt when that was proposed.
 	epoch   uint64
 	epochAt time.Duration
+	// applied is the highest index that any replica has applied. proposedAt has when each index was first written.
+	applied    uint64
+	proposedAt map[uint64]time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
 	entries, catalogs, snapshots map[uint64]uint64
 }
@@ -49,7 +52,7 @@ type group struct {
 func newGroup(id uint32, members []uint64) *group {
 	return &group{
 		id: id, members: members, everHosted: map[uint64]bool{}, epochs: map[uint64]uint64{}, leaders: map[uint64]uint64{},
-		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{},
+		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{}, proposedAt: map[uint64]time.Duration{},
 	}
 }
 
@@ -103,6 +106,7 @@ func (h *host) inspect() {
 		h.inspectLevel()
 		h.appliedBefore = before.Applied
 		h.inspectChain()
+		h.group.applied = max(h.group.applied, now.Applied)
 		if now.Applied%compareEvery == 0 {
 			h.inspectCatalog()
 		}

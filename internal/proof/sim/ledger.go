@@ -55,6 +55,8 @@ type ledger struct {
 	exports     map[backup.ID]bool
 	revocations map[string]bool
 	forked      bool
+	// parted holds the shards that may go on in both stores. See seals.go.
+	parted map[uint32]bool
 }
 
 func newLedger(u *universe) ledger {
@@ -62,6 +64,7 @@ func newLedger(u *universe) ledger {
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
 		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, takenBack: map[uint64]bool{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
 		tagStates: map[string]*catalog.Catalog{}, completed: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
+		parted: map[uint32]bool{},
 	}
 }
 
@@ -219,20 +222,6 @@ func (u *universe) noteSettled(l *link) {
 		s.checkRevocations(l)
 		s.checkSealed(l)
 		s.noteCondemned(before, l)
-	}
-}
-
-// checkSealed demands that a shard goes on in one store only, unless an operator has said otherwise.
-func (s *store) checkSealed(l *link) {
-	// So does an override in the middle of a move, after which the old store gets only a note.
-	s.forked = s.forked || s.stateAt(l).Recovery().GetLeft() != nil && l.by.takenOver
-	if len(s.stores) == 1 || s.forked || l.sealed || l != s.heads[l.shard] {
-		return
-	}
-	if other := s.otherStore(s); other.settled[l.shard] != nil {
-		if s.reach("checked: seals"); !other.heads[l.shard].sealed {
-			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])
-		}
 	}
 }
 

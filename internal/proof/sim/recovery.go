@@ -60,7 +60,8 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 		req.AllowMissing, at.incomplete = true, true
 	case advises("--moved-to") && req.GetMovedTo() == "" && w.followSeal(req, at):
 	case advises("--old-store-gone") && !req.GetOldStoreGone() && w.weather.healed:
-		req.OldStoreGone, w.forked = true, true
+		req.OldStoreGone = true
+		w.fork()
 	case advises("needs no takeover") && req.GetMovedTo() != "" && req.GetOldStoreGone():
 		req.MovedTo = "" // After a rollback each store's seal names the other, and the cluster is in the first.
 	default:
@@ -75,7 +76,7 @@ func (w *world) followSeal(req *tampv1.TakeoverRequest, from *store) bool {
 	req.MovedTo = w.otherStore(from).address.GetEndpoint()
 	for _, g := range w.groups {
 		if head := from.heads[g.id]; head == nil || !head.sealed {
-			w.forked = true
+			w.fork()
 		}
 	}
 	return true
@@ -167,7 +168,9 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		genesis.Level = max(genesis.Level, wire.BaseLevel)
 		restored := w.branch(genesis)
 		restored.store, restored.takenOver = w.storeAt(genesis.GetSettings().GetStore()), true
-		w.forked = w.forked || restored.store.isCopyOfAnUnsealedStore()
+		if restored.store.isCopyOfAnUnsealedStore() {
+			w.fork()
+		}
 		w.logf("history %d is restored from %s", restored.id, plan.GetRestoredFrom())
 		started(restored)
 		restored.after(restored.between(500*ms, time.Second), func() { restored.takeOver(req.GetTakeover()) })
@@ -182,7 +185,9 @@ func (w *world) outside() *world {
 
 func (w *world) move(to *store, req *tampv1.ConfigureRequest) {
 	req.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: to.address.GetEndpoint()}}
-	w.forked, to.incomplete = w.forked || req.GetOldStoreGone(), to.incomplete || req.GetAllowMissing()
+	if to.incomplete = to.incomplete || req.GetAllowMissing(); req.GetOldStoreGone() {
+		w.fork()
+	}
 	w.recordFault(&check.Fault{Kind: "move", Effect: check.Effect_EFFECT_STORE_MOVE}, w.now, time.Hour)
 	w.task = w.operate(fmt.Sprint("a move to ", to), func(ctx context.Context, a agent) error {
 		_, err := a.procedures().Move(ctx, req)

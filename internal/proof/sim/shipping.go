@@ -171,6 +171,8 @@ func (w *world) unshipped(leader *host) string {
 	switch {
 	case status.GetPhase() != chainstate.Open || status.GetStoreFull() || status.GetUnsettledMs() > 0 || head == nil:
 		return fmt.Sprintf("%v has not settled its chain: %v", leader, status)
+	case leader.shard.Catalog().Recovery().GetLeft() != nil:
+		return fmt.Sprintf("%v has left no note in its old store", leader)
 	case !maps.Equal(w.stateAt(head).live, liveFiles(leader.shard.Catalog())):
 		return fmt.Sprintf("%v has other files than the head, %v", leader, head)
 	}

@@ -1,0 +1,55 @@
+package sim
+
+// A shard goes on in one store only. It may go on in both for three reasons:
+//
+//   - an operator has asked to go on without a seal;
+//   - a rollback has gone back past one of that shard's seals, or to one;
+//   - that shard was taken over in the middle of a move, and then owes the old store a note.
+
+// fork follows the first, or a restore from a copy of the bucket.
+func (u *universe) fork() {
+	u.forked = true
+	for shard := range u.worlds[0].plan.genesis.GetShards() {
+		u.parted[shard] = true
+	}
+}
+
+// noteSealsTakenBack follows a rollback of a store, in which these links had been written.
+func (s *store) noteSealsTakenBack(written map[*link]bool) {
+	for l := range written {
+		if l != nil && !s.written[l] && (l.sealed || s.heads[l.shard] != nil && s.heads[l.shard].sealed) {
+			s.parted[l.shard] = true
+		}
+	}
+}
+
+// checkSealed follows the settling of a link.
+func (s *store) checkSealed(l *link) {
+	if len(s.stores) == 1 || s.parted[l.shard] {
+		return
+	}
+	other := s.otherStore(s)
+	if other.wasLeftInATakeover(l) {
+		s.reach("a takeover ends a move")
+		s.forked, s.parted[l.shard] = true, true
+	} else if !l.sealed && l == s.heads[l.shard] && other.settled[l.shard] != nil {
+		if s.reach("checked: seals"); !other.heads[l.shard].sealed {
+			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])
+		}
+	}
+}
+
+// wasLeftInATakeover reports whether a link of the other store owes this one a note, and is of an incarnation that never wrote here.
+// A move keeps its incarnation, so one that only forgets its seal does not pass.
+func (s *store) wasLeftInATakeover(l *link) bool {
+	state := s.stateAt(l)
+	if !l.by.takenOver || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
+		return false
+	}
+	for here := range s.written {
+		if here != nil && here.shard == l.shard && here.state != nil && here.state.Incarnation() == state.Incarnation() {
+			return false
+		}
+	}
+	return true
+}
