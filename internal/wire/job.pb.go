@@ -714,8 +714,10 @@ type SavedMerge struct {
 	// Its last round has begun.
 	Ending bool `protobuf:"varint,12,opt,name=ending,proto3" json:"ending,omitempty"`
 	// The size of its parts, if a Narrow has made that less than the policy's, and how many rounds had begun then.
-	PartBytes     uint64      `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
-	NarrowedIn    uint32      `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
+	PartBytes  uint64 `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
+	NarrowedIn uint32 `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
+	// The runs that it changes count as probed. See runstore.Probe.
+	Probes        bool        `protobuf:"varint,20,opt,name=probes,proto3" json:"probes,omitempty"`
 	Rewrite       RewriteKind `protobuf:"varint,15,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -847,6 +849,13 @@ func (x *SavedMerge) GetNarrowedIn() uint32 {
 		return x.NarrowedIn
 	}
 	return 0
+}
+
+func (x *SavedMerge) GetProbes() bool {
+	if x != nil {
+		return x.Probes
+	}
+	return false
 }
 
 func (x *SavedMerge) GetRewrite() RewriteKind {
@@ -1145,7 +1154,7 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
 	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\x12\x14\n" +
-	"\x05terms\x18H \x01(\x04R\x05terms\"\xc0\x03\n" +
+	"\x05terms\x18H \x01(\x04R\x05terms\"\xd8\x03\n" +
 	"\n" +
 	"SavedMerge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1164,7 +1173,8 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\n" +
 	"part_bytes\x18\r \x01(\x04R\tpartBytes\x12\x1f\n" +
 	"\vnarrowed_in\x18\x0e \x01(\rR\n" +
-	"narrowedIn\x120\n" +
+	"narrowedIn\x12\x16\n" +
+	"\x06probes\x18\x14 \x01(\bR\x06probes\x120\n" +
 	"\arewrite\x18\x0f \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\"\xd9\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +

@@ -684,6 +684,18 @@ func (m *SavedMerge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Probes {
+		i--
+		if m.Probes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Rewrite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rewrite))
 		i--
@@ -1313,6 +1325,9 @@ func (m *SavedMerge) SizeVT() (n int) {
 	}
 	if m.Rewrite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rewrite))
+	}
+	if m.Probes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3541,6 +3556,26 @@ func (m *SavedMerge) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Probes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

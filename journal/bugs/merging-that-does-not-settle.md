@@ -14,9 +14,11 @@ Only something that reads rows can tell them apart: a new kind of job that measu
 
 **Failed attempt.** Merging all of every quiet newest-wins cell mends this case. A trickle of 10 KiB files beside a run of 900 MiB then had each byte rewritten 92,000 times, and `TestATrickleDoesNotRewriteALargeRun` failed.
 
-**What was done.** The counts do show when sizes differ widely. A run whose rows average under a quarter of the oldest run's is now treated as a delete is, and its cell merges once in a purge period.
-That frees this case, and any engine's that deletes by writing a small marker. A trickle of such rows costs what a trickle of deletes does, and promise 14 now says so.
+**Second attempt.** The counts do show when sizes differ widely. A run whose rows average under a quarter of the oldest run's was treated as a delete is, so its cell merged once in each purge period.
+That freed this case, but a trickle of 400 bytes then rewrote a run of 10 MiB twenty times, and promise 14 had to be weakened to allow it.
 
-**Still open.** If the new rows are a quarter of the average or more, the proof above stands. `tamp table merge` frees the bytes.
+**What was done.** Such a merge is a *probe*, and its run remembers it. There is no other until a merge adds a quarter to that run, so writes pay for each probe, and promise 14 has its old words again. The same trickle now rewrites the run once.
 
-**Tests.** `TestLargeValuesThatSmallOnesOverwriteGoWithinThePurgePeriod`, `TestKnownBugAFewLargeValuesStayIfTheyBarelyRaiseTheAverage`.
+**Still open.** If the new rows are a quarter of the average or more, or the cell has had its probe, the proof above stands. `tamp table merge` frees the bytes.
+
+**Tests.** `TestLargeValuesThatSmallOnesOverwriteGoWithinThePurgePeriod`, `TestATrickleOfSmallRowsRewritesALargeRunOnceForEachQuarterThatIsWritten`, `TestKnownBugAFewLargeValuesStayIfTheyBarelyRaiseTheAverage`.

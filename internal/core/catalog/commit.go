@@ -108,7 +108,7 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 		return
 	}
 	facts := in.facts
-	facts.Last = j.lastAdjacentNumber(facts.Last)
+	facts.Last, facts.Probed = j.lastAdjacentNumber(facts.Last), j.mayDropTombstones && in.probe.Probed()
 	c.buf = t.appendLive(c.buf[:0], output, facts, files)
 	around := c.replaceRuns(t, j.spans[0], c.buf)
 	c.noteIfMergedAway(t, output.Cell, facts.Written, around)

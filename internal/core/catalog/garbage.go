@@ -41,6 +41,7 @@ type leavingRuns struct {
 	packed string
 	// What a run that takes all their rows inherits.
 	facts Facts
+	probe runstore.Probe
 	// The files that become garbage now, as a record has them. The others are in a backup.
 	names                 []byte
 	garbage, garbageBytes uint64
@@ -57,6 +58,7 @@ func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns
 	for run := range runstore.Each(packed) {
 		of := run.Facts()
 		l.facts.TakeRows(of)
+		l.probe.See(run, &of)
 		if l.runs == 0 {
 			l.facts.First = of.First
 		}

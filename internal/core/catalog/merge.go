@@ -114,9 +114,12 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
 		Purge: first.GetPurge(), MayCut: first.GetMayCut(), Rewrite: first.GetRewrite(),
 	}
+	var probe runstore.Probe
 	for i := range runs {
 		saved.Bytes += runs[i].Bytes
+		probe.See(&runs[i], new(runs[i].Facts()))
 	}
+	saved.Probes = saved.MayDropTombstones && probe.Probed()
 	return c.addMerge(t, saved)
 }
 
@@ -258,6 +261,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 		source, taken := &edits[at(run.Position)], sumRuns(run.Record)
 		source.Removes, source.MinKey, source.MaxKey = true, taken.minKey, taken.maxKey
 		target.facts.TakeRows(source.facts)
+		source.facts.Probed, target.facts.Probed = m.saved.GetProbes(), m.saved.GetProbes()
 		if !m.onlyJoinsFiles() {
 			source.facts.MadeInParts, target.facts.MadeInParts = true, true
 		} else if uint64(len(outputs)) >= taken.files && !j.Trouble.GetNarrowed() {

@@ -188,3 +188,27 @@ func (r *rig) commitFiles(lease *wire.Outcome, files []*tampv1.File, drops *tamp
 	}
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: token, Runs: []*tampv1.Run{{Files: files}}, Drops: drops})}})
 }
+
+// Each small row overwrites nothing, so no merge frees anything.
+func TestATrickleOfSmallRowsRewritesALargeRunOnceForEachQuarterThatIsWritten(t *testing.T) {
+	const large = 10 << 20
+	for _, fullRunBytes := range []uint64{0, large * 3 / 4} {
+		r := newRig(t, &tampv1.Policy{QuietMs: 1000, PurgeMs: 100_000, TargetFileBytes: 1 << 20, FullRunBytes: fullRunBytes}, "t")
+		r.cuts = true
+		r.ingestRows(1000, large)
+		for range 2 {
+			before := r.rewritten
+			for range 20 {
+				r.ingestRows(1, 20)
+				r.pass(100 * time.Second)
+				r.drain()
+			}
+			if rewritten := r.rewritten - before; rewritten < large || rewritten > 2*large {
+				t.Fatalf("with a full size of %d, 400 bytes had %d rewritten", fullRunBytes, rewritten)
+			}
+			r.ingestRows(300, large*3/10)
+			r.pass(2 * time.Second)
+			r.drain()
+		}
+	}
+}

@@ -8,14 +8,14 @@ import (
 )
 
 // The other rules take a row to hide one of the average size. Where a run's rows are far smaller than those of its cell's
-// oldest, they may be all that is left of the few that had most of its bytes. So they are treated as deletes are: the
-// files that they overlap are rewritten once in a purge period.
+// oldest, they may be all that is left of the few that had most of its bytes. So the files that they overlap are
+// rewritten within a purge period, but only once until a quarter is added. See runstore.Probe.
 
 // shrinkingSinceMs returns when the first such run arrived, among the oldest runs of a cell, or Never.
 func shrinkingSinceMs(t *catalog.Table, runs []seenRun) int64 {
 	since := int64(runstore.Never)
 	for i := 1; i < len(runs) && t.NewestWins(); i++ {
-		if weightOf(runs[:1]).Dwarfs(weightOf(runs[i : i+1])) {
+		if weightOf(runs[:1]).Dwarfs(weightOf(runs[i:i+1]), runs[0].Probed) {
 			since = min(since, runs[i].ArrivedMs)
 		}
 	}

@@ -31,6 +31,8 @@ type Facts struct {
 	MadeInParts bool
 	// Stacked is set if a join has put the run beside those of other windows, and it has not been merged since.
 	Stacked bool
+	// Probed is set if the run has been rewritten for a few small rows since a quarter was last added to it. See Probe.
+	Probed bool
 }
 
 const (
@@ -39,6 +41,7 @@ const (
 	inheritedFlag  = 8
 	inPartsFlag    = 16
 	stackedFlag    = 32
+	probedFlag     = 64
 )
 
 // Facts unpacks the run's facts.
@@ -48,6 +51,8 @@ func (run *Run) Facts() (f Facts) {
 	flags := r.Uvarint()
 	f.Tombstones, f.Full, f.Inherited = Tombstones(flags&tombstonesMask), flags&fullFlag != 0, flags&inheritedFlag != 0
 	f.MadeInParts, f.Stacked = flags&inPartsFlag != 0, flags&stackedFlag != 0
+	f.MadeInParts = flags&inPartsFlag != 0
+	f.Probed = flags&probedFlag != 0
 	f.Rows = r.Uvarint()
 	f.Files = r.Uvarint()
 	f.First = r.Uvarint()
@@ -65,6 +70,9 @@ func appendFacts(b []byte, f *Facts) []byte {
 	flags := byte(f.Tombstones)
 	if f.Full {
 		flags |= fullFlag
+	}
+	if f.Probed {
+		flags |= probedFlag
 	}
 	if f.Inherited {
 		flags |= inheritedFlag
@@ -141,24 +149,6 @@ type Weight struct{ Bytes, Rows uint64 }
 // that must hold for the rows too, since a small tombstone frees a large row.
 func (old Weight) Outweighs(newer Weight, times uint64, newestWins bool) bool {
 	return old.Bytes > times*newer.Bytes && (old.Rows > times*newer.Rows || !newestWins)
-}
-
-// Dwarfs reports whether an old run's rows are on average over four times the size of a newer one's. Sizes then differ so much
-// that a few of the new rows may hide most of its bytes.
-func (old Weight) Dwarfs(newer Weight) bool { return newer.rowBytes() < old.dwarfedBelow() }
-
-func (old Weight) dwarfedBelow() uint64 {
-	if old.Rows == 0 {
-		return 0
-	}
-	return old.Bytes / old.Rows / 4
-}
-
-func (old Weight) rowBytes() uint64 {
-	if old.Rows == 0 {
-		return math.MaxUint64
-	}
-	return old.Bytes / old.Rows
 }
 
 // A PairCounter counts a backlog, as the pairs of adjacent runs in which neither is full and the older is not over

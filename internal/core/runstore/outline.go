@@ -49,7 +49,7 @@ func outlineOf(packed string, newestWins bool) outline {
 		if begun && run.Cell == o.last.Cell {
 			room, fullBytes = room.least(o.room.minus(weight)), min(fullBytes, o.tailFullBytes)
 		} else if newestWins {
-			room, o.dwarfedBelow = room.half(), weight.dwarfedBelow()
+			room, o.dwarfedBelow = room.half(), weight.dwarfedBelow(facts.Probed)
 		}
 		o.last, o.room, o.tailFullBytes, o.endsSmall, begun = run.Place, room, fullBytes, !facts.Full, true
 	}

@@ -102,10 +102,10 @@ type UnrestCounter struct {
 	cell  Cell
 	begun bool
 	// All the cell's runs, and those since its last full one.
-	all, small stack
-	oldest     Weight
-	fullBytes  uint64
-	arrivedMs  int64
+	all, small   stack
+	dwarfedBelow uint64
+	fullBytes    uint64
+	arrivedMs    int64
 }
 
 // NewUnrestCounter returns a counter for a table with this merge rule.
@@ -120,10 +120,10 @@ func (c *UnrestCounter) See(run *Run, facts *Facts) {
 	if oldest {
 		c.sure = c.Unrest()
 		c.cell, c.begun, c.all, c.small, c.fullBytes = run.Cell, true, emptyStack, emptyStack, math.MaxUint64
-		if c.oldest = weight; c.newestWins {
-			times = 4
+		if c.newestWins {
+			times, c.dwarfedBelow = 4, weight.dwarfedBelow(facts.Probed)
 		}
-	} else if c.newestWins && c.oldest.Dwarfs(weight) {
+	} else if weight.rowBytes() < c.dwarfedBelow {
 		c.sure.TombstoneMs = min(c.sure.TombstoneMs, facts.ArrivedMs)
 	}
 	c.all.add(weight, times, c.newestWins)
