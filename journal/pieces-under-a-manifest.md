@@ -68,3 +68,19 @@ That figure is with the first change. With both, a node that had 285 MiB free st
 
 Damage also showed an older stall: a link waited for ever for the ballots of replicas that had since copied a later state. It now gives way to another link.
 One stall remains in the simulator. With listings of three objects a page, and two replicas that are copies, the replay that would judge them lists more slowly than links arrive.
+
+## No sound replica
+
+With two replicas damaged and the third far behind, nobody could donate. Clients retried listings for ever, and status called all three ready, since a damaged leader still answers the doors.
+
+| Option | Why not, or why |
+| --- | --- |
+| Fetch the very piece from a peer or the chain | Replicas write their own pieces, and the chain has only an earlier leader's, up to an hour old. It would mend some cases. Not built. |
+| Send the chain's links to the third | They have no terms and leave out Raft's own entries, and old ones are trimmed. Not built. |
+| **Replay the chain, and join the result to the replica's own log** | Chosen. It needs no sound piece on any node, so it also mends a group of one. |
+
+A link names its last entry by index and hash, and the replica takes it only if its own committed log has that entry. So a twin's chain, or a stale one, can fail a rebuild and cannot mislead it.
+
+The first version failed whenever the snapshot was later than the last link, since the entries between are in neither. Asking the leader for a link after each snapshot left a window, which the first test met.
+Now a snapshot carries those entries. `TestEveryReplicaIsDamaged` then found that a rebuilt snapshot must carry them too.
+A rebuild still fails if the replica restarted with over 256 KiB of log between the store's last link and its snapshot, or if there is no store. Listings are then refused.

@@ -33,7 +33,7 @@ type statusCmd struct {
 }
 
 func (*statusCmd) Help() string {
-	return "It needs no quorum. The exit status is 1 unless some node is ready to serve."
+	return "It needs no quorum. The exit status is 1 unless some node is ready to serve every shard."
 }
 
 func (c *statusCmd) Run(ctx context.Context, out *console) error {
@@ -79,6 +79,9 @@ func (c *statusCmd) show(ctx context.Context, cl *client.Client, nodes addresses
 		err = printJSON(w, status)
 	} else {
 		err = c.print(w, status)
+	}
+	if err == nil && len(overview.Unmended(status)) > 0 {
+		return errors.New("a shard has no sound replica that is up to date")
 	}
 	if err == nil && !status.Ready {
 		return errors.New("no node is ready: a majority of the members must be up, connected and recovered")
@@ -128,7 +131,7 @@ func printMembers(g *grid, s *tampv1.ClusterStatus) {
 		if node, zone := m.Status, overview.Zone(s, m.Id); node == nil {
 			g.row(m.Name, m.Address, "down", "no", "-", "-", "-", zone)
 		} else {
-			g.row(m.Name, m.Address, describeReplicas(node), yesNo(node.Unfit == ""), node.Sessions, byteSize(node.LiveHeapBytes), node.Build, zone)
+			g.row(m.Name, m.Address, describeReplicas(node), overview.Readiness(s, node), node.Sessions, byteSize(node.LiveHeapBytes), node.Build, zone)
 		}
 	}
 }

@@ -102,21 +102,9 @@ func (h *shardHost) storeCopy(file uint64, from io.Reader) (state any, bytes uin
 func (h *shardHost) copyFrom(ctx context.Context, donor uint64, request *wire.CopySnapshotRequest, consume func(*wire.Snapshot, io.Reader) error) (moved uint64, err error) {
 	files := h.segments.Sound()
 	defer runtime.KeepAlive(files)
-	for id := range files {
-		request.Segments = append(request.Segments, uint64(id))
-	}
-	keep := func(info segment.Info, data []byte) (err error) {
-		if size, free := h.node.diskSpace(); free < diskReserve(size)/4 {
-			h.received.dropIfOlder(0)
-			return errNoRoomToCopy
-		}
-		files[info.ID], err = h.segments.Receive(info, data)
-		moved += uint64(len(data))
-		h.received.add(donor, files[info.ID])
-		return err
-	}
-	receive := func(snapshot *wire.Snapshot, r io.Reader) error {
-		if err := segment.Receive(r, keep); err != nil {
+	request.Segments = segmentIDs(files)
+	receive := func(snapshot *wire.Snapshot, r io.Reader) (err error) {
+		if moved, err = h.receiveSegments(r, donor, files); err != nil {
 			return err
 		}
 		return consume(snapshot, r)
@@ -133,6 +121,28 @@ func (h *shardHost) copyFrom(ctx context.Context, donor uint64, request *wire.Co
 	defer r.Close()
 	go func() { w.CloseWithError(write(w)) }()
 	err = receive(snapshot, r)
+	return moved, err
+}
+
+func segmentIDs(files map[segment.ID]segment.File) (ids []uint64) {
+	for id := range files {
+		ids = append(ids, uint64(id))
+	}
+	return ids
+}
+
+// receiveSegments adds those that precede a checkpoint to files.
+func (h *shardHost) receiveSegments(from io.Reader, donor uint64, files map[segment.ID]segment.File) (moved uint64, err error) {
+	err = segment.Receive(from, func(info segment.Info, data []byte) (err error) {
+		if size, free := h.node.diskSpace(); free < diskReserve(size)/4 {
+			h.received.dropIfOlder(0)
+			return errNoRoomToCopy
+		}
+		files[info.ID], err = h.segments.Receive(info, data)
+		moved += uint64(len(data))
+		h.received.add(donor, files[info.ID])
+		return err
+	})
 	return moved, err
 }
 
@@ -167,10 +177,5 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 	if err == nil && state == nil {
 		err = errors.New("it is damaged, or has restarted or entered a new term since it offered")
 	}
-	return snapshot, func(w io.Writer) error {
-		if err := segments.Send(w, request.Segments); err != nil {
-			return err
-		}
-		return logstore.SendSnapshot(w, state)
-	}, err
+	return snapshot, func(w io.Writer) error { return sendState(w, segments, request.Segments, state) }, err
 }

@@ -23,15 +23,14 @@ func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !unreadable {
 		return boot, err
 	}
-	if h.member.genesis.Replicas == 1 {
-		return boot, withoutOtherReplica(err)
-	}
-	if unreadable && replica.MayBootStateless(boot.State) {
-		h.logger.Error("the shard's catalog cannot be opened; it keeps its log and its vote, and copies another replica's", "cause", err)
+	if h.mendable() && shard.BootStateless(&boot, err) {
+		h.logger.Error("the shard's catalog cannot be opened; it keeps its log and its vote, and takes the catalog from another replica or the store", "cause", err)
 		file := boot.State.GetSnapshot().GetFile()
 		h.segments.HoldAll(file)
-		boot.Stateless = true
 		return boot, h.snapshots.KeepOnly(file)
+	}
+	if h.member.genesis.Replicas == 1 {
+		return boot, withoutOtherReplica(err)
 	}
 	h.segments.Close()
 	h.segments = h.openSegments()

@@ -26,9 +26,13 @@ const (
 func (h *shardHost) openSegments() *segstore.Dir {
 	n := h.node
 	return n.segments.Dir(segstore.Config{
-		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.member.genesis.Replicas > 1,
+		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.mendable(),
 		WriteFailed: func(err error) { n.fail(n.diskFault("write its catalog", err)) },
 	})
+}
+
+func (h *shardHost) mendable() bool {
+	return h.member.genesis.Replicas > 1 || h.member.genesis.GetSettings().GetStore().GetEndpoint() != ""
 }
 
 // Segments implements shard.Env.
@@ -92,7 +96,7 @@ func (h *shardHost) reportDamage() {
 	damaged := h.segments.Damaged()
 	for id, cause := range damaged {
 		if h.damaged[id] == nil && h.ctx.Err() == nil {
-			h.logger.Error(`a piece of the catalog is damaged; the shard recovers from its other replicas, if it has any. See "A replica is damaged" in the runbook`, "cause", cause)
+			h.logger.Error(`a piece of the catalog is damaged; the shard recovers from its other replicas or the store, if it has any. See "A replica is damaged" in the runbook`, "cause", cause)
 		}
 	}
 	if len(damaged)+len(h.damaged) > 0 {

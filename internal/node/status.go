@@ -31,6 +31,7 @@ type view struct {
 	status   *tampv1.ShardStatus
 	settings *tampv1.Settings // Nil until the replica has caught up.
 	at       time.Duration
+	stranded bool
 }
 
 func (h *shardHost) publish(now time.Duration) {
@@ -40,7 +41,7 @@ func (h *shardHost) publish(now time.Duration) {
 	}
 	h.rates.measure(now, status)
 	h.followLevel(status.Level)
-	v := &view{status: status, at: now}
+	v := &view{status: status, at: now, stranded: h.shard.Replica().Status().Stranded}
 	if h.hasCaughtUp(status) {
 		v.settings = h.shard.Catalog().Settings()
 	}
@@ -171,6 +172,7 @@ type narrator struct {
 	recovering       bool
 	since, noticeAt  time.Duration
 	throttleNoticeAt time.Duration
+	rebuildNoticeAt  time.Duration
 }
 
 // observeThrottling leaves a trace of a spell that is over before anyone asks for the status.

@@ -3,17 +3,20 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/joins"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -43,6 +46,15 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	collectors.Go(func() { moveSeats(ctx, n, service, log) })
 	collectors.Wait()
 	service.CloseStore()
+}
+
+// rebuilder has a client of the store for each use, since a replica may ask before the service exists.
+func rebuilder(dataDir string) node.Rebuilder {
+	return func(ctx context.Context, cluster uint64, request *shard.Rebuild) (*wire.Snapshot, io.WriterTo, error) {
+		var store roster.Connection
+		defer store.Close()
+		return chain.Rebuild(ctx, chores.Machine{Scratch: dataDir}, cluster, store.Open, request)
+	}
 }
 
 // hosted is a roster.Shard and a retention.Shard on this node.

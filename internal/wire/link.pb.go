@@ -45,7 +45,10 @@ type LinkHeader struct {
 	// How often the writer's shard 0 writes a link, even when idle.
 	BeatMs uint64 `protobuf:"varint,240,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`
 	// With no parent: the head that it took the place of, if any. The log between the two is not in the store.
-	Previous      string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The last entry's index in its writer's log, and its xxhash. By them a damaged replica knows that entry in its own.
+	LastIndex     uint64 `protobuf:"varint,320,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastSum       uint64 `protobuf:"fixed64,321,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +165,20 @@ func (x *LinkHeader) GetPrevious() string {
 		return x.Previous
 	}
 	return ""
+}
+
+func (x *LinkHeader) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *LinkHeader) GetLastSum() uint64 {
+	if x != nil {
+		return x.LastSum
+	}
+	return 0
 }
 
 // A shard's state after the last entry of a link, or before its first.
@@ -314,11 +331,81 @@ func (x *Piece) GetSum() uint64 {
 	return 0
 }
 
+// The entries that a replica has applied since it named a link.
+type Unshipped struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Link    string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Count   uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Entries [][]byte               `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// They did more than keep the chain.
+	Changed       bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unshipped) Reset() {
+	*x = Unshipped{}
+	mi := &file_internal_wire_link_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unshipped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unshipped) ProtoMessage() {}
+
+func (x *Unshipped) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_link_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unshipped.ProtoReflect.Descriptor instead.
+func (*Unshipped) Descriptor() ([]byte, []int) {
+	return file_internal_wire_link_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unshipped) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+func (x *Unshipped) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Unshipped) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Unshipped) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
 var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xca\x02\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\x86\x03\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -335,7 +422,10 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\x06age_ms\x18\n" +
 	" \x01(\x03R\x05ageMs\x12\x18\n" +
 	"\abeat_ms\x18\xf0\x01 \x01(\x04R\x06beatMs\x12\x1a\n" +
-	"\bprevious\x18\v \x01(\tR\bprevious\"\x93\x01\n" +
+	"\bprevious\x18\v \x01(\tR\bprevious\x12\x1e\n" +
+	"\n" +
+	"last_index\x18\xc0\x02 \x01(\x04R\tlastIndex\x12\x1a\n" +
+	"\blast_sum\x18\xc1\x02 \x01(\x06R\alastSum\"\x93\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +
 	"\tlink_hash\x18\x02 \x01(\fR\blinkHash\x12(\n" +
@@ -346,7 +436,12 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\asegment\x18\x04 \x01(\x06R\asegment\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sumB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"i\n" +
+	"\tUnshipped\x12\x12\n" +
+	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
+	"\aentries\x18\x03 \x03(\fR\aentries\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\bR\achangedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_link_proto_rawDescOnce sync.Once
@@ -360,15 +455,16 @@ func file_internal_wire_link_proto_rawDescGZIP() []byte {
 	return file_internal_wire_link_proto_rawDescData
 }
 
-var file_internal_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_link_proto_goTypes = []any{
 	(*LinkHeader)(nil), // 0: tamp.wire.LinkHeader
 	(*Manifest)(nil),   // 1: tamp.wire.Manifest
 	(*Piece)(nil),      // 2: tamp.wire.Piece
-	(*v1.Store)(nil),   // 3: tamp.v1.Store
+	(*Unshipped)(nil),  // 3: tamp.wire.Unshipped
+	(*v1.Store)(nil),   // 4: tamp.v1.Store
 }
 var file_internal_wire_link_proto_depIdxs = []int32{
-	3, // 0: tamp.wire.LinkHeader.sealed_for:type_name -> tamp.v1.Store
+	4, // 0: tamp.wire.LinkHeader.sealed_for:type_name -> tamp.v1.Store
 	2, // 1: tamp.wire.Manifest.pieces:type_name -> tamp.wire.Piece
 	2, // 2: tamp.wire.Manifest.segments:type_name -> tamp.wire.Piece
 	3, // [3:3] is the sub-list for method output_type
@@ -389,7 +485,7 @@ func file_internal_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_link_proto_rawDesc), len(file_internal_wire_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

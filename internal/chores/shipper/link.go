@@ -90,7 +90,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 			d.entries, whole = o.Log(string(d.parent.Name), string(d.name))
 		}
 		whole = (whole || d.parent.Name == "") && (d.state != nil || d.parent.Name != "" && !t.needsCheckpoint) && c.Chain().GetTenure() == t.tenure
-		d.header.AgeMs = o.AgeMsAt(string(d.name))
+		o.DescribeEnd(string(d.name), d.header)
 		s.header(c, d.header)
 	})
 	if err == nil && !whole {

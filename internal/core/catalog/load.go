@@ -33,6 +33,8 @@ func Load(from io.Reader) (*Catalog, error) { return load(from, nil, false) }
 func LoadOnto(from io.Reader, disk *segment.Writer) (*Catalog, error) { return load(from, disk, false) }
 
 func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err error) {
+	var site ChainSite
+	defer site.explain(&err)
 	defer pager.Catch(&err)
 	r := &snapshotReader{in: bufio.NewReaderSize(from, 64<<10), isRoot: isRoot}
 	switch version := r.length(); {
@@ -57,6 +59,7 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
 	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.chain.Chain, c.starts = h.GetChain(), h.GetStarts()
+	site = c.ChainSite()
 	for _, name := range h.GetBuilds() {
 		c.builds.number(name)
 	}

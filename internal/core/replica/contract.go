@@ -161,6 +161,9 @@ type Status struct {
 	LogBytes uint64
 	// Damaged is true from SetDamaged until the state has been replaced.
 	Damaged bool
+	// NoDonor says that no peer can mend it, and Stranded that a rebuild has also failed or is taking long.
+	NoDonor, Stranded bool
+	RebuildFailure    error
 	// Stateless is true from such a Boot until then. Applied is 0 meanwhile.
 	Stateless bool
 	// FinishedGrowth is set on a leader once the next step of the group's growth may begin.

@@ -23,6 +23,11 @@ type mending struct {
 	asked uint64
 	// ledAt is the last tick at which a leader was not overdue.
 	ledAt uint64
+	// soundAt is the last tick without damage, and rebuiltAt that at which the last rebuild ended.
+	soundAt, rebuiltAt uint64
+	// rebuilding is the file of the one under way, and failure is why the last gave no state.
+	rebuilding uint64
+	failure    error
 }
 
 // MayBootStateless is false during a move of the seat, when no peer would mend the replica.
@@ -50,15 +55,24 @@ func (r *Replica) tickMend() {
 		m.ledAt = r.ticks
 	}
 	switch {
-	case !m.damaged || r.copying != nil || r.ticks%resendTicks != 0:
+	case !m.damaged:
+		m.soundAt, m.failure = r.ticks, nil
+	case r.copying != nil || r.ticks%resendTicks != 0:
 	case r.leads():
 		r.dropFetch()
 		r.transferLeadership(func(p *peer) bool { return !p.replaying && r.keepsUp(p) })
+		r.askForOffer()
 	case r.snapshots.fetch != nil:
 	case r.handover.tenure == wire.Tenure_TENURE_ARRIVING:
 		r.replaceLog(nil, nil) // It has promised nothing, and copies the holder's again.
 		r.handover.caughtUp = false
-	case r.raft != nil && len(r.peers) > 0:
+	case r.raft != nil:
+		r.askForOffer()
+	}
+}
+
+func (r *Replica) askForOffer() {
+	if m := &r.mending; len(r.peers) > 0 {
 		m.asked++
 		r.send(r.peers[m.asked%uint64(len(r.peers))], &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{Fetch: &wire.Fetch{Id: r.disk.boot, After: nowhere.Wire()}}})
 	}
@@ -70,6 +84,11 @@ func (r *Replica) receiveMendOffer(p *peer, m *wire.Fetched) bool {
 		return false
 	}
 	useful := m.GetOffer() != nil && m.GetOffer().GetIndex() >= r.log.snapshot.GetIndex() && recovery.Timeline(m.GetTerm()) == recovery.Timeline(r.log.term)
+	if useful {
+		p.couldMendAt = r.ticks
+	} else {
+		p.couldNotMendAt = r.ticks
+	}
 	if useful && r.mending.damaged && r.snapshots.fetch == nil && r.raft != nil && !r.leads() {
 		r.fetchSnapshot(p, m.GetOffer())
 	}

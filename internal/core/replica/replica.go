@@ -86,6 +86,8 @@ type peer struct {
 	barrier position
 	// The peer asked at tick heldAt that the entries after held be kept.
 	held, heldAt uint64
+	// The last ticks at which it had, and lacked, a state that could mend this replica.
+	couldMendAt, couldNotMendAt uint64
 	// votedIn is the last term in which the peer gave this replica its vote.
 	votedIn uint64
 	// Only on a leader: the ticks of the peer's last reply and of the last snapshot offered to it.
@@ -257,11 +259,9 @@ func (r *Replica) Status() Status {
 		State: tampv1.ReplicaState_REPLICA_STATE_RECOVERING, Leader: r.memberIn(r.election.leader),
 		Seat: r.seat, Epoch: r.generations[r.self].GetEpoch(),
 		Term: r.log.term, Commit: r.log.commit, Applied: r.applier.index, Last: r.log.last().Index,
-		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0), Damaged: r.mending.damaged, FinishedGrowth: r.finishedStep(),
+		Syncs: r.disk.syncs, Snapshots: r.snapshots.saved, LogBytes: r.log.bytesAfter(0), FinishedGrowth: r.finishedStep(),
 	}
-	if r.mending.stateless {
-		s.Stateless, s.Applied = true, 0
-	}
+	r.describeDamage(&s)
 	switch {
 	case r.handover.tenure == wire.Tenure_TENURE_DEPARTED:
 		s.State = tampv1.ReplicaState_REPLICA_STATE_DEPARTED

@@ -60,7 +60,7 @@ func (r *Replica) saveSnapshotIfDue() {
 	if s.droppedBytes > max(r.cfg.SnapshotFloor/2, l.snapshot.GetSegmentBytes()/4) {
 		gap = 0
 	}
-	if s.saving != nil || grown < gap {
+	if s.saving != nil || r.mending.damaged && r.mending.rebuilding != 0 || grown < gap {
 		return
 	}
 	if snapshot, state := r.freeze(); state != nil {
@@ -77,10 +77,15 @@ func (r *Replica) SaveSnapshotSoon() { r.snapshots.requested = r.snapshots.savin
 func (r *Replica) Dropped(bytes uint64) { r.snapshots.droppedBytes += bytes }
 
 // freeze returns the machine's state and its place in the log. The state is nil until the machine is ready.
-func (r *Replica) freeze() (*wire.Snapshot, io.WriterTo) {
+func (r *Replica) freeze() (*wire.Snapshot, io.WriterTo) { return r.place(), r.machine.Freeze() }
+
+func (r *Replica) place() *wire.Snapshot {
 	at := r.log.at(r.applier.index)
-	return &wire.Snapshot{Index: at.Index, Term: at.Term, Era: r.applier.timeline, Copied: r.applier.copied}, r.machine.Freeze()
+	return &wire.Snapshot{Index: at.Index, Term: at.Term, Era: r.applier.timeline, Copied: r.applier.copied}
 }
+
+// AppliedIndex returns the entry that the machine is applying, or else the last that it has.
+func (r *Replica) AppliedIndex() uint64 { return r.applier.index }
 
 // SnapshotSaved ends a SaveSnapshot, with the file's size.
 func (r *Replica) SnapshotSaved(_ time.Duration, file, bytes uint64) {

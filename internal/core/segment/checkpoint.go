@@ -23,6 +23,8 @@ const (
 // A Checkpoint is a frozen state. Whoever stores or sends what it writes must do so for its segments first.
 type Checkpoint struct {
 	*Set
+	// Preface is written first. Whoever sets it must consume it before Open.
+	Preface  []byte
 	manifest []byte
 	root     io.WriterTo
 }
@@ -42,7 +44,7 @@ func (w *Writer) Checkpoint(root io.WriterTo) *Checkpoint {
 			manifest[len(manifest)-1] = 1
 		}
 	}
-	return &Checkpoint{set, manifest, root}
+	return &Checkpoint{Set: set, manifest: manifest, root: root}
 }
 
 // SetOf returns the segments that a frozen state needs beside what it writes. A whole snapshot's Set is nil.
@@ -77,7 +79,7 @@ func (s *Set) Bytes() (bytes uint64) {
 
 // WriteTo writes what Open reads: the manifest, and then the root.
 func (c *Checkpoint) WriteTo(to io.Writer) (int64, error) {
-	first, err := to.Write(c.manifest)
+	first, err := to.Write(slices.Concat(c.Preface, c.manifest))
 	if err != nil {
 		return int64(first), err
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -25,6 +26,8 @@ type paging struct {
 	failed []func()
 	// The entries that had been applied when the budget was last checked.
 	checked uint64
+	// From BootStateless.
+	siteAtBoot catalog.ChainSite
 }
 
 // SetBudget bounds the memory that the catalog holds beside its store's cache.
@@ -49,6 +52,7 @@ func (s *Shard) tickPaging() {
 		retry()
 	}
 	p.failed = nil
+	s.rebuildIfDue()
 	if s.risen {
 		s.replica.SaveSnapshotSoon()
 	}

@@ -29,6 +29,7 @@ func (l *lone) Write(*replica.Write)             { l.writing = true }
 func (l *lone) SaveSnapshot(uint64, io.WriterTo) { l.snapshots++ }
 func (*lone) FetchSnapshot(_, _, _ uint64)       {}
 func (l *lone) Load(work func() func())          { l.loads = append(l.loads, work) }
+func (*lone) Rebuild(*Rebuild)                   {}
 func (*lone) Segments() segment.Store            { return segment.NewMemory() }
 func (*lone) DeleteSnapshot(uint64)              {}
 

@@ -48,6 +48,8 @@ type Env interface {
 	Segments() segment.Store
 	// Load runs work off the loop, beside any other, since it waits for the disk. What that returns is run as an event.
 	Load(work func() (then func()))
+	// Rebuild replays the chain into a snapshot file, and always ends in Replica.Rebuilt.
+	Rebuild(*Rebuild)
 }
 
 // A Shard is one member's replica of a shard.
@@ -80,6 +82,7 @@ func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now, outbox: outbox.New(cfg.Genesis.GetShards())}
 	s.paging = paging{budget: defaultBudget, sweptAt: now}
 	machine{s}.Restore(nil)
+	s.keepRemains(boot)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
 	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
@@ -192,7 +195,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	r := s.replica.Status()
 	status := &tampv1.ShardStatus{
 		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied, Seat: r.Seat, SeatEpoch: r.Epoch, FinishedGrowth: r.FinishedGrowth,
-		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots, Damaged: r.Damaged,
+		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots, Damaged: r.Damaged, Unmended: describeUnmended(r),
 		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
 	}
 	s.catalog.Describe(status)
@@ -232,14 +235,14 @@ func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	defer m.voteOnEntry()
 	if m.leader != nil {
 		m.leader.applyNext()
-		m.outbox.Applied(m.now, data, m.catalog, true)
+		m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, true)
 		return m.extraBytes()
 	}
 	commands, declines, err := m.replayEntry(data)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
 	}
-	m.outbox.Applied(m.now, data, m.catalog, false)
+	m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, false)
 	for _, cmd := range declines {
 		m.declined.add(m.now, cmd.GetDecline())
 	}
@@ -254,7 +257,13 @@ func (m machine) extraBytes() uint64 {
 	return 0
 }
 
-func (m machine) Freeze() io.WriterTo { return m.freeze() }
+func (m machine) Freeze() io.WriterTo {
+	frozen := m.freeze()
+	if checkpoint, is := frozen.(*segment.Checkpoint); is {
+		checkpoint.Preface = m.outbox.Preface()
+	}
+	return frozen
+}
 
 func (m machine) Restore(decoded any) {
 	if decoded == nil {
@@ -262,6 +271,8 @@ func (m machine) Restore(decoded any) {
 	}
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)
+	m.outbox.Resume(m.now, m.unshipped)
+	m.unshipped = nil
 	m.agreement = agreement{appliedAt: m.now}
 }
 

@@ -2,12 +2,14 @@ package shard
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/legacy"
@@ -30,6 +32,8 @@ type State struct {
 	copied, current bool
 	// The level has risen since the last snapshot, so a restart would convert all of it again.
 	risen bool
+	// From the snapshot's preface, until Restore.
+	unshipped *wire.Unshipped
 }
 
 // NewState returns the state before a shard's first entry.
@@ -66,11 +70,19 @@ func Decode(from io.Reader, store segment.Store) (any, error) {
 		s.old, s.current = old, true
 		return s, nil
 	}
-	c, err := catalog.Read(r, store)
+	unshipped, err := outbox.ReadPreface(r)
 	if err != nil {
 		return nil, err
 	}
-	return stateOf(c, store), nil
+	c, err := catalog.Read(r, store)
+	if unreadable, is := errors.AsType[catalog.UnreadableError](err); is {
+		return nil, unreadableError{unreadable, unshipped}
+	} else if err != nil {
+		return nil, err
+	}
+	s := stateOf(c, store)
+	s.unshipped = unshipped
+	return s, nil
 }
 
 // Replay applies a committed entry whose outcomes nobody hears, and returns how many commands it held, unless it is below level 3.

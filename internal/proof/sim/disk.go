@@ -182,13 +182,7 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 				return
 			}
 			h.reach("snapshot copied")
-			h.syncSegments(segment.SetOf(l.state).Segments(), func() {
-				data := h.bytesOf(l.state)
-				if state := h.storeSnapshot(file, data); state != nil {
-					l.snapshot.Bytes, l.snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
-					finish(l.snapshot, state)
-				}
-			})
+			h.storeCopy(file, l.snapshot, l.state, finish)
 		})
 	})
 	// Any boot of the donor may get the request, and long after its offer.
@@ -205,6 +199,17 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 		})
 	})
 	h.trip("copy")
+}
+
+// storeCopy makes a snapshot file of a state whose segments have been copied.
+func (h *host) storeCopy(file uint64, snapshot *wire.Snapshot, frozen io.WriterTo, then func(*wire.Snapshot, any)) {
+	h.syncSegments(segment.SetOf(frozen).Segments(), func() {
+		data := h.bytesOf(frozen)
+		if state := h.storeSnapshot(file, data); state != nil {
+			snapshot.Bytes, snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
+			then(snapshot, state)
+		}
+	})
 }
 
 // DeleteSnapshot implements replica.Env.

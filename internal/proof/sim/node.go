@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
-	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
@@ -232,7 +230,7 @@ func (h *host) load() replica.Boot {
 		h.reading = replica.MayBootStateless(boot.State)
 		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments)
 		h.reading = false
-		if _, boot.Stateless = errors.AsType[pager.ReadError](err); boot.Stateless {
+		if shard.BootStateless(&boot, err) {
 			h.reach("a boot finds no state")
 		} else if err != nil {
 			h.fail("%v names a snapshot file that does not load: %w", h, err)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"maps"
@@ -9,9 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // paging says how little of its catalog one boot of a replica keeps in memory. Replicas differ in it, and must still agree.
@@ -177,6 +180,30 @@ func (h *host) copySegments(donor *host, frozen io.WriterTo) error {
 	}))
 }
 
+// Rebuild implements shard.Env.
+func (h *host) Rebuild(request *shard.Rebuild) {
+	h.spawn(func(ctx context.Context) {
+		place, frozen, err := chain.Rebuild(ctx, hostAgent(h), h.plan.genesis.GetClusterId(), h.openBucket, request)
+		finish := func(snapshot *wire.Snapshot, state any) {
+			h.shard.Replica().Rebuilt(h.clock(), snapshot, state, err)
+			h.wake(&h.loop)
+		}
+		h.after(0, func() {
+			if err == nil {
+				err = h.copySegments(h, frozen)
+			}
+			if h.logf("%v rebuilds its state at %v: %v", h, place, err); err != nil {
+				finish(nil, nil)
+				return
+			}
+			if h.reach("a state is rebuilt from the chain"); place == request.Applied {
+				h.reach("a rebuild goes on past the chain's end")
+			}
+			h.storeCopy(request.File, place, frozen, finish)
+		})
+	})
+}
+
 // reportDamage is what a node's scrubber does, once it has come upon each damaged segment.
 func (h *host) reportDamage() {
 	s := h.segments
@@ -195,11 +222,16 @@ func (h *host) reportDamage() {
 // rot damages some of a replica's segments for good. Until it is mended, it counts among those that have lost state.
 func (w *world) rot(n *node) func() {
 	g := pick(w, w.groups...)
-	damaged := func(n *node) bool { return n.disks[g.id] != nil && len(n.disks[g.id].rotten) > 0 }
 	if n.server == nil || n.server.hosts[g.id] == nil || w.plan.overrides || !w.mayForget(n, n.placement) {
 		return nil
 	}
-	h := n.server.hosts[g.id]
+	n.server.hosts[g.id].rotSegments()
+	return func() {}
+}
+
+func (h *host) rotSegments() {
+	w, g, n := h.world, h.group, h.node
+	damaged := func(n *node) bool { return n.disks[g.id] != nil && len(n.disks[g.id].rotten) > 0 }
 	for _, info := range h.shard.Segments().Segments() {
 		if w.oneIn(2) {
 			h.disk.rotten[info.ID] = true
@@ -215,7 +247,6 @@ func (w *world) rot(n *node) func() {
 		w.recordFault(&check.Fault{Kind: "unmended segments", Effect: check.Effect_EFFECT_OUTAGE, Shard: &g.id}, start, aftermath)
 	}
 	watch()
-	return func() {}
 }
 
 // forgetRot stands for a node's deleting of the files that neither its state nor its snapshot has.

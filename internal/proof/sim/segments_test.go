@@ -23,6 +23,34 @@ func TestDamagedSegments(t *testing.T) {
 	}
 }
 
+// No process ends here. One that restarts from a snapshot which is later than the last link cannot be rebuilt.
+func TestEveryReplicaIsDamaged(t *testing.T) {
+	rotAll := func(w *world, _ *node) func() {
+		hosts := w.hostsOf(pick(w, w.groups...))
+		joinsChain := func(h *host) bool {
+			chain := h.shard.Catalog().Chain()
+			return chain.IsSettled(chain.GetNamed()) && h.shard.Outbox().HasLogAfter(chain.LastNamed())
+		}
+		if !slices.ContainsFunc(hosts, joinsChain) {
+			return nil
+		}
+		for _, h := range hosts {
+			h.rotSegments()
+		}
+		return func() {}
+	}
+	summary := runSeeds(t, "1-40", func(seed uint64, trace io.Writer) Result {
+		w := newWorld(seed, trace)
+		rot := faultKind{name: "damaged segments everywhere", effect: check.Effect_EFFECT_NONE, inject: rotAll}
+		w.plan.faults = slices.Concat(only("pause"), only("isolation"), only("handover"), []faultKind{rot, rot})
+		w.plan.faultGap, w.plan.snapshotFloor = min(w.plan.faultGap, time.Second), 2000
+		return w.result(seed, "TestEveryReplicaIsDamaged")
+	})
+	if summary != nil {
+		demandStates(t, summary, []string{"a state is rebuilt from the chain", "a rebuild goes on past the chain's end"})
+	}
+}
+
 func TestAPowerCutAtEverySync(t *testing.T) {
 	for _, replicas := range []uint32{1, 3} {
 		for cutAt := 1; ; cutAt++ {

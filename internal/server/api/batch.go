@@ -43,7 +43,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
 		}
-		call, refusal := checkCall(&caller, c, genesis.Shards)
+		call, refusal := s.checkCall(&caller, c, genesis.Shards)
 		if refusal != nil {
 			answers[i] = &tampv1.Answer{Refusal: refusal}
 			continue
@@ -109,9 +109,9 @@ func cutReason(answer *tampv1.Answer) {
 }
 
 // checkCall routes one of a session's or a batch's calls, unless it is malformed or not the caller's to make.
-func checkCall(caller *access.Caller, c *tampv1.Call, shards uint32) (door.Call, *tampv1.Refusal) {
+func (s *Service) checkCall(caller *access.Caller, c *tampv1.Call, shards uint32) (door.Call, *tampv1.Refusal) {
 	if denial := caller.Refusal(c); denial != nil {
 		return door.Call{}, denial
 	}
-	return door.CallOf(c, shards)
+	return s.callOf(c, shards)
 }

@@ -5,8 +5,12 @@ import (
 	"errors"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pager"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // CatchDiskFaults makes a call that cannot read this node's catalog end as unavailable, so that its client asks another node.
@@ -31,4 +35,26 @@ func unlessDiskFails(read func() error) error {
 		return statusOfFault(err)
 	}
 	return err
+}
+
+// unlessStranded refuses a read that has failed, if no other node would do better and no mending is in sight.
+func (s *Service) unlessStranded(shard uint32, err error) error {
+	if status.Code(err) != codes.Unavailable {
+		return err
+	}
+	if why := s.node.Stranded(shard); why != nil {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, why.Error())
+	}
+	return err
+}
+
+// callOf is door.CallOf, but refuses the pin that precedes such a read. A change waits, since an earlier try of it may yet commit.
+func (s *Service) callOf(c *tampv1.Call, shards uint32) (door.Call, *tampv1.Refusal) {
+	call, refusal := door.CallOf(c, shards)
+	if refusal == nil && c.GetPin() != nil && !s.node.Reaches(call.Shard) {
+		if why := s.node.Stranded(call.Shard); why != nil {
+			refusal = &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, Reason: why.Error()}
+		}
+	}
+	return call, refusal
 }

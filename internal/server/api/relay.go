@@ -40,7 +40,7 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 	}
 	shard := rules.ShardOf(table, genesis.Shards)
 	if s.node.HasLost(shard) {
-		return errLost(shard)
+		return s.unlessStranded(shard, errLost(shard))
 	}
 	return r.ofShard(ctx, s, shard)
 }
@@ -48,7 +48,7 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 // ofShard answers here if this node has a replica of the shard, and otherwise through a node that has.
 func (r read[Resp]) ofShard(ctx context.Context, s *Service, id uint32) error {
 	if s.node.Hosts(id) || relayed(ctx) != "" {
-		return unlessDiskFails(func() error { return r.local(id) })
+		return s.unlessStranded(id, unlessDiskFails(func() error { return r.local(id) }))
 	}
 	return r.elsewhere(ctx, s, id)
 }

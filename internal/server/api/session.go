@@ -161,7 +161,7 @@ func (se *session) receive() (req request, err error) {
 		if len(req.calls)+len(req.refused) == maxRequestCalls {
 			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
 		}
-		if call, refusal := checkCall(&se.caller, c, se.shards); refusal != nil {
+		if call, refusal := se.service.checkCall(&se.caller, c, se.shards); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
 			req.calls = append(req.calls, checkedCall{call, weightOf(c, call.Command, bytes)})

@@ -178,15 +178,7 @@ func (c *cluster) warn() {
 		if len(unreached) > 0 {
 			warn("%s is unable to reach %s. Its log has the cause.", m.Name, english.WordSeries(unreached, "and"))
 		}
-		var damaged []uint32
-		for _, s := range m.Status.GetShards() {
-			if s.Damaged {
-				damaged = append(damaged, s.Shard)
-			}
-		}
-		if len(damaged) > 0 {
-			warn(`%s cannot read all of %s from its disk. See "A replica is damaged" in the runbook.`, m.Name, shards(damaged))
-		}
+		c.Warnings = append(c.Warnings, damageWarnings(m)...)
 		for _, warning := range m.Status.GetWarnings() {
 			warn("%s %s.", m.Name, warning)
 		}

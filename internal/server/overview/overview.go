@@ -46,6 +46,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)
 		m.StopRisk = c.stopRisk(m.Id)
 	}
+	c.Ready = c.Ready && len(Unmended(c.ClusterStatus)) == 0
 	c.rankTables()
 	c.Moves = c.describeMoves()
 	c.warn()

@@ -832,6 +832,8 @@ type ShardStatus struct {
 	Diverged []uint64 `protobuf:"varint,61,rep,packed,name=diverged,proto3" json:"diverged,omitempty"`
 	// Some of this replica's state cannot be read from its disk. That lasts until it has copied another's.
 	Damaged bool `protobuf:"varint,320,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// If no other replica can mend it, since none is both sound and up to date: how its rebuilding from the store goes.
+	Unmended string `protobuf:"bytes,323,opt,name=unmended,proto3" json:"unmended,omitempty"`
 	// Since this replica's state was loaded: the reads of its disk that commands and planning have waited for, and those
 	// that held up the whole shard, which should be none.
 	ColdReads    uint64 `protobuf:"varint,321,opt,name=cold_reads,json=coldReads,proto3" json:"cold_reads,omitempty"`
@@ -1316,6 +1318,13 @@ func (x *ShardStatus) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *ShardStatus) GetUnmended() string {
+	if x != nil {
+		return x.Unmended
+	}
+	return ""
 }
 
 func (x *ShardStatus) GetColdReads() uint64 {
@@ -2313,7 +2322,7 @@ type ClusterStatus struct {
 	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// The member that gathered it.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// True if some member is ready to serve.
+	// True if some member is ready to serve, and no replica is unmended.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Those that have not been removed, by id.
 	Members   []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
@@ -2673,7 +2682,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xca\x13\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xe7\x13\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2746,7 +2755,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0egarbage_lag_ms\x18\x90\x03 \x01(\x04R\fgarbageLagMs\x12-\n" +
 	"\x12stalled_retentions\x18& \x01(\x04R\x11stalledRetentions\x12\x1a\n" +
 	"\bdiverged\x18= \x03(\x04R\bdiverged\x12\x19\n" +
-	"\adamaged\x18\xc0\x02 \x01(\bR\adamaged\x12\x1e\n" +
+	"\adamaged\x18\xc0\x02 \x01(\bR\adamaged\x12\x1b\n" +
+	"\bunmended\x18\xc3\x02 \x01(\tR\bunmended\x12\x1e\n" +
 	"\n" +
 	"cold_reads\x18\xc1\x02 \x01(\x04R\tcoldReads\x12$\n" +
 	"\rstalled_reads\x18\xc2\x02 \x01(\x04R\fstalledReads\x12\x15\n" +

@@ -566,6 +566,15 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.Unmended) > 0 {
+		i -= len(m.Unmended)
+		copy(dAtA[i:], m.Unmended)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unmended)))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.StalledReads != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledReads))
 		i--
@@ -2756,6 +2765,10 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.StalledReads != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledReads))
+	}
+	l = len(m.Unmended)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FinishedGrowth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedGrowth))
@@ -6065,6 +6078,38 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 323:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmended", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unmended = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishedGrowth", wireType)

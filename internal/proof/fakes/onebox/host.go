@@ -180,3 +180,6 @@ func (h *host) Log(ctx context.Context, shard uint32, commands ...*wire.Command)
 
 // resendEvery is how often a call that has no outcome is sent again, as by a door.
 const resendEvery = 300 * time.Millisecond
+
+// Rebuild is never called, since no segment here is damaged.
+func (*host) Rebuild(*shard.Rebuild) {}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A Rebuild says from which links of its chain a damaged replica's state can be made again. Any goroutine may use it.
+type Rebuild struct {
+	*replica.Rebuild
+	Site      catalog.ChainSite
+	unshipped *outbox.Outbox
+}
+
+// Join returns the entries to apply after a link, and the place in the replica's log that they lead to. That is nil if the
+// link is not known to be of the replica's own past, or the entries between it and the snapshot are gone.
+func (b *Rebuild) Join(link *wire.LinkHeader) (entries [][]byte, place *wire.Snapshot) {
+	if place := b.Find(link.GetLastIndex(), link.GetLastSum()); place != nil {
+		return nil, place
+	}
+	if entries, whole := b.unshipped.Since(link.GetName()); whole {
+		return entries, b.Applied
+	}
+	return nil, nil
+}
+
+// An unreadableError has what could still be read of a snapshot.
+type unreadableError struct {
+	catalog.UnreadableError
+	unshipped *wire.Unshipped
+}
+
+// BootStateless reports whether an error of Decode lets the replica start without a state, and if so prepares that.
+func BootStateless(boot *replica.Boot, err error) bool {
+	unreadable, is := errors.AsType[unreadableError](err)
+	if boot.Stateless = is && replica.MayBootStateless(boot.State); boot.Stateless {
+		boot.Snapshot = unreadable
+	}
+	return boot.Stateless
+}
+
+func (s *Shard) keepRemains(boot replica.Boot) {
+	if remains, is := boot.Snapshot.(unreadableError); is {
+		s.paging.siteAtBoot = remains.Site
+		s.outbox.Resume(s.now, remains.unshipped)
+	}
+}
+
+func (s *Shard) rebuildIfDue() {
+	request := s.replica.BeginRebuild()
+	switch {
+	case request == nil:
+	case s.replica.Status().Stateless:
+		s.env.Rebuild(&Rebuild{request, s.paging.siteAtBoot, s.outbox.Frozen()})
+	default:
+		s.env.Rebuild(&Rebuild{request, s.catalog.ChainSite(), s.outbox.Frozen()})
+	}
+}
+
+// describeUnmended is for the status's field of that name.
+func describeUnmended(r replica.Status) string {
+	switch {
+	case !r.NoDonor:
+		return ""
+	case r.RebuildFailure != nil:
+		return "cannot be rebuilt from the store: " + r.RebuildFailure.Error()
+	}
+	return "is being rebuilt from the store"
+}
