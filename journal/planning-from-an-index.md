@@ -12,7 +12,8 @@ The summary follows from the runs alone, so a change of policy rewrites no index
 
 | Work | What the leader keeps |
 | --- | --- |
-| Waits for a slot | The cell and its hints. Past 65,536 cells, a table's scan stops at a few hundred, and goes on as they are used. |
+| Waits for a slot | The cell and its hints. Past 8,192 such cells, a table's scan stops at a few hundred, and goes on as they are used. |
+| Has waited a second for one, past twice that | One range of cells for the table, with their bytes for admission. Past 4,096 tables, the table leaves the queue too, and one comes back for every eight grants. |
 | Due within 20 s | The cell and a timer |
 | Due later | The same while there is room, and then one time for the whole table |
 | Waits for a worker that cuts | One range of cells for the table |
@@ -42,7 +43,7 @@ The floor is one path through the index. Followers no longer track the cells tha
 
 ## What is left
 
-- Cells that writers have made ready are all kept, so only each table's limits on its backlog bound them.
+- A ready cell with over 256 hints is kept, at about 6 bytes for each waiting run.
 - While scans wait, status counts only the ready jobs that they have found.
 - A cell that the index calls restless, and that no rule can merge, is read again by each scan of its table.
 - Planning still runs on the shard's loop.

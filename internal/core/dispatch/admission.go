@@ -201,11 +201,14 @@ func maxBacklogBytes(t *catalog.Table) uint64 {
 
 // bytesBehind returns the size of the table's blocks that have filled and wait for a slot. The parts of a merge
 // that has begun do not count, since one large merge would then stop the writers for as long as it lasts.
-func (d *Dispatcher) bytesBehind(of *catalog.Table) uint64 {
+func (d *Dispatcher) bytesBehind(of *catalog.Table) (bytes uint64) {
 	if t := d.tables[of.ID()]; t != nil {
-		return uint64(t.ready.blockBytes)
+		bytes = uint64(t.ready.blockBytes)
 	}
-	return 0
+	if b := d.backlogs[of.ID()]; b != nil {
+		bytes += uint64(b.load.blockBytes)
+	}
+	return bytes
 }
 
 // overBacklog says why a table's own backlog keeps it from new ingests, or "".

@@ -3,8 +3,8 @@ package dispatch
 import "github.com/quarrystone/tamp/internal/core/catalog"
 
 // The leader's memory follows the work that is near, and not the size of the shard. Past its bounds it forgets the cells that
-// only wait for a distant time, and the tables that have nothing under way. Scans find those again. It keeps every cell
-// that waits for a slot, but then scans for no more of a table's than the next jobs need.
+// only wait for a distant time, and the tables that have nothing under way. Scans find those again. Scans stop for a
+// table that has enough cells ready for its next jobs, and at twice that, cells go to its backlog.
 
 // Bounds say how many cells and tables a leader keeps before it forgets any.
 type Bounds struct{ Cells, Tables int }
@@ -17,6 +17,8 @@ const (
 	trimLooks, trimLooksForEach = 32, 4
 	// A cell that has had an ingest within this time is likely to have another.
 	writtenForMs = 1000
+	// This part of the bound on cells is enough of those that are ready.
+	readyShare = 8
 )
 
 // A roster is a set in which a hand goes round. Its order follows from the calls alone.
@@ -65,8 +67,12 @@ func (d *Dispatcher) horizonMs() int64 {
 }
 
 // hasEnoughReady reports whether a table's scans should wait for its jobs.
-func (d *Dispatcher) hasEnoughReady(t *table) bool {
-	return len(d.cellRoster.items) >= d.bounds.Cells && t.turns.len > min(maxMisses, d.bounds.Cells/len(d.tables))
+func (d *Dispatcher) hasEnoughReady(t *table) bool { return d.hasReady(t, 1) }
+
+// hasReady reports whether both a table and the shard have so many times enough.
+func (d *Dispatcher) hasReady(t *table, times int) bool {
+	enough := d.bounds.Cells / readyShare
+	return t.turns.len > times*min(maxMisses, enough/len(d.tables)) && (len(d.cellRoster.items) >= times*d.bounds.Cells || d.readyCells() >= times*enough)
 }
 
 func (d *Dispatcher) keepToBounds() {
@@ -82,9 +88,19 @@ func (d *Dispatcher) keepToBounds() {
 		d.forget(t, c)
 		return true
 	}
-	d.cellRoster.trim(d.bounds.Cells, func(c *cell) { dismiss(c) })
+	most := d.bounds.Cells
+	if excess := d.readyCells() - 2*most/readyShare; excess > 0 {
+		most = min(most, len(d.cellRoster.items)-excess)
+	}
+	d.cellRoster.trim(most, func(c *cell) {
+		if t := c.table; t.turns.has(c) && c != t.turns.front && d.hasReady(t, 2) {
+			d.deferCell(t, c)
+		} else if len(d.cellRoster.items) > d.bounds.Cells {
+			dismiss(c)
+		}
+	})
 	d.tableRoster.trim(d.bounds.Tables, func(t *table) {
-		if !t.idle() || len(t.known) > trimLooks {
+		if d.deferTable(t); !t.idle() || len(t.known) > trimLooks {
 			return
 		}
 		for c := t.timers.first(); c != nil && dismiss(c); {
@@ -96,9 +112,11 @@ func (d *Dispatcher) keepToBounds() {
 	})
 }
 
-func (t *table) idle() bool {
+func (t *table) idle() bool { return t.slot == 0 && t.openScans == 0 && !t.isBusy() }
+
+func (t *table) isBusy() bool {
 	jobs, _, _ := t.JobCounts()
-	return t.slot == 0 && jobs+t.unsettled+t.openScans+t.ready.jobs == 0 && t.tentative.Empty() && !t.searching && !t.listedAside
+	return jobs+t.unsettled+t.ready.jobs > 0 || !t.tentative.Empty() || t.searching || t.listedAside
 }
 
 // forgetTable is for one that has no cells.

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -195,17 +194,55 @@ func (r *rig) ingestAtRandom(random *rand.Rand, table string) {
 	r.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 }
 
-func TestKnownBugALeaderKeepsEveryCellThatIngestsMakeReady(t *testing.T) {
-	r := newRig(t, nil, "t")
-	r.bounds.Cells = 20
-	for window := range int64(200) {
-		r.ingest("t", window, ones(10)...)
-		r.now += time.Second
-		r.SetTime(r.now)
+func TestALeaderForgetsReadyCellsAndFindsThemAgain(t *testing.T) {
+	const cells = 1000
+	for _, tables := range []int{1, 10, cells} {
+		names := tableNames(tables)
+		r := newRig(t, nil, names...)
+		r.bounds = Bounds{Cells: 80, Tables: 20}
+		for i := range cells {
+			r.ingest(names[i%tables], int64(i*7%cells), ones(10)...)
+			r.SetTime(r.now + time.Second)
+			r.mustKeep(80, 25)
+		}
+		status := &tampv1.ShardStatus{}
+		r.Offers()
+		if r.DescribeReady(status); status.ReadyJobs != cells || r.bytesBehind(r.catalog.Table("t")) != uint64(10*cells/tables) {
+			t.Errorf("in %d tables, status counts %d jobs, and admission %d bytes", tables, status.ReadyJobs, r.bytesBehind(r.catalog.Table("t")))
+		}
+		for range cells {
+			r.merge(r.start())
+			r.SetTime(r.now + 100*time.Millisecond)
+			r.mustKeep(250, 40)
+		}
+		if r.drain(); r.catalog.Table("t").Backlog() > 0 || len(r.backlogs) > 0 || r.formats[0].ready != (workload{}) {
+			t.Errorf("in %d tables, %d backlogs and %+v are left", tables, len(r.backlogs), r.formats[0].ready)
+		}
 	}
-	var wrong error
-	if cells := len(r.cellRoster.items); cells > 4*r.bounds.Cells {
-		wrong = fmt.Errorf("it keeps %d cells", cells)
+}
+
+func TestAForgottenTableHasItsTurnWhileOthersFillTheQueue(t *testing.T) {
+	for _, pool := range []string{"", "t9"} {
+		names := tableNames(100)
+		r := newRig(t, nil, names...)
+		r.bounds = Bounds{Cells: 80, Tables: 8}
+		for _, name := range names {
+			for window := range int64(30) {
+				r.ingest(name, window, ones(10)...)
+			}
+			r.SetTime(r.now + time.Second)
+		}
+		served, want := map[uint64]bool{}, map[string]int{"": 100, "t9": 10}[pool]
+		for range 2 * grantsPerRevival * want {
+			r.calls++
+			r.SetTime(r.now + 100*time.Millisecond)
+			if g := r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Tables: pool}}, 1); g != nil {
+				served[g.Table] = true
+				r.merge(r.grant(g))
+			}
+		}
+		if len(served) != want {
+			t.Errorf("the pool %q served %d tables of %d", pool, len(served), want)
+		}
 	}
-	known.Bug(t, wrong)
 }

@@ -2,7 +2,7 @@
 //
 // It runs only on a shard's leader, and nothing in it is replicated: the catalog checks each decision again. All
 // that it knows can be derived from the catalog, which a new leader does in small steps (scan.go, recent.go).
-// So it keeps only the work that is near (bounds.go), and never waits for runs that are on disk (cold.go).
+// So it keeps only the work that is near (bounds.go, backlog.go), and never waits for runs that are on disk (cold.go).
 //
 // As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
@@ -76,6 +76,8 @@ type plans struct {
 	// The scans that wait for a turn, for the disk, and for their time.
 	scans, reading []*scan
 	later          laterScans
+	backlogs       map[catalog.TableID]*backlog
+	deferredCells  int
 	cache          cellCache
 	searches       []*table
 	overruns       uint64 // How often claims have used up a step's looks.
@@ -106,6 +108,7 @@ type format struct {
 	forCutters []*table
 	cellsForCutters
 	forRewriters []*asideRewrites
+	dormantTables
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
 	lastCommit    lastCommit
@@ -129,6 +132,7 @@ type table struct {
 	rosterPlace int
 	scans
 	search
+	backlog   *backlog // Nil if it has none.
 	ready     workload
 	tentative catalog.Positions
 	unsettled int // Its share of its format's tentative grants.
@@ -153,7 +157,7 @@ func (d *Dispatcher) Lead() {
 	d.plans = plans{
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
-		walking: true, later: newLaterScans(),
+		walking: true, later: newLaterScans(), backlogs: map[catalog.TableID]*backlog{},
 	}
 	d.catalog.Observe(d)
 	d.scanRecent()
@@ -232,7 +236,7 @@ func (d *Dispatcher) table(of *catalog.Table) *table {
 	t := d.tables[of.ID()]
 	if t == nil {
 		t = &table{Table: of, format: d.formatOf(of), cells: newCells(), fanIn: of.Spec().GetPolicy().GetFanIn(), waiting: newWaitingJobs()}
-		d.tables[of.ID()] = t
+		d.tables[of.ID()], t.backlog = t, d.backlogs[of.ID()]
 		d.tableRoster.add(t)
 	}
 	return t
@@ -243,7 +247,7 @@ func (d *Dispatcher) formatOf(of *catalog.Table) *format {
 	if !found {
 		d.formats = slices.Insert(d.formats, i, &format{
 			name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true,
-			room: room{needRoom: newChoosyJobs()}, testimony: newTestimony(),
+			room: room{needRoom: newChoosyJobs()}, testimony: newTestimony(), dormantTables: newDormantTables(),
 		})
 	}
 	return d.formats[i]
@@ -268,7 +272,7 @@ func (d *Dispatcher) findFormat(name string) (int, bool) {
 
 // looking reports whether there may be jobs that the dispatcher has not had the time to find.
 func (d *Dispatcher) looking() bool {
-	return d.misses >= maxMisses || len(d.searches) > 0 || d.canScan() || d.scanIsDue() || d.timerDue()
+	return d.misses >= maxMisses || len(d.searches) > 0 || d.canScan() || d.scanIsDue() || d.timerDue() || slices.ContainsFunc(d.formats, d.mayRevive)
 }
 
 // TakeDecisions returns the commands, other than grants, that were decided on since the last call.

@@ -160,10 +160,12 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 				}
 				d.account(&c, claim, batch)
 				by.failing.tries(d.now, c.table.ID())
+				d.reviveForClaim(f, by.tables, true)
 				return g
 			}
 			d.misses++
 		}
+		d.reviveForClaim(f, by.tables, false)
 	}
 	d.overtake(poll.GetFormats(), by)
 	return nil

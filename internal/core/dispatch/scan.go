@@ -74,7 +74,8 @@ type scan struct {
 	// The position up to which merges are forced there.
 	forced catalog.Position
 	// Its one cell has lately changed.
-	recent bool
+	recent    bool
+	ofBacklog bool
 
 	next catalog.Place
 	// Set while it is in the middle of a cell, with the last run that it saw.
@@ -96,10 +97,17 @@ type scans struct {
 
 func newScan(t *table, goal scanGoal, r cellRange) *scan {
 	s := &scan{table: t, era: t.era, goal: goal, cellRange: r, cells: allCells, next: catalog.Place{Cell: r.first}}
-	if forced := t.ForcedMerges(); len(forced) > 0 && (goal == workForCutters || r.first == r.last) {
-		s.forced = catalog.Position(forced[len(forced)-1].GetThrough())
+	if goal == workForCutters || r.first == r.last {
+		s.forced = lastForced(t)
 	}
 	return s
+}
+
+func lastForced(t *table) catalog.Position {
+	if forced := t.ForcedMerges(); len(forced) > 0 {
+		return catalog.Position(forced[len(forced)-1].GetThrough())
+	}
+	return 0
 }
 
 func (d *Dispatcher) startScan(s *scan) {
@@ -158,6 +166,7 @@ func (d *Dispatcher) scanForced(of *catalog.Table, cells *tampv1.Cells, through 
 // report each of its waiting jobs.
 func (d *Dispatcher) TableChanged(of *catalog.Table) {
 	d.later.remove(of.ID())
+	d.dropBacklog(of.ID())
 	for _, f := range d.formats {
 		f.aside.Delete(of.ID())
 	}
@@ -190,7 +199,7 @@ func (d *Dispatcher) reset(t *table) {
 
 // scanning reports whether the leader may have yet to find some of a table's cells.
 func (d *Dispatcher) scanning(t *table) bool {
-	return t.openScans > 0 || (d.walking && d.walked < t.ID() && t.Restless())
+	return t.openScans > 0 || t.backlog != nil || (d.walking && d.walked < t.ID() && t.Restless())
 }
 
 func (d *Dispatcher) canScan() bool {
@@ -215,6 +224,7 @@ func (d *Dispatcher) walkTables() {
 func (d *Dispatcher) scanStep() {
 	d.walkTables()
 	d.scanWhatIsDue()
+	d.reviveTables()
 	left := scanStepWork
 	// Those that wait for the disk go first, or what they have read might leave memory again.
 	for n := len(d.reading); n > 0 && left > scanTurnWork; n-- {
@@ -239,6 +249,7 @@ func (d *Dispatcher) giveTurn(s *scan) (work int) {
 		t.pausedScans = append(t.pausedScans, s)
 		return 1
 	}
+	ready := s.table.turns.len
 	work, end := d.scanTurn(s, d.noteRuns)
 	switch end {
 	case scanGoesOn:
@@ -248,13 +259,17 @@ func (d *Dispatcher) giveTurn(s *scan) (work int) {
 	case scanEnded:
 		s.count(-1)
 	}
+	if s.ofBacklog {
+		d.foundAgain(s.table, s.table.turns.len-ready, end == scanEnded)
+	}
 	return max(work, cellWork)
 }
 
 // resumeScans follows a look at a table's ready cells.
 func (d *Dispatcher) resumeScans(t *table) {
-	if len(t.pausedScans) > 0 && !d.hasEnoughReady(t) {
+	if (len(t.pausedScans) > 0 || t.backlog != nil) && !d.hasEnoughReady(t) {
 		d.scans, t.pausedScans = append(d.scans, t.pausedScans...), nil
+		d.scanBacklog(t)
 	}
 }
 

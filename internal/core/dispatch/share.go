@@ -190,5 +190,5 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 // Queued reports whether a table waits for a slot. It may turn out to have no job when its turn comes.
 func (d *Dispatcher) Queued(of *catalog.Table) bool {
 	t := d.tables[of.ID()]
-	return t != nil && t.slot != 0
+	return t != nil && t.slot != 0 || d.backlogs[of.ID()] != nil
 }
