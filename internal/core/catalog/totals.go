@@ -1,9 +1,8 @@
 package catalog
 
 import (
-	"sync"
-
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/memo"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -25,16 +24,13 @@ func (a tally) minus(b tally) tally { return tally{a.size.minus(b.size), a.pairs
 // markedRuns says how much of a table's running totals is under marks. It is this replica's own.
 type markedRuns struct {
 	// What was under marks when the last was made. Nil if the table has none.
-	count func() tally
+	count *memo.Value[tally]
 	// What tidying has taken out since.
 	tidied tally
 }
 
-// noteMarks follows each new mark. The table has no slabs then.
-func (t *Table) noteMarks() {
-	runs, newestWins := t.runs.Frozen(), t.NewestWins()
-	t.marked = markedRuns{count: sync.OnceValue(func() tally { return countMarked(&runs, newestWins) })}
-}
+// noteMarks follows each new mark. It keeps no view of the runs, or none of their segments could leave the disk until the drop's end.
+func (t *Table) noteMarks() { t.marked = markedRuns{count: &memo.Value[tally]{}} }
 
 func countMarked(runs *runstore.List, newestWins bool) (sum tally) {
 	for i, m := range runs.Marks {
@@ -58,18 +54,18 @@ func countMarked(runs *runstore.List, newestWins bool) (sum tally) {
 // Info describes the table. While it has marks this may take as long as reading the dropped runs.
 func (im *Image) Info() *tampv1.Table {
 	info := im.storedInfo()
-	im.leaveOutMarked(info)()
+	im.leaveOutMarked(&im.runs, info)()
 	return info
 }
 
 // leaveOutMarked returns a function that moves the marked runs from a description's live files to its garbage.
-func (t *tableState) leaveOutMarked(info *tampv1.Table) func() {
-	marked, stored, quarantined := t.marked, tally{t.size, t.pairs}, t.quarantined
+func (t *tableState) leaveOutMarked(frozen *runstore.List, info *tampv1.Table) func() {
+	marked, stored, quarantined, newestWins := t.marked, tally{t.size, t.pairs}, t.quarantined, t.NewestWins()
 	return func() {
 		if marked.count == nil {
 			return
 		}
-		hidden := marked.count().minus(marked.tidied)
+		hidden := marked.count.Get(func() tally { return countMarked(frozen, newestWins).plus(marked.tidied) }).minus(marked.tidied)
 		live := stored.minus(hidden)
 		info.Runs, info.Files, info.Bytes, info.Rows = live.runs, live.files, live.bytes, live.rows
 		info.UntimedRuns, info.OverlaidRows, info.BacklogRuns = live.untimedRuns, live.overlaidRows, backlog(live.pairs, quarantined)
@@ -84,7 +80,7 @@ type Descriptions struct{ unfinished []func() }
 // Add returns info, a description of the table as it is now, whose totals are right once Finish has returned.
 func (d *Descriptions) Add(t *Table, info *tampv1.Table) *tampv1.Table {
 	if t.Tidying() {
-		d.unfinished = append(d.unfinished, t.leaveOutMarked(info))
+		d.unfinished = append(d.unfinished, t.leaveOutMarked(new(t.runs.Frozen()), info))
 	}
 	return info
 }

@@ -1,8 +1,7 @@
 package runstore
 
 import (
-	"sync"
-
+	"github.com/quarrystone/tamp/internal/memo"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -37,11 +36,14 @@ func (l *List) frozenWith(slabs []*Slab) List {
 	for i := range runs {
 		frozen.highestWindow = max(frozen.highestWindow, runs[i].first.Window)
 	}
-	frozen.settled = sync.OnceValue(func() *tree {
-		own := &List{pages: pages}
-		own.insert(runs)
-		return &own.pages
-	})
+	var settled memo.Value[*tree]
+	frozen.settled = func() *tree {
+		return settled.Get(func() *tree {
+			own := &List{pages: pages}
+			own.insert(runs)
+			return &own.pages
+		})
+	}
 	return frozen
 }
 
