@@ -65,6 +65,7 @@ type config struct {
 	fault, victim   string
 	slowSync        time.Duration
 	files, bigFiles int
+	checkThrough    int
 	scale, cold     float64
 	merge           mergeFlags
 	backfill        backfillFlags
@@ -187,7 +188,7 @@ func (c *config) check() error {
 		return errors.New("--flush must be above 0, and takes one run in each ingest")
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
-	case min(c.jobs, c.shards, c.replicas, c.clients, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles) < 0,
+	case min(c.jobs, c.shards, c.replicas, c.clients, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles, c.checkThrough) < 0,
 		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter) < 0,
 		!(min(c.rate, c.listings, c.zipf, c.longJobs, c.cold) >= 0):
 		return errors.New("no count, rate or time may be negative")

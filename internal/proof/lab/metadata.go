@@ -139,6 +139,7 @@ func (b *bench) inIngests(due time.Time, send func(first, n int, due time.Time) 
 		}
 		took := time.Since(due)
 		b.tally.ingest.add(took)
+		raise(&b.tally.slowestIngest, int64(took))
 		due = due.Add(took - late)
 	}
 	return nil

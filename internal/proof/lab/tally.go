@@ -10,8 +10,9 @@ import (
 type tally struct {
 	commit, start, job, list, ingest histogram
 	// window holds the commits since the last point of the time series, and slowestStart the longest that one of those jobs waited.
-	window       atomic.Pointer[histogram]
-	slowestStart atomic.Int64
+	window        atomic.Pointer[histogram]
+	slowestStart  atomic.Int64
+	slowestIngest atomic.Int64
 
 	// These are Unix times in nanoseconds.
 	began, lastIngest, lastAnswer atomic.Int64
