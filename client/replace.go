@@ -7,7 +7,7 @@ import (
 )
 
 // CellsRead describes some cells as a listing, a snapshot or a follower had them, for [Ingest.ReplaceCells].
-// The table must be that listing's, and the runs all of those cells' runs, in the listing's order, so the listing must have no key filter.
+// The table must be that listing's, and the runs all of those cells' runs, in the listing's order, so the listing must have no filter by keys or rows.
 // Runs of other cells are passed over.
 func CellsRead(table *tampv1.Table, cells *tampv1.Cells, runs []*tampv1.Run) *tampv1.Replacement {
 	read := &tampv1.Replacement{TableId: table.GetId(), Incarnation: table.GetIncarnation(), Cells: cells, Version: new(table.GetVersion())}

@@ -8,11 +8,12 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
-// ScanListed is [Scan] for just the rows that a listing was asked for. Its files may have other keys too, and with
+// ScanListed is [Scan] for just the rows that a listing was asked for. Its files may have other keys and rows too, and with
 // FiltersRows, its joined cells may have other windows.
 func ScanListed(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, request *tampv1.ListFilesRequest,
 	visit func(cell *tampv1.Run, columns map[string]any) error,
@@ -24,7 +25,24 @@ func ScanListed(ctx context.Context, store worker.Store, table *tampv1.TableSpec
 	if request.MaxWindow != nil {
 		windows.last = request.GetMaxWindow()
 	}
-	return scan(ctx, store, table, runs, format.KeyRange{Min: request.MinKey, Max: request.MaxKey}, windows, visit)
+	where, err := conditionOf(table, request)
+	if err != nil {
+		return err
+	}
+	return scan(ctx, store, table, runs, format.KeyRange{Min: request.MinKey, Max: request.MaxKey}, windows, where, visit)
+}
+
+// conditionOf returns nil for a request that has no filter.
+func conditionOf(table *tampv1.TableSpec, request *tampv1.ListFilesRequest) (*tampv1.Condition, error) {
+	filter, err := predicate.FilterOf(request)
+	if err != nil || filter == nil {
+		return nil, err
+	}
+	c, err := newCodec(table)
+	if err != nil {
+		return nil, err
+	}
+	return c.table.Bind(filter)
 }
 
 // A windowRange includes both ends.

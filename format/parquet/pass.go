@@ -41,6 +41,7 @@ type pass struct {
 	schema  *schema
 	runs    [][]*input
 	rule    merging.Rule
+	bounded []string
 	// out may be nil.
 	out *output
 	// cuts are those above the keys so far. No row group spans one.
@@ -143,7 +144,7 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	for _, run := range runs {
 		p.buffers = append(p.buffers, newKeyBuffer(run, keys, versions, p.rule))
 	}
-	p.sorter.buffers = p.buffers
+	p.sorter.buffers, p.bounded = p.buffers, c.table.Bounded()
 	return p, nil
 }
 

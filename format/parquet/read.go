@@ -52,6 +52,9 @@ type rowReader struct {
 	local *groupCopy
 	// The reader ends at the first key above maxKey, unless that is nil.
 	maxKey []byte
+	// filter may be nil. Otherwise meets says which of the decoded rows it chose.
+	filter *matcher
+	meets  []bool
 }
 
 type columnReader struct {
@@ -173,8 +176,18 @@ func (r *rowReader) decode() error {
 		}
 		leaf.add(r.sums, &leaf.decoded, &r.hashes)
 	}
+	if r.filter != nil {
+		var tested []column.Vector
+		for _, leaf := range r.filter.leaves {
+			tested = append(tested, r.leaves[leaf.index].decoded)
+		}
+		r.filter.mark(column.Resize(&r.meets, rows), tested)
+	}
 	return nil
 }
+
+// isChosen reports whether the last row given meets the filter.
+func (r *rowReader) isChosen() bool { return r.filter == nil || r.meets[len(r.meets)-len(r.sums)-1] }
 
 func (l *leafReader) appendRow(value []byte) []byte {
 	v, stored := &l.decoded, &l.leaf.stored

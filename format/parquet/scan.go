@@ -39,23 +39,26 @@ func Scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs
 func ScanRange(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, keys format.KeyRange,
 	visit func(cell *tampv1.Run, columns map[string]any) error,
 ) error {
-	return scan(ctx, store, table, runs, keys, everyWindow, visit)
+	return scan(ctx, store, table, runs, keys, everyWindow, nil, visit)
 }
 
 func scan(ctx context.Context, store worker.Store, table *tampv1.TableSpec, runs []*tampv1.Run, keys format.KeyRange, windows windowRange,
-	visit func(cell *tampv1.Run, columns map[string]any) error,
+	where *tampv1.Condition, visit func(cell *tampv1.Run, columns map[string]any) error,
 ) error {
 	c, err := newCodec(table)
 	if err != nil {
 		return err
 	}
-	s := &scanner{codec: c, numbers: map[string]uint64{}, windows: windows}
+	s := &scanner{codec: c, numbers: map[string]uint64{}, windows: windows, where: where}
 	dropped := map[string]bool{}
 	for _, name := range c.table.Dropped {
 		dropped[name] = true
 	}
 	show := func(cell *tampv1.Run, value []byte) error {
-		columns, err := s.decode(value[versionBytes:])
+		if value[versionBytes] == 0 {
+			return nil
+		}
+		columns, err := s.decode(value[versionBytes+1:])
 		if err != nil || columns == nil {
 			return err
 		}
@@ -101,11 +104,12 @@ func parseVersion(value []byte) version {
 }
 
 // scanner is a format that remembers the schemas of the files that it opens. Files may store one column with different
-// levels, so each value starts with its row's version and the number of its schema.
+// levels, so each value starts with its row's version, whether it meets the condition, and the number of its schema.
 type scanner struct {
 	parquetFormat
 	*codec
 	windows windowRange
+	where   *tampv1.Condition
 	mu      sync.RWMutex
 	// numbers has the place in columns of each schema's signature. columns has each one's top-level nodes by their ids.
 	numbers map[string]uint64
@@ -127,6 +131,11 @@ func (s *scanner) number(reader format.Reader, err error) (format.Reader, error)
 		return nil, err
 	}
 	rows := reader.(*rowReader)
+	if s.where != nil {
+		if rows.filter, err = newMatcher(s.where, rows.in.schema); err != nil {
+			return nil, err
+		}
+	}
 	signature := rows.in.signature()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -164,7 +173,8 @@ func (r *numberedReader) Next(row *format.Row) error {
 	if err := r.rowReader.Next(row); err != nil {
 		return err
 	}
-	r.numbered = append(binary.AppendUvarint(appendVersion(r.numbered[:0], r.version), r.number), row.Value...)
+	r.numbered = append(appendVersion(r.numbered[:0], r.version), byte(column.One(r.isChosen())))
+	r.numbered = append(binary.AppendUvarint(r.numbered, r.number), row.Value...)
 	row.Value = r.numbered
 	return nil
 }

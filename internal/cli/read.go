@@ -26,6 +26,7 @@ type filterFlags struct {
 	Key    string `placeholder:"KEY" anyBytes:"" xor:"min-key,max-key" commandLineOnly:"" help:"Only this key. In a Parquet table, a key is a value of the first sort column."`
 	MinKey string `placeholder:"KEY" anyBytes:"" xor:"min-key" commandLineOnly:"" help:"Only this key and later ones, in byte order."`
 	MaxKey string `placeholder:"KEY" anyBytes:"" xor:"max-key" commandLineOnly:"" help:"Only this key and earlier ones."`
+	Where  string `placeholder:"FILTER" commandLineOnly:"" help:"In Parquet: only the rows that meet this, such as \"host = 'a' AND time >= '2026-01-31'\", or the files that may have one."`
 }
 
 func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
@@ -41,6 +42,7 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 		Table:     table,
 		Backup:    f.Backup,
 		At:        f.At,
+		Where:     f.Where,
 		Partition: cells.Partition,
 		MinWindow: cells.MinWindow,
 		MaxWindow: cells.MaxWindow,
@@ -166,8 +168,8 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		if err := removeGuard(c.Guard); err != nil {
 			return err
 		}
-		if c.Limit != 0 || cmp.Or(c.Key, c.MinKey, c.MaxKey) != "" {
-			return usagef("--guard is for replacing whole cells, so it cannot go with --limit or a filter by key")
+		if c.Limit != 0 || cmp.Or(c.Key, c.MinKey, c.MaxKey, c.Where) != "" {
+			return usagef("--guard is for replacing whole cells, so it cannot go with --where, --limit or a filter by key")
 		}
 	}
 	return c.stream(ctx, func(conn *connection) error {

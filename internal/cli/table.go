@@ -29,6 +29,7 @@ type tableCmd struct {
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
 	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what one had, in a backup or at some time."`
+	Bounds      tableBoundsCmd      `cmd:"" help:"Show or choose the columns by which a Parquet table's files are pruned."`
 	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
 	Tie         tableTieCmd         `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`

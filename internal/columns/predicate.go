@@ -13,6 +13,65 @@ func (s *Schema) Bind(p *tampv1.Predicate) (*tampv1.Condition, error) {
 	return predicate.Bind(p, s.testedColumn)
 }
 
+// Pruner is Bind for choosing the files of a listing.
+func (s *Schema) Pruner(p *tampv1.Predicate) (*predicate.Pruner, error) {
+	condition, err := s.Bind(p)
+	if err != nil {
+		return nil, err
+	}
+	return predicate.NewPruner(condition, s.NewestWins, s.WindowSeconds), nil
+}
+
+// Each column's bounds take about 25 bytes of every file's record.
+const (
+	maxChosenBounds = 8
+	maxTimeBounds   = 4
+)
+
+// Bounded returns the columns whose bounds a file records: the one that gives its window, the first few others
+// of timestamps or dates, and the chosen ones.
+func (s *Schema) Bounded() (names []string) {
+	if s.WindowBy != "" {
+		names = append(names, s.WindowBy)
+	}
+	for _, c := range s.Columns {
+		isTime := c.Type.Logical == "TIMESTAMP" || c.Type.Logical == "DATE"
+		if isTime && c.Kind == Leaf && len(names) < maxTimeBounds && !slices.Contains(names, c.Name) {
+			names = append(names, c.Name)
+		}
+	}
+	for _, name := range s.Bounds {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// WithBounds returns the schema with another choice of the columns that have bounds, or s itself if it is the same.
+func (s *Schema) WithBounds(names []string) (*Schema, error) {
+	if len(names) > maxChosenBounds {
+		return nil, fmt.Errorf("%d columns are to have bounds, and the limit is %d", len(names), maxChosenBounds)
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for _, name := range names {
+		switch _, err := s.testedColumn(name); {
+		case err != nil:
+			return nil, err
+		case len(name) > predicate.MaxNameBytes:
+			return nil, fmt.Errorf("column %.20q has a name of over %d bytes, so it cannot have bounds", name, predicate.MaxNameBytes)
+		case !s.Column(name).Type.Ordered():
+			return nil, fmt.Errorf("column %q is stored as INT96, which has no bounds", name)
+		}
+	}
+	if slices.Equal(names, s.Bounds) {
+		return s, nil
+	}
+	out := *s
+	out.Bounds = names
+	return &out, nil
+}
+
 func (s *Schema) testedColumn(name string) (c predicate.Column, _ error) {
 	f := s.Column(name)
 	switch {

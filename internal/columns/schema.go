@@ -38,6 +38,8 @@ type Traits struct {
 	GeoVersion   string `json:"geo_version,omitempty"`
 	Geometry     string `json:"geometry,omitempty"`
 	SparkVersion string `json:"spark_version,omitempty"`
+	// Bounds are the columns that an admin chose to have bounds.
+	Bounds []string `json:"bounds,omitempty"`
 }
 
 // supplement is TableSpec.schema.
@@ -257,6 +259,7 @@ func (s *Schema) Drop(names []string) (*Schema, error) {
 	}
 	out.Evolved, out.RetiredID = true, s.lastID()
 	out.Columns = slices.DeleteFunc(slices.Clone(s.Columns), func(c *Field) bool { return gone[c.Name] })
+	out.Bounds = slices.DeleteFunc(slices.Clone(s.Bounds), func(name string) bool { return gone[name] })
 	if gone[s.Geometry] {
 		out.Geometry = ""
 		if i := slices.IndexFunc(out.Columns, func(c *Field) bool { return c.Geo != nil }); i >= 0 {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,6 +43,7 @@ type runEncoder struct {
 	// In a listing of a table that has joined windows. A run whose cell ends before minWindow is left out.
 	joining   *tampv1.Joining
 	minWindow int64
+	pruner    *predicate.Pruner // May be nil.
 
 	run, file, path []byte
 }
@@ -62,7 +64,7 @@ func (e *runEncoder) encode(run *Run) bool {
 	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
 	empty := len(b)
 	for f := range run.EachFile() {
-		if e.keep == nil || e.keep(f.MinKey, f.MaxKey) {
+		if (e.keep == nil || e.keep(f.MinKey, f.MaxKey)) && (e.pruner == nil || !e.isPruned(run, f)) {
 			e.file = e.appendFile(e.file[:0], f)
 			if f.Build != files.Usual.Build && e.builds != nil {
 				e.file = runstore.AppendString(append(e.file, tag(11, protowire.BytesType)), buildName(f.Build, e.builds))

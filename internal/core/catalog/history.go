@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -117,7 +118,9 @@ type Update struct {
 	Cursor Cursor
 	// ChangesOnly is false if the follower needs the whole image.
 	ChangesOnly bool
-	changes     []change
+	// Pruner is set by a reader that has a filter of rows.
+	Pruner  *predicate.Pruner
+	changes []change
 }
 
 // Follow returns the update from a cursor to the present, and keeps the table's history from now on.

@@ -10,7 +10,7 @@ import (
 // that changed and that the filters touch, and then the runs now in it.
 func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
 	const runsField = 2
-	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter)}, cellsOf(filter)
+	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter), pruner: u.Pruner}, cellsOf(filter)
 	e.joining, e.minWindow, cells = u.joining, runstore.FirstPlaceIn(cells).Window, u.Widened(cells)
 	var buffer []byte
 	encode := func(packed string) []byte {
@@ -19,7 +19,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 	}
 	give := func(runs []byte) bool { return len(runs) == 0 || yield(runs) }
 	if !u.ChangesOnly {
-		u.runs.PackedIn(cells, func(packed string) bool { return give(encode(packed)) })
+		u.packedIn(cells, func(packed string) bool { return give(encode(packed)) })
 		return
 	}
 	for _, s := range joinSpans(u.changes) {

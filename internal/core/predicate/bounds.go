@@ -23,7 +23,7 @@ type Bounds struct {
 	// Type may be zero if there are no values.
 	Type  Type
 	Nulls uint64
-	// HasValues is false if every row is null or NaN.
+	// HasValues is false if every row is null. It may be false beside HasNaN too, and nothing is then known of the values.
 	HasValues, HasNaN bool
 	// Least and Most leave out NaNs. Least may be only the start of the least text.
 	Least, Most string

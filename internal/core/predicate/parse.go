@@ -35,6 +35,23 @@ func Parse(text string) (*tampv1.Predicate, error) {
 	return parsed, nil
 }
 
+// A Request may have a filter, typed or as text.
+type Request interface {
+	GetFilter() *tampv1.Predicate
+	GetWhere() string
+}
+
+// FilterOf returns nil for a request that has none.
+func FilterOf(req Request) (*tampv1.Predicate, error) {
+	switch {
+	case req.GetWhere() == "":
+		return req.GetFilter(), nil
+	case req.GetFilter() != nil:
+		return nil, errors.New("give filter or where, not both")
+	}
+	return Parse(req.GetWhere())
+}
+
 // After an error, a parser has no more tokens.
 type parser struct {
 	// rest starts with token, which is empty if none can be read.

@@ -111,6 +111,11 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	if err := update.CheckRangeStart(filter); err != nil {
 		return badRequest(err)
 	}
+	var err error
+	if update.Pruner, err = prunerOf(head.Table.GetSpec(), filter); err != nil {
+		return err
+	}
+	head.Condition = update.Pruner.Condition()
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

@@ -39,7 +39,7 @@ func wholeSchema(spec *tampv1.TableSpec) (*tampv1.TableSchema, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer := &tampv1.TableSchema{FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema()}
+	answer := &tampv1.TableSchema{FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema(), Bounded: schema.Bounded()}
 	answer.ArrowSchema, err = columns.EncodeArrow(schema.Arrow(schema.Metadata(), nil))
 	return answer, err
 }
@@ -48,7 +48,7 @@ func wholeSchema(spec *tampv1.TableSpec) (*tampv1.TableSchema, error) {
 // condition that the table has not changed since.
 func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRequest) (*tampv1.TableSchema, error) {
 	caller := access.CallerOf(ctx)
-	if denial := caller.RefusalUnlessAdmin(); denial != nil && len(req.Drop) > 0 {
+	if denial := caller.RefusalUnlessAdmin(); denial != nil && (len(req.Drop) > 0 || req.Bounds != nil) {
 		return nil, statusOfRefusal(denial)
 	}
 	if denial := caller.RefusalUnlessWriter(); denial != nil && !req.DryRun {
@@ -90,7 +90,7 @@ func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRe
 }
 
 func declarationsIn(req *tampv1.DeclareSchemaRequest) (given int) {
-	for _, has := range []bool{len(req.ArrowSchema) > 0, req.Columns != nil, len(req.Drop) > 0} {
+	for _, has := range []bool{len(req.ArrowSchema) > 0, req.Columns != nil, len(req.Drop) > 0, req.Bounds != nil} {
 		if has {
 			given++
 		}
@@ -101,7 +101,7 @@ func declarationsIn(req *tampv1.DeclareSchemaRequest) (given int) {
 func checkDeclaration(req *tampv1.DeclareSchemaRequest) error {
 	switch {
 	case declarationsIn(req) > 1, declarationsIn(req) == 0 && req.Spec == nil:
-		return errors.New("give one of arrow_schema, columns and drop")
+		return errors.New("give one of arrow_schema, columns, drop and bounds")
 	case req.Spec != nil && !req.DryRun:
 		return errors.New("a spec can stand in for the table's only in a dry run")
 	}
@@ -118,7 +118,7 @@ func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) 
 	if err != nil {
 		return &tampv1.TableSchema{Misfit: err.Error()}, nil //nolint:nilerr // A misfit is an answer.
 	}
-	answer := &tampv1.TableSchema{Changed: after != before, FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema()}
+	answer := &tampv1.TableSchema{Changed: after != before, FormatOptions: spec.GetFormatOptions(), Schema: spec.GetSchema(), Bounded: after.Bounded()}
 	if after = after.Numbered(); answer.Changed {
 		answer.FormatOptions, answer.Schema = after.Texts()
 		if err := rules.CheckSchemaSize(answer); err != nil {
@@ -143,6 +143,9 @@ func declared(table *columns.Schema, req *tampv1.DeclareSchemaRequest) (after, r
 	switch {
 	case len(req.Drop) > 0:
 		after, err = table.Drop(req.Drop)
+		return after, nil, err
+	case req.Bounds != nil:
+		after, err = table.WithBounds(req.Bounds.GetNames())
 		return after, nil, err
 	case req.Columns != nil:
 		if rows, err = columns.LoadDeclaration(req.Columns); err == nil && !rows.SameKeys(&table.Keys) {

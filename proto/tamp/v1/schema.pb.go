@@ -66,7 +66,7 @@ func (x *GetSchemaRequest) GetTable() string {
 }
 
 // Asks how some rows must be written to join a Parquet table, and gives the table any columns and wider types that they need.
-// It can be repeated. Give one of arrow_schema, columns and drop.
+// It can be repeated. Give one of arrow_schema, columns, drop and bounds.
 type DeclareSchemaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -84,7 +84,9 @@ type DeclareSchemaRequest struct {
 	// Only judge the request. A reader may ask that.
 	DryRun bool `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// With dry_run: stands in for the table's spec. The table need not exist. With nothing to declare, the answer has the whole schema.
-	Spec          *TableSpec `protobuf:"bytes,8,opt,name=spec,proto3" json:"spec,omitempty"`
+	Spec *TableSpec `protobuf:"bytes,8,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Up to eight columns whose bounds new files record, beside those of times. They replace any chosen before. For admins.
+	Bounds        *ColumnNames `protobuf:"bytes,400,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,57 @@ func (x *DeclareSchemaRequest) GetSpec() *TableSpec {
 	return nil
 }
 
+func (x *DeclareSchemaRequest) GetBounds() *ColumnNames {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+type ColumnNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ColumnNames) Reset() {
+	*x = ColumnNames{}
+	mi := &file_proto_tamp_v1_schema_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ColumnNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ColumnNames) ProtoMessage() {}
+
+func (x *ColumnNames) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_schema_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ColumnNames.ProtoReflect.Descriptor instead.
+func (*ColumnNames) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_schema_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ColumnNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type TableSchema struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, it is why the table cannot take the rows. Nothing changed, and no other field is set.
@@ -190,13 +243,15 @@ type TableSchema struct {
 	// How the file must store decimals of up to 18 digits, and timestamps. Set only for a request with arrow_schema.
 	DecimalsAsIntegers bool `protobuf:"varint,6,opt,name=decimals_as_integers,json=decimalsAsIntegers,proto3" json:"decimals_as_integers,omitempty"`
 	Int96              bool `protobuf:"varint,7,opt,name=int96,proto3" json:"int96,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// All the columns whose bounds a file should record.
+	Bounded       []string `protobuf:"bytes,400,rep,name=bounded,proto3" json:"bounded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableSchema) Reset() {
 	*x = TableSchema{}
-	mi := &file_proto_tamp_v1_schema_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_schema_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +263,7 @@ func (x *TableSchema) String() string {
 func (*TableSchema) ProtoMessage() {}
 
 func (x *TableSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_schema_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_schema_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +276,7 @@ func (x *TableSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSchema.ProtoReflect.Descriptor instead.
 func (*TableSchema) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_schema_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_schema_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TableSchema) GetMisfit() string {
@@ -273,13 +328,20 @@ func (x *TableSchema) GetInt96() bool {
 	return false
 }
 
+func (x *TableSchema) GetBounded() []string {
+	if x != nil {
+		return x.Bounded
+	}
+	return nil
+}
+
 var File_proto_tamp_v1_schema_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\n" +
 	"\x1aproto/tamp/v1/schema.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"(\n" +
 	"\x10GetSchemaRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xff\x01\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xae\x02\n" +
 	"\x14DeclareSchemaRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -288,7 +350,10 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\tas_stored\x18\x05 \x01(\bR\basStored\x12\x12\n" +
 	"\x04drop\x18\x06 \x03(\tR\x04drop\x12\x17\n" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12&\n" +
-	"\x04spec\x18\b \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\"\xe9\x01\n" +
+	"\x04spec\x18\b \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12-\n" +
+	"\x06bounds\x18\x90\x03 \x01(\v2\x14.tamp.v1.ColumnNamesR\x06bounds\"#\n" +
+	"\vColumnNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x84\x02\n" +
 	"\vTableSchema\x12\x16\n" +
 	"\x06misfit\x18\x01 \x01(\tR\x06misfit\x12!\n" +
 	"\farrow_schema\x18\x02 \x01(\fR\varrowSchema\x12\x18\n" +
@@ -296,7 +361,8 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\x0eformat_options\x18\x04 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x05 \x01(\tR\x06schema\x120\n" +
 	"\x14decimals_as_integers\x18\x06 \x01(\bR\x12decimalsAsIntegers\x12\x14\n" +
-	"\x05int96\x18\a \x01(\bR\x05int96B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x05int96\x18\a \x01(\bR\x05int96\x12\x19\n" +
+	"\abounded\x18\x90\x03 \x03(\tR\aboundedB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_schema_proto_rawDescOnce sync.Once
@@ -310,21 +376,23 @@ func file_proto_tamp_v1_schema_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_schema_proto_rawDescData
 }
 
-var file_proto_tamp_v1_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_proto_tamp_v1_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_proto_tamp_v1_schema_proto_goTypes = []any{
 	(*GetSchemaRequest)(nil),     // 0: tamp.v1.GetSchemaRequest
 	(*DeclareSchemaRequest)(nil), // 1: tamp.v1.DeclareSchemaRequest
-	(*TableSchema)(nil),          // 2: tamp.v1.TableSchema
-	(*TableSpec)(nil),            // 3: tamp.v1.TableSpec
+	(*ColumnNames)(nil),          // 2: tamp.v1.ColumnNames
+	(*TableSchema)(nil),          // 3: tamp.v1.TableSchema
+	(*TableSpec)(nil),            // 4: tamp.v1.TableSpec
 }
 var file_proto_tamp_v1_schema_proto_depIdxs = []int32{
-	3, // 0: tamp.v1.DeclareSchemaRequest.columns:type_name -> tamp.v1.TableSpec
-	3, // 1: tamp.v1.DeclareSchemaRequest.spec:type_name -> tamp.v1.TableSpec
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: tamp.v1.DeclareSchemaRequest.columns:type_name -> tamp.v1.TableSpec
+	4, // 1: tamp.v1.DeclareSchemaRequest.spec:type_name -> tamp.v1.TableSpec
+	2, // 2: tamp.v1.DeclareSchemaRequest.bounds:type_name -> tamp.v1.ColumnNames
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_schema_proto_init() }
@@ -339,7 +407,7 @@ func file_proto_tamp_v1_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_schema_proto_rawDesc), len(file_proto_tamp_v1_schema_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -593,6 +593,11 @@ type ListFilesRequest struct {
 	FiltersRows bool `protobuf:"varint,300,opt,name=filters_rows,json=filtersRows,proto3" json:"filters_rows,omitempty"`
 	// With sequences, for a table that has joined windows: if the caller copies the table, it copies its joining too.
 	CopiesJoining bool `protobuf:"varint,301,opt,name=copies_joining,json=copiesJoining,proto3" json:"copies_joining,omitempty"`
+	// In a Parquet table: leaves out files that cannot change which rows meet this. The others may have any rows, and
+	// in a newest-wins table stale ones, so the reader must apply it to the rows too.
+	Filter *Predicate `protobuf:"bytes,400,opt,name=filter,proto3" json:"filter,omitempty"`
+	// In place of filter, the same as text: host = 'a' AND time >= '2026-01-31T10:00:00Z'.
+	Where         string `protobuf:"bytes,401,opt,name=where,proto3" json:"where,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +737,20 @@ func (x *ListFilesRequest) GetCopiesJoining() bool {
 	return false
 }
 
+func (x *ListFilesRequest) GetFilter() *Predicate {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ListFilesRequest) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
 type Listing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -754,7 +773,9 @@ type Listing struct {
 	// In the first part, for a follower, a backup or a past time: the store that the files are in.
 	Store *Store `protobuf:"bytes,121,opt,name=store,proto3" json:"store,omitempty"`
 	// In the first part of the listing of a past time: that time, in UTC.
-	At            string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
+	At string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
+	// In the first part: the request's filter, for the reader to apply to the rows.
+	Condition     *Condition `protobuf:"bytes,400,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +878,13 @@ func (x *Listing) GetAt() string {
 		return x.At
 	}
 	return ""
+}
+
+func (x *Listing) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
 }
 
 // The runs of one cell from one position to another, both included.
@@ -2421,7 +2449,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2451,7 +2479,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\rBatchResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\x8c\x04\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xd0\x04\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2472,7 +2500,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"unfinished\x12\x0e\n" +
 	"\x02at\x18z \x01(\tR\x02at\x12\"\n" +
 	"\ffilters_rows\x18\xac\x02 \x01(\bR\vfiltersRows\x12&\n" +
-	"\x0ecopies_joining\x18\xad\x02 \x01(\bR\rcopiesJoiningB\f\n" +
+	"\x0ecopies_joining\x18\xad\x02 \x01(\bR\rcopiesJoining\x12+\n" +
+	"\x06filter\x18\x90\x03 \x01(\v2\x12.tamp.v1.PredicateR\x06filter\x12\x15\n" +
+	"\x05where\x18\x91\x03 \x01(\tR\x05whereB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -2480,7 +2510,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\xde\x02\n" +
+	"\b_max_key\"\x91\x03\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
@@ -2491,7 +2521,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x0fdelete_delay_ms\x18Z \x01(\x04R\rdeleteDelayMs\x12\x16\n" +
 	"\x06backup\x18x \x01(\tR\x06backup\x12$\n" +
 	"\x05store\x18y \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x0e\n" +
-	"\x02at\x18z \x01(\tR\x02at\"f\n" +
+	"\x02at\x18z \x01(\tR\x02at\x121\n" +
+	"\tcondition\x18\x90\x03 \x01(\v2\x12.tamp.v1.ConditionR\tcondition\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +
@@ -2613,7 +2644,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xab\x17\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xf2\x17\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2629,7 +2660,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
 	"\n" +
 	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x12<\n" +
-	"\tGetSchema\x12\x19.tamp.v1.GetSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12D\n" +
+	"\tGetSchema\x12\x19.tamp.v1.GetSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12E\n" +
+	"\n" +
+	"PruneFiles\x12\x1a.tamp.v1.PruneFilesRequest\x1a\x1b.tamp.v1.PruneFilesResponse\x12D\n" +
 	"\rDeclareSchema\x12\x1d.tamp.v1.DeclareSchemaRequest\x1a\x14.tamp.v1.TableSchema\x126\n" +
 	"\tDropTable\x12\x19.tamp.v1.DropTableRequest\x1a\x0e.tamp.v1.Table\x12G\n" +
 	"\n" +
@@ -2728,198 +2761,206 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Lease)(nil),                   // 41: tamp.v1.Lease
 	(*Verdict)(nil),                 // 42: tamp.v1.Verdict
 	(*Refusal)(nil),                 // 43: tamp.v1.Refusal
-	(*Table)(nil),                   // 44: tamp.v1.Table
-	(*Run)(nil),                     // 45: tamp.v1.Run
-	(*Sequence)(nil),                // 46: tamp.v1.Sequence
-	(*Store)(nil),                   // 47: tamp.v1.Store
-	(*Sketch)(nil),                  // 48: tamp.v1.Sketch
-	(*TableSpec)(nil),               // 49: tamp.v1.TableSpec
-	(*Policy)(nil),                  // 50: tamp.v1.Policy
-	(*Retention)(nil),               // 51: tamp.v1.Retention
-	(*Cells)(nil),                   // 52: tamp.v1.Cells
-	(*Joining)(nil),                 // 53: tamp.v1.Joining
-	(*Job)(nil),                     // 54: tamp.v1.Job
-	(*Genesis)(nil),                 // 55: tamp.v1.Genesis
-	(*Settings)(nil),                // 56: tamp.v1.Settings
-	(*CheckOutputsRequest)(nil),     // 57: tamp.v1.CheckOutputsRequest
-	(*GetSchemaRequest)(nil),        // 58: tamp.v1.GetSchemaRequest
-	(*DeclareSchemaRequest)(nil),    // 59: tamp.v1.DeclareSchemaRequest
-	(*ImportRequest)(nil),           // 60: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 61: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 62: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 63: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 64: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 65: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 66: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 67: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 68: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 69: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 70: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 71: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 72: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 73: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 74: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 75: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 76: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 77: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 78: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 79: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 80: tamp.v1.CheckOutputsResponse
-	(*TableSchema)(nil),             // 81: tamp.v1.TableSchema
-	(*ImportResponse)(nil),          // 82: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 83: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 84: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 85: tamp.v1.Credential
-	(*CredentialList)(nil),          // 86: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 87: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 88: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 89: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 90: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 91: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 92: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 93: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 94: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 95: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 96: tamp.v1.Placement
-	(*AddressList)(nil),             // 97: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 98: tamp.v1.ClusterStatus
+	(*Predicate)(nil),               // 44: tamp.v1.Predicate
+	(*Table)(nil),                   // 45: tamp.v1.Table
+	(*Run)(nil),                     // 46: tamp.v1.Run
+	(*Sequence)(nil),                // 47: tamp.v1.Sequence
+	(*Store)(nil),                   // 48: tamp.v1.Store
+	(*Condition)(nil),               // 49: tamp.v1.Condition
+	(*Sketch)(nil),                  // 50: tamp.v1.Sketch
+	(*TableSpec)(nil),               // 51: tamp.v1.TableSpec
+	(*Policy)(nil),                  // 52: tamp.v1.Policy
+	(*Retention)(nil),               // 53: tamp.v1.Retention
+	(*Cells)(nil),                   // 54: tamp.v1.Cells
+	(*Joining)(nil),                 // 55: tamp.v1.Joining
+	(*Job)(nil),                     // 56: tamp.v1.Job
+	(*Genesis)(nil),                 // 57: tamp.v1.Genesis
+	(*Settings)(nil),                // 58: tamp.v1.Settings
+	(*CheckOutputsRequest)(nil),     // 59: tamp.v1.CheckOutputsRequest
+	(*GetSchemaRequest)(nil),        // 60: tamp.v1.GetSchemaRequest
+	(*PruneFilesRequest)(nil),       // 61: tamp.v1.PruneFilesRequest
+	(*DeclareSchemaRequest)(nil),    // 62: tamp.v1.DeclareSchemaRequest
+	(*ImportRequest)(nil),           // 63: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 64: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 65: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 66: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 67: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 68: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 69: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 70: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 71: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 72: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 73: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 74: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 75: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 76: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 77: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 78: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 79: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 80: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 81: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 82: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 83: tamp.v1.CheckOutputsResponse
+	(*TableSchema)(nil),             // 84: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 85: tamp.v1.PruneFilesResponse
+	(*ImportResponse)(nil),          // 86: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 87: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 88: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 89: tamp.v1.Credential
+	(*CredentialList)(nil),          // 90: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 91: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 92: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 93: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 94: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 95: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 96: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 97: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 98: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 99: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 100: tamp.v1.Placement
+	(*AddressList)(nil),             // 101: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 102: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
-	3,  // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
-	4,  // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
-	33, // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
-	34, // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
-	35, // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
-	36, // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
-	37, // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
-	38, // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
-	39, // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
-	40, // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
-	41, // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
-	42, // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
-	43, // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
-	3,  // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
-	4,  // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
-	44, // 15: tamp.v1.Listing.table:type_name -> tamp.v1.Table
-	45, // 16: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
-	9,  // 17: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
-	46, // 18: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
-	47, // 19: tamp.v1.Listing.store:type_name -> tamp.v1.Store
-	44, // 20: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
-	48, // 21: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
-	49, // 22: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
-	50, // 23: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	51, // 24: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	52, // 25: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	14, // 26: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	52, // 27: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	53, // 28: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
-	52, // 29: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	44, // 30: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	54, // 31: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,  // 32: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	19, // 33: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	55, // 34: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	56, // 35: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,  // 36: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	33, // 37: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	34, // 38: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	35, // 39: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	36, // 40: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	37, // 41: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	38, // 42: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,  // 43: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	57, // 44: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
-	7,  // 45: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	10, // 46: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12, // 47: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13, // 48: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	58, // 49: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	59, // 50: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	15, // 51: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16, // 52: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18, // 53: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21, // 54: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24, // 55: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22, // 56: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	60, // 57: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	61, // 58: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	62, // 59: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	63, // 60: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	64, // 61: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	65, // 62: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	66, // 63: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	67, // 64: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	68, // 65: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	69, // 66: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	70, // 67: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26, // 68: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29, // 69: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27, // 70: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30, // 71: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	71, // 72: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	72, // 73: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	73, // 74: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	74, // 75: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	75, // 76: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	76, // 77: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	77, // 78: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	78, // 79: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	79, // 80: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31, // 81: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32, // 82: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,  // 83: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41, // 84: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41, // 85: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41, // 86: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42, // 87: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42, // 88: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42, // 89: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,  // 90: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	80, // 91: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,  // 92: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11, // 93: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	44, // 94: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	44, // 95: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	81, // 96: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	81, // 97: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	44, // 98: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17, // 99: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20, // 100: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	44, // 101: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25, // 102: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23, // 103: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	82, // 104: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	83, // 105: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	44, // 106: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	84, // 107: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	85, // 108: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	85, // 109: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	86, // 110: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	87, // 111: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	88, // 112: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	87, // 113: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	87, // 114: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	89, // 115: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	56, // 116: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28, // 117: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	89, // 118: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	90, // 119: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	91, // 120: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	92, // 121: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	93, // 122: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	94, // 123: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	95, // 124: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	96, // 125: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	96, // 126: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	97, // 127: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	89, // 128: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	98, // 129: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	83, // [83:130] is the sub-list for method output_type
-	36, // [36:83] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
+	4,   // 1: tamp.v1.SessionResponse.answers:type_name -> tamp.v1.Answer
+	33,  // 2: tamp.v1.Call.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
+	34,  // 3: tamp.v1.Call.pin:type_name -> tamp.v1.PinRequest
+	35,  // 4: tamp.v1.Call.poll:type_name -> tamp.v1.PollRequest
+	36,  // 5: tamp.v1.Call.renew:type_name -> tamp.v1.RenewRequest
+	37,  // 6: tamp.v1.Call.commit:type_name -> tamp.v1.CommitRequest
+	38,  // 7: tamp.v1.Call.release:type_name -> tamp.v1.ReleaseRequest
+	39,  // 8: tamp.v1.Call.decline:type_name -> tamp.v1.DeclineRequest
+	40,  // 9: tamp.v1.Call.take_block:type_name -> tamp.v1.TakeBlockRequest
+	41,  // 10: tamp.v1.Answer.lease:type_name -> tamp.v1.Lease
+	42,  // 11: tamp.v1.Answer.verdict:type_name -> tamp.v1.Verdict
+	43,  // 12: tamp.v1.Answer.refusal:type_name -> tamp.v1.Refusal
+	3,   // 13: tamp.v1.BatchRequest.calls:type_name -> tamp.v1.Call
+	4,   // 14: tamp.v1.BatchResponse.answers:type_name -> tamp.v1.Answer
+	44,  // 15: tamp.v1.ListFilesRequest.filter:type_name -> tamp.v1.Predicate
+	45,  // 16: tamp.v1.Listing.table:type_name -> tamp.v1.Table
+	46,  // 17: tamp.v1.Listing.runs:type_name -> tamp.v1.Run
+	9,   // 18: tamp.v1.Listing.replaced:type_name -> tamp.v1.Span
+	47,  // 19: tamp.v1.Listing.sequences:type_name -> tamp.v1.Sequence
+	48,  // 20: tamp.v1.Listing.store:type_name -> tamp.v1.Store
+	49,  // 21: tamp.v1.Listing.condition:type_name -> tamp.v1.Condition
+	45,  // 22: tamp.v1.GetTableResponse.table:type_name -> tamp.v1.Table
+	50,  // 23: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
+	51,  // 24: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
+	52,  // 25: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
+	53,  // 26: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	54,  // 27: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	14,  // 28: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	54,  // 29: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	55,  // 30: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
+	54,  // 31: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	45,  // 32: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	56,  // 33: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,   // 34: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19,  // 35: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	57,  // 36: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	58,  // 37: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,   // 38: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	33,  // 39: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34,  // 40: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35,  // 41: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36,  // 42: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37,  // 43: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	38,  // 44: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,   // 45: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	59,  // 46: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,   // 47: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	10,  // 48: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12,  // 49: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13,  // 50: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	60,  // 51: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	61,  // 52: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	62,  // 53: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	15,  // 54: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16,  // 55: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18,  // 56: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21,  // 57: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24,  // 58: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22,  // 59: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	63,  // 60: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	64,  // 61: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	65,  // 62: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	66,  // 63: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	67,  // 64: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	68,  // 65: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	69,  // 66: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	70,  // 67: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	71,  // 68: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	72,  // 69: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	73,  // 70: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 71: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 72: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 73: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 74: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	74,  // 75: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	75,  // 76: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	76,  // 77: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	77,  // 78: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	78,  // 79: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	79,  // 80: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	80,  // 81: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	81,  // 82: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	82,  // 83: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 84: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 85: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 86: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 87: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 88: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 89: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 90: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 91: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 92: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 93: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	83,  // 94: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 95: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11,  // 96: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 97: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 98: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	84,  // 99: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	85,  // 100: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	84,  // 101: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	45,  // 102: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 103: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 104: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 105: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 106: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23,  // 107: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	86,  // 108: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	87,  // 109: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 110: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	88,  // 111: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	89,  // 112: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	89,  // 113: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	90,  // 114: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	91,  // 115: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	92,  // 116: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	91,  // 117: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	91,  // 118: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	93,  // 119: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	58,  // 120: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 121: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	93,  // 122: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	94,  // 123: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	95,  // 124: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	96,  // 125: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	97,  // 126: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	98,  // 127: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	99,  // 128: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	100, // 129: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	100, // 130: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	101, // 131: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	93,  // 132: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	102, // 133: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	86,  // [86:134] is the sub-list for method output_type
+	38,  // [38:86] is the sub-list for method input_type
+	38,  // [38:38] is the sub-list for extension type_name
+	38,  // [38:38] is the sub-list for extension extendee
+	0,   // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2936,6 +2977,8 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
+	file_proto_tamp_v1_predicate_proto_init()
+	file_proto_tamp_v1_prune_proto_init()
 	file_proto_tamp_v1_recovery_proto_init()
 	file_proto_tamp_v1_salvage_proto_init()
 	file_proto_tamp_v1_schema_proto_init()

@@ -33,6 +33,7 @@ const (
 	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
 	Tamp_AlterTable_FullMethodName          = "/tamp.v1.Tamp/AlterTable"
 	Tamp_GetSchema_FullMethodName           = "/tamp.v1.Tamp/GetSchema"
+	Tamp_PruneFiles_FullMethodName          = "/tamp.v1.Tamp/PruneFiles"
 	Tamp_DeclareSchema_FullMethodName       = "/tamp.v1.Tamp/DeclareSchema"
 	Tamp_DropTable_FullMethodName           = "/tamp.v1.Tamp/DropTable"
 	Tamp_ListTables_FullMethodName          = "/tamp.v1.Tamp/ListTables"
@@ -97,6 +98,8 @@ type TampClient interface {
 	AlterTable(ctx context.Context, in *AlterTableRequest, opts ...grpc.CallOption) (*Table, error)
 	// These two are for Parquet tables.
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error)
+	// Applies a filter to a listing that the caller already has.
+	PruneFiles(ctx context.Context, in *PruneFilesRequest, opts ...grpc.CallOption) (*PruneFilesResponse, error)
 	DeclareSchema(ctx context.Context, in *DeclareSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error)
 	// Returns the table as it was.
 	DropTable(ctx context.Context, in *DropTableRequest, opts ...grpc.CallOption) (*Table, error)
@@ -314,6 +317,16 @@ func (c *tampClient) GetSchema(ctx context.Context, in *GetSchemaRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TableSchema)
 	err := c.cc.Invoke(ctx, Tamp_GetSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) PruneFiles(ctx context.Context, in *PruneFilesRequest, opts ...grpc.CallOption) (*PruneFilesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PruneFilesResponse)
+	err := c.cc.Invoke(ctx, Tamp_PruneFiles_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -697,6 +710,8 @@ type TampServer interface {
 	AlterTable(context.Context, *AlterTableRequest) (*Table, error)
 	// These two are for Parquet tables.
 	GetSchema(context.Context, *GetSchemaRequest) (*TableSchema, error)
+	// Applies a filter to a listing that the caller already has.
+	PruneFiles(context.Context, *PruneFilesRequest) (*PruneFilesResponse, error)
 	DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error)
 	// Returns the table as it was.
 	DropTable(context.Context, *DropTableRequest) (*Table, error)
@@ -806,6 +821,9 @@ func (UnimplementedTampServer) AlterTable(context.Context, *AlterTableRequest) (
 }
 func (UnimplementedTampServer) GetSchema(context.Context, *GetSchemaRequest) (*TableSchema, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSchema not implemented")
+}
+func (UnimplementedTampServer) PruneFiles(context.Context, *PruneFilesRequest) (*PruneFilesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PruneFiles not implemented")
 }
 func (UnimplementedTampServer) DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareSchema not implemented")
@@ -1146,6 +1164,24 @@ func _Tamp_GetSchema_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).GetSchema(ctx, req.(*GetSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_PruneFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PruneFilesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).PruneFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_PruneFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).PruneFiles(ctx, req.(*PruneFilesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1780,6 +1816,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSchema",
 			Handler:    _Tamp_GetSchema_Handler,
+		},
+		{
+			MethodName: "PruneFiles",
+			Handler:    _Tamp_PruneFiles_Handler,
 		},
 		{
 			MethodName: "DeclareSchema",
