@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/joins"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -28,7 +29,11 @@ func startChores(h *host) {
 	c, log := hostAgent(h), h.logger()
 	config := h.plan.shipping
 	config.Writer, config.MayClaim, config.Replaying = h.String(), c.refuseCopy, &h.refereeing
-	for _, chore := range roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log) {
+	all := roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log)
+	if h.plan.ageing {
+		all = append(all, joins.Chore(h.group.id, c, func(context.Context) (time.Time, error) { return h.storeClock(), nil }))
+	}
+	for _, chore := range all {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })
 	}
 }

@@ -71,7 +71,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 			o.fail("creating a table: %v", outcome)
 		}
 		o.ids[spec.GetName()] = outcome.GetTable().GetId()
-		if o.plan.idleOperator || o.oneIn(2) {
+		if o.plan.idleOperator || o.plan.ageing || o.oneIn(2) {
 			o.weather.operating--
 		} else {
 			o.importInto(spec)
@@ -94,6 +94,11 @@ func (o *operator) rest() {
 		case o.plan.slowChecks && !o.weather.healed:
 			o.weather.operating++
 			o.pause(spec)
+		case o.plan.ageing:
+			if o.misbehaves() {
+				o.weather.operating++
+				o.cancel(spec)
+			}
 		case o.misbehaves():
 			o.weather.operating++
 			pick(o.world, o.cancel, o.cancel, o.cancel, o.pause, o.replace, o.planJobs, o.releaseUnneeded)(spec)

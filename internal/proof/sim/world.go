@@ -84,7 +84,7 @@ func (w *world) start() {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
 	}
-	if w.plan.erasing {
+	if w.plan.erasing && !w.plan.ageing {
 		w.startClient("eraser", startEraser)
 	}
 	if w.plan.replacing {
@@ -102,7 +102,11 @@ func (w *world) startLoad() {
 	for i := range w.plan.workers {
 		w.startClient(fmt.Sprint("worker", i), startWorker)
 	}
-	w.startClient("reader", startReader)
+	if w.plan.ageing {
+		w.startClient("ager", startAgers)
+	} else {
+		w.startClient("reader", startReader)
+	}
 	if !w.isClone() {
 		w.startClient("archivist", startArchivist)
 	}
