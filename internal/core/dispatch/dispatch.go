@@ -314,6 +314,7 @@ func (d *Dispatcher) unreserve(t *table, cell catalog.Cell, positions []catalog.
 		were = t.tentative.Set(position, false) || were
 	}
 	if were {
+		cell, _ = t.HomeOf(cell) // A join may be why the grant was refused.
 		s := catalog.Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
 		t.forgetSinking(s)
 		if t.Try(func() { d.runs = t.Around(s, 1, d.runs) }) {

@@ -67,3 +67,17 @@ func TestADayThatIsNeverQuietIsStillJoinedAndMerged(t *testing.T) {
 		t.Fatalf("%d jobs left %d runs", jobs, r.runs())
 	}
 }
+
+func TestRunsAreOfferedAgainIfAJoinOvertakesTheirGrant(t *testing.T) {
+	r := newJoiningRig(t)
+	r.ingest("t", firstHour+hour, 1, 1)
+	r.SetTime(time.Hour)
+	overtaken := commandOf(r.plan("w"))
+	r.joinAt(firstHour + 3*day)
+	r.drain()
+	r.catalog.Apply(&wire.Entry{Commands: []*wire.Command{overtaken}})
+	r.Settle(overtaken)
+	if r.drain(); r.runs() != 1 {
+		t.Fatalf("%d runs are left", r.runs())
+	}
+}
