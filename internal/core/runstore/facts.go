@@ -51,7 +51,6 @@ func (run *Run) Facts() (f Facts) {
 	flags := r.Uvarint()
 	f.Tombstones, f.Full, f.Inherited = Tombstones(flags&tombstonesMask), flags&fullFlag != 0, flags&inheritedFlag != 0
 	f.MadeInParts, f.Stacked = flags&inPartsFlag != 0, flags&stackedFlag != 0
-	f.MadeInParts = flags&inPartsFlag != 0
 	f.Probed = flags&probedFlag != 0
 	f.Rows = r.Uvarint()
 	f.Files = r.Uvarint()
