@@ -153,7 +153,7 @@ func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, 
 	if err != nil {
 		return nil, err
 	}
-	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.node.GetGenesis().GetShards(), table, r.at)
+	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.node.GetGenesis().GetShards(), table, r.at, "") // The pin has shown that it reaches that time.
 	return past.Image, err
 }
 

@@ -3,6 +3,7 @@
 One file for each. Models found them all. [The README](../../README.md#known-issues) lists those that are open.
 
 - [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
+- [A restore to a time went back too far, if it also ended a move](restore-at-read-a-stale-copy.md)
 - [A `Batch` was carried out and answered 429](a-batch-applied-and-refused.md)
 - [A `replace` without `version` could miss a write](a-replace-without-a-version-missed-a-write.md)
 - [A backup failed just after the store's clock jumped](backup-failed-at-a-jump-of-the-stores-clock.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -31,8 +32,9 @@ func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (Past, erro
 }
 
 // LoadTableAt is LoadTable for any time that a chain still has. Nothing holds its files: see Reprieve.
-func (v *Vault) LoadTableAt(ctx context.Context, chain uint64, shards uint32, name string, at time.Time) (Past, error) {
-	c, err := v.folder(chain, rules.ShardOf(name, shards)).LoadAt(ctx, at.UnixMilli())
+// The store must reach the settled link, unless that is "".
+func (v *Vault) LoadTableAt(ctx context.Context, id uint64, shards uint32, name string, at time.Time, settled string) (Past, error) {
+	c, err := v.folder(id, rules.ShardOf(name, shards)).LoadAt(ctx, at.UnixMilli(), chain.Name(settled))
 	if err != nil {
 		return Past{}, err
 	}

@@ -56,7 +56,7 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 					if now.Sub(at) >= delay {
 						continue
 					}
-					past, err := w.alone().LoadTableAt(t.Context(), w.chain, 2, w.Name, at)
+					past, err := w.alone().LoadTableAt(t.Context(), w.chain, 2, w.Name, at, "")
 					w.must(err)
 					if got := int(past.Info().GetRows()); got != i+1 || catalog.CondemnedOf(past.Image, present) != "" {
 						t.Errorf("after row %d, at %v, the table had %d, or a file is condemned", i+1, at, got)

@@ -398,10 +398,10 @@ func TestTrimmingLeavesTagsAndTheWindowAndNothingElse(t *testing.T) {
 				}
 			}
 			for _, at := range times {
-				if c, err := w.LoadAt(t.Context(), at+500); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err)) != int(at/1000) {
+				if c, err := w.LoadAt(t.Context(), at+500, ""); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err)) != int(at/1000) {
 					t.Errorf("at %d there were %d tables", at, tablesIn(c))
 				}
-				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at))) != int(at/1000) {
+				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at, ""))) != int(at/1000) {
 					t.Errorf("the state at %d is wrong", at)
 				}
 			}
@@ -448,14 +448,17 @@ func TestATimeThatTheChainCannotGiveIsRefused(t *testing.T) {
 	w.jump(2)
 	w.checkpoint()
 	for at, want := range map[int64]string{999: "the earliest is of 1970-01-01T00:00:01Z", 4000: "none between 1970-01-01T00:00:03Z and 1970-01-01T00:00:05Z"} {
-		if _, err := w.LoadAt(t.Context(), at); !errors.Is(err, ErrOutOfReach) || !strings.Contains(err.Error(), want) {
+		if _, err := w.LoadAt(t.Context(), at, ""); !errors.Is(err, ErrOutOfReach) || !strings.Contains(err.Error(), want) {
 			t.Errorf("at %d: %v", at, err)
 		}
 	}
 	for at, want := range map[int64]int{1000: 1, 2999: 2, 3000: 3, 5000: 5, 9000: 5} {
-		if got := tablesIn(must(w.LoadAt(t.Context(), at))); got != want {
+		if got := tablesIn(must(w.LoadAt(t.Context(), at, ""))); got != want {
 			t.Errorf("at %d there were %d tables, not %d", at, got, want)
 		}
+	}
+	if _, err := w.LoadAt(t.Context(), 1<<40, Claim(9000, 1).Next()); !errors.Is(err, ErrOutOfReach) {
+		t.Errorf("a store that lacks the later links gave %v", err)
 	}
 }
 

@@ -86,7 +86,8 @@ func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink) (*catalog.Catalo
 var ErrOutOfReach = errors.New("the store does not have the state of that time")
 
 // LoadAt returns the state of the head's past at a time, in Unix ms by the store's clock. After the head, that is the head's.
-func (f Folder) LoadAt(ctx context.Context, timeMs int64) (c *catalog.Catalog, err error) {
+// So a store whose head is before a link that the caller knows of is refused, since it would pass for a shard that was idle.
+func (f Folder) LoadAt(ctx context.Context, timeMs int64, known Name) (c *catalog.Catalog, err error) {
 	err = f.search(ctx, func(s *search) error {
 		head, err := s.listedHead(ctx)
 		if err != nil {
@@ -94,6 +95,9 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64) (c *catalog.Catalog, e
 		}
 		if head.Link.Name == "" {
 			return fmt.Errorf("%w: %s has no whole link", ErrOutOfReach, f.Prefix())
+		}
+		if head.Link.Name < known {
+			return fmt.Errorf("%w: %s lacks the later links, as a copy does until a move ends", ErrOutOfReach, f.Prefix())
 		}
 		g, err := s.goalAt(ctx, head.Link.Name, timeMs)
 		if err == nil {

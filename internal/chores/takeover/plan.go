@@ -249,8 +249,8 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 		state.TagHead(string(head.Link.Name))
 	}
 	// The cluster may have stopped between its seal and its arrival. The new store then has at most a copy of earlier links.
-	if sealed, seal := p.loadSeal(ctx, s); sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
-		state, head = sealed, seal
+	if sealed, seal, old := p.loadSeal(ctx, s); sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
+		state, head, from = sealed, seal, old
 	}
 	if s.owns(head) {
 		state = nil
@@ -261,28 +261,28 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 		s.report.Faults = append(s.report.Faults, fault.Error())
 	}
 	if s.recovery.GetRestoring() && (state != nil || s.chain.LastNamed() == "") {
-		state, err = p.goBack(ctx, s, state)
+		state, err = p.goBack(ctx, s, from, state)
 	}
 	s.report.Adopts = state != nil
 	return state, err
 }
 
 // loadSeal returns the last state of the store that a shard is leaving, if that answers and ends with a seal which the shard lacks.
-func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (*catalog.Catalog, *chain.Head) {
+func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (*catalog.Catalog, *chain.Head, place) {
 	if s.old == nil {
-		return nil, nil
+		return nil, nil, place{}
 	}
 	old, err := p.open(s.old, p.target.Root, p.target.ID)
 	if err != nil {
-		return nil, nil
+		return nil, nil, place{}
 	}
 	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
 	defer cancel()
 	if head, err := old.OfShard(s.shard).Head(brief); err != nil || !head.Link.Seal() || s.owns(head) {
-		return nil, nil
+		return nil, nil, place{}
 	}
 	state, head, _ := old.OfShard(s.shard).LoadHead(ctx) // The state is nil after an error.
-	return state, head
+	return state, head, old
 }
 
 // reasonOf leaves out what gRPC puts before the reason of a refusal.

@@ -217,7 +217,8 @@ func (p *plan) vault() *backup.Vault {
 }
 
 // goBack returns the state from which a restored shard starts, given the head's.
-func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) (*catalog.Catalog, error) {
+// A time is read in the store that the head is from.
+func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catalog.Catalog) (*catalog.Catalog, error) {
 	var past *catalog.Catalog
 	var err error
 	switch {
@@ -228,7 +229,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, head *catalog.Catalog) 
 	case p.point.backup != nil:
 		past, err = p.vault().Load(ctx, p.backup, s.shard)
 	case p.point.atMs != 0:
-		past, err = p.target.OfShard(s.shard).LoadAt(ctx, p.point.atMs)
+		past, err = from.OfShard(s.shard).LoadAt(ctx, p.point.atMs, chain.Name(head.Chain().LastNamed()))
 	default:
 		return head, nil
 	}

@@ -119,3 +119,30 @@ func TestAnInterruptedRestoreRefusesACopyOfTheBucketThatLacksAFile(t *testing.T)
 		}
 	})
 }
+
+func TestARestoreThatEndsAMoveGoesBackByTheSealedStoresHistory(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(aWhile)
+		other.Mount(old.Copy())
+		files = append(files, c.Ingest(1)...)
+		time.Sleep(time.Minute)
+		at := time.Now()
+		time.Sleep(time.Minute)
+		// The copy gets the later files, and none of the later links.
+		for _, path := range append(c.Ingest(1), files...) {
+			other.Edit(func(d onebox.Disk) { d[path] = old.Copy()[path] })
+		}
+		o := operatorOf(c.Cluster)
+		o.Cluster = deciding{c.Cluster, func() { other.Before(func(onebox.Request) error { return onebox.ErrDown }) }}
+		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			c.T.Fatalf("the move gave %v", err)
+		}
+		c.Stop()
+		other.Before(nil)
+
+		restored := c.Restore(fmt.Sprintf("%016x-at-%d", c.Genesis.GetClusterId(), at.UnixMilli()), &tampv1.TakeoverRequest{MovedTo: moved.Endpoint})
+		wantLive(restored.Table(c.Name), files...)
+	})
+}

@@ -85,10 +85,14 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 		if err == nil {
 			err = s.Settle(ctx, shard) // The chain then reaches past the time.
 		}
+		var settled string
+		if err == nil {
+			err = s.readShard(ctx, shard, func(c *catalog.Catalog) { settled = c.Chain().GetSettledName() })
+		}
 		if err != nil {
 			return backup.Past{}, err
 		}
-		return vault.LoadTableAt(ctx, chain, genesis.GetShards(), req.Table, at)
+		return vault.LoadTableAt(ctx, chain, genesis.GetShards(), req.Table, at, settled)
 	})
 	if err != nil {
 		return refusalOfBackup(ctx, err)
