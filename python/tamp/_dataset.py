@@ -22,13 +22,16 @@ from ._mending import mended_footer
 from ._newest import in_memory, without_overwritten
 from ._opening import File, Opener, fragment_of
 from ._options import Options
-from ._pool import Pool
+from ._pool import REQUESTS_AT_ONCE, Pool
 from ._relay import renew_keys, source_of
 from ._run import sort_types
 from ._seek import LEAST_BYTES, narrowed
 from ._serving import Origin
 
-_FILES_AT_ONCE = 16
+# A dataset keeps its smallest files in memory, up to this much.
+_KEPT_BYTES = 64 << 20
+# Each fragment has its own filesystem or none, but pyarrow crashes when asked for a dataset's that has none.
+_UNUSED = pa.fs.LocalFileSystem()
 
 _Columns = Sequence[str] | Mapping[str, ds.Expression] | None
 
@@ -61,7 +64,7 @@ def files_dataset(
     known = options.dropped | set(schema.names)
 
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
-        whole = opener.open(file, parquet)
+        whole = opener.open(file, parquet, keep=file.path in kept)
         if undeclared := set(whole.physical_schema.names) - known:
             raise Error(
                 f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
@@ -75,8 +78,10 @@ def files_dataset(
         return [whole.subset(row_group_ids=[group.id]) for group in bounds.subset(keys, compared).row_groups]
 
     cells = list(cells)
-    with Pool(_FILES_AT_ONCE) as pool:
-        parts = iter(list(pool.map(parts_of, [file for cell in cells for run in cell for file in run])))
+    files = [file for cell in cells for run in cell for file in run]
+    kept = _smallest(files)
+    with Pool(REQUESTS_AT_ONCE) as pool:
+        parts = iter(list(pool.map(parts_of, files)))
     fragments: list[ds.Fragment] = []
     for cell in cells:
         runs = [[part for _ in run for part in next(parts)] for run in cell]
@@ -90,6 +95,12 @@ def files_dataset(
     return dataset.in_memory(rows.cast(schema))
 
 
+def _smallest(files: Sequence[File]) -> set[str]:
+    by_size = sorted(files, key=lambda file: file.bytes)
+    totals = itertools.accumulate(file.bytes for file in by_size)
+    return {file.path for file, total in zip(by_size, totals, strict=True) if total <= _KEPT_BYTES}
+
+
 def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
     """Takes what files_dataset returned. pyarrow's own union would call nothing of ours, and forget each range of keys."""
     parquet = _parquet()
@@ -99,7 +110,7 @@ def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) ->
             fragments += part.get_fragments()
         else:
             fragments.append(in_memory(part.to_table(), parquet))
-    return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet)
+    return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet, _UNUSED)
 
 
 def _parquet() -> ds.ParquetFileFormat:
@@ -189,9 +200,9 @@ def _unpickled(
 ) -> ds.Dataset | Refusal:
     if is_refused():
         return Refusal()
-    with Pool(_FILES_AT_ONCE) as pool:
+    with Pool(REQUESTS_AT_ONCE) as pool:
         fragments = list(pool.map(lambda part: part.fetch(parquet) if isinstance(part, _Sent) else part, parts))
-    return kind(fragments, schema, parquet, None, *others)
+    return kind(fragments, schema, parquet, _UNUSED, *others)
 
 
 def _fields_in(schema: pa.Schema, *expressions: ds.Expression | str) -> list[pa.Field]:

@@ -14,7 +14,7 @@ from ._cells import Partitions, Windows, checked_cell
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
 from ._nodes import Message, Nodes
-from ._pool import Pool
+from ._pool import REQUESTS_AT_ONCE, Pool
 from ._replacing import Replacement
 from ._rows import as_table
 
@@ -23,7 +23,6 @@ _CAPABILITIES = ["parquet+cells"]
 _MAX_LEASES = 3
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
 _APPENDS_PER_ROUND = 1000
-_UPLOAD_THREADS = 8
 _RELEASE_TIMEOUT = 2.0
 
 _Item = TypeVar("_Item")
@@ -215,7 +214,7 @@ def in_parallel(upload: Callable[[_Item], _Result], items: Sequence[_Item]) -> l
     """After an error it starts no more."""
     if len(items) == 1:
         return [upload(items[0])]
-    with Pool(_UPLOAD_THREADS, "tamp-upload") as pool:
+    with Pool(REQUESTS_AT_ONCE, "tamp-upload") as pool:
         return list(pool.map(upload, items))
 
 

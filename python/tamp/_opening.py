@@ -79,8 +79,8 @@ class Opener:
         footer = _footer_of(file, checked.ending) if checked.ending else footer
         return checked if ticket.rows is None else _with_total(checked, footer, ticket.rows)
 
-    def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, int, bool]:
-        """Also returns the footer, where that starts, and whether the file has a seal."""
+    def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, bytes, bool]:
+        """Also returns the footer, the last bytes that were checked, and whether the file has a seal."""
         with opened(self.filesystem, file.path) as stored:
             tail, is_sealed, known = self._check(file, stored)
         footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
@@ -89,13 +89,18 @@ class Opener:
         if _mending.doubtful_leaves(footer):
             checked.stored = file.bytes - length
             checked.ending = _mending.mended_footer(footer, types=False, bounds=False)
-        return checked, footer, file.bytes - length, is_sealed
+        return checked, footer, tail, is_sealed
 
-    def open(self, file: File, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
-        checked, footer, footer_at, is_sealed = self._checked(file)
+    def open(self, file: File, parquet: ds.ParquetFileFormat, *, keep: bool = False) -> ds.ParquetFileFragment:
+        """With keep, a file that its check has fetched whole stays in memory, and is not fetched again."""
+        checked, footer, tail, is_sealed = self._checked(file)
+        footer_at = file.bytes - _seal.footer_bytes(tail)
         if (rows := _mending.rows_in(footer)) != file.rows:
             raise _damaged(file, f"it has {rows} rows, not {file.rows}")
-        fragment = fragment_of(self, checked, parquet)
+        if keep and len(tail) == file.bytes:
+            fragment = parquet.make_fragment(_in_arrows_memory(tail[: checked.stored] + checked.ending))
+        else:
+            fragment = fragment_of(self, checked, parquet)
         with fragment.open() as source:
 
             def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
@@ -147,6 +152,13 @@ class Opener:
         known = Known(file.bytes - len(end), headers)
         known.add(end)
         return end, start is not None, known
+
+
+def _in_arrows_memory(data: bytes) -> pa.Buffer:
+    """pyarrow's threads would need the GIL to let go of Python's."""
+    buffer = pa.allocate_buffer(len(data))
+    pa.FixedSizeBufferWriter(buffer).write(data)
+    return buffer
 
 
 def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded) -> Known:

@@ -4,6 +4,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
+# pyarrow's client has 25 connections.
+REQUESTS_AT_ONCE = 24
+
 _Result = TypeVar("_Result")
 
 

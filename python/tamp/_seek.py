@@ -16,13 +16,12 @@ import pyarrow.dataset as ds
 from . import _thrift
 from ._errors import Error
 from ._newest import in_memory
-from ._pool import Pool
+from ._pool import REQUESTS_AT_ONCE, Pool
 from ._ranges import read_range
 from ._thrift import BINARY, I64, LIST, MAGIC, STRUCT, TRUE, Struct
 
 # A smaller file or row group is not worth the further requests.
 LEAST_BYTES = 1 << 20
-_REQUESTS_AT_ONCE = 16
 
 # The numbers of fields in parquet.thrift, a line for each structure.
 _FILE_ROWS, _FILE_GROUPS = 3, 4
@@ -131,7 +130,7 @@ class _RowGroup:
             column: (max(row for row in shared if row <= start), min(row for row in shared if row >= end))
             for column, shared in boundaries.items()
         }
-        with Pool(_REQUESTS_AT_ONCE) as pool:
+        with Pool(REQUESTS_AT_ONCE) as pool:
             fetched = list(pool.map(lambda leaf: self._read_pages(leaf, *spans[leaf.column]), leaves))
         body, chunks = bytearray(MAGIC), []
         for leaf, (dictionary, pages, values) in zip(leaves, fetched, strict=True):

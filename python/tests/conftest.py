@@ -17,6 +17,12 @@ def client() -> Iterator[tamp.Client]:
 
 
 @pytest.fixture
+def relayed(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Has small files read as large ones are."""
+    monkeypatch.setattr("tamp._dataset._KEPT_BYTES", 0)
+
+
+@pytest.fixture
 def table(request: pytest.FixtureRequest) -> str:
     return str(request.node.name)
 

@@ -26,6 +26,8 @@ from tamp._crc64 import Crc64
 from tamp._dataset import files_dataset
 from tamp._options import Options
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 
 def flipped(data: bytes, at: int) -> bytes:
     return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]

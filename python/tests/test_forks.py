@@ -35,7 +35,7 @@ def refused(*calls: Callable[[], object]) -> None:
 
 
 def apart(function: Callable[..., None], *arguments: str) -> None:
-    run_apart(f"import test_forks; test_forks.{function.__name__}(*{arguments!r})")
+    run_apart(f"import tamp, test_forks; tamp._dataset._KEPT_BYTES = 0; test_forks.{function.__name__}(*{arguments!r})")
 
 
 def fork_before_the_store_is_used(table: str) -> None:

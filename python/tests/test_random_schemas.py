@@ -141,7 +141,11 @@ def wrote(library: Callable[..., None], rows: pa.Table, path: Path, pick: random
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_merge_changes_no_value(client: tamp.Client, command: Command, seed: int, tmp_path: Path) -> None:
+def test_a_merge_changes_no_value(
+    client: tamp.Client, command: Command, seed: int, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    if seed % 2:
+        request.getfixturevalue("relayed")
     drawer, table, path = Drawer(seed), f"random_{seed}", tmp_path / "input.parquet"
     pick, written = drawer.pick, []
     command("table", "create", table, "--format=parquet", "--append-only", '--format-options={"sort_by":["key","id"]}')

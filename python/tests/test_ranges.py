@@ -28,6 +28,8 @@ from tamp._dataset import files_dataset
 from tamp._listing import columns_of_files
 from tamp._options import Options
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 
 class Gateway(http.server.BaseHTTPRequestHandler):
     server: "Store"

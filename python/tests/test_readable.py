@@ -23,6 +23,8 @@ from test_values import adopt, create, read
 import tamp
 from tamp import _opening, _ranges, _run, _seal, _thrift
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 Command = Callable[..., str]
 PAIR = pa.list_(pa.float32(), 2)
 

@@ -21,6 +21,8 @@ from test_ranges import Gateway, run_apart, sealed_file, serving
 import tamp
 from tamp import _opening, _relay, _serving
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 
 @pytest.fixture
 def start(client: tamp.Client, table: str) -> str:
@@ -30,6 +32,7 @@ def start(client: tamp.Client, table: str) -> str:
     return f"""
 import os, signal, sys, threading, time, pyarrow as pa, pyarrow.dataset as ds, tamp
 signal.alarm(300)
+tamp._dataset._KEPT_BYTES = 0
 s = tamp.Client().snapshot("{table}")
 """
 

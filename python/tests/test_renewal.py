@@ -12,7 +12,7 @@ import pyarrow.dataset as ds
 import pytest
 from test_ranges import Gateway, Store, run_apart, serving
 
-from tamp import _serving, _store
+from tamp import _dataset, _serving, _store
 from tamp._dataset import files_dataset
 from tamp._opening import Opener
 from tamp._options import Options
@@ -56,6 +56,7 @@ def reading(**variables: str) -> Iterator[Reader]:
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         os.environ.pop(name, None)
     os.environ.update(variables or {"AWS_ACCESS_KEY_ID": "first", "AWS_SECRET_ACCESS_KEY": "secret"})
+    _dataset._KEPT_BYTES = 0
     with serving() as store:
         yield Reader(store)
 
