@@ -42,6 +42,8 @@ type cursor struct {
 	started bool
 	// code has the run's previous row as its base.
 	code code
+	// deleted has the keys that the job takes out of this run.
+	deleted merging.KeySieve
 	// held is what the budget has for its large buffers.
 	held int64
 }

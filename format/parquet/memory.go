@@ -78,6 +78,9 @@ func (p *pass) survey(in *input) (n need, err error) {
 		}
 		c.plan.Inputs.EndFile()
 		n.atOnce, n.largest = n.atOnce+most, max(n.largest, most)
+		if p.tests(c.leaf) {
+			n.inTurn, n.atOnce = n.inTurn+most, n.atOnce+most
+		}
 		if slices.Contains(p.keys, c) {
 			n.inTurn += most
 		} else {

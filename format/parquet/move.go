@@ -63,7 +63,7 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 		order = reorder(c.leaf, order)
 	}
 	switch {
-	case len(b.takes) == 1:
+	case len(b.takes) == 1 && b.deleted == 0:
 		v = &p.unsorted
 	case c.leaf.maxRepetition == 0:
 		column.Gather(v, &p.unsorted, &c.leaf.stored, order)
@@ -71,7 +71,7 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 		column.Gather(v, &p.unsorted, &c.leaf.stored, p.orderOfItems(order))
 	}
 	c.add(p.sums[b.start:b.end], v, &p.hashes)
-	if err := p.ctx.Err(); err != nil || p.out == nil {
+	if err := p.ctx.Err(); err != nil || p.out == nil || b.kept == 0 {
 		return err
 	}
 	if b.kept < len(order) {
@@ -124,7 +124,11 @@ func (p *pass) sumDigests(group *rowGroup) {
 			*t.in.found.ColumnDigest += digest
 			group.digest, hashes = group.digest+digest, hashes[t.rows:]
 		}
-		for _, sum := range sums[b.kept:] {
+		for _, sum := range sums[b.kept:][:b.deleted] {
+			group.digest -= mix(sum)
+			group.deleted.Digest += mix(sum)
+		}
+		for _, sum := range sums[b.kept+b.deleted:] {
 			group.digest -= mix(sum)
 			group.overwritten.Rows++
 			group.overwritten.Digest += mix(sum)

@@ -78,7 +78,7 @@ func (p *pass) putOverwrittenLast(order []uint16) (kept int) {
 		case best.buffer == next.buffer || best.buffer.compare(best.row, next.buffer, next.row) != 0:
 			order[kept] = place
 			kept++
-		case next.version().replaces(best.version()):
+		case next.version().replaces(best.version()), best.endsBefore(next):
 			p.overwritten, order[kept-1] = append(p.overwritten, order[kept-1]), place
 		default:
 			p.overwritten = append(p.overwritten, place)

@@ -26,6 +26,9 @@ type keyBuffer struct {
 	// version is nil unless the table has a version column.
 	version *keyColumn
 	rule    merging.Rule
+	// deletes is nil unless the job has some that cover the run, which is at position.
+	deletes  *runDeletes
+	position uint64
 	// The rows from next up to end are not yet in a batch. The next batch is to have count of them.
 	next, end, count int
 	// tied is for checkOrder.
@@ -115,6 +118,9 @@ func (b *keyBuffer) fill(size int) error {
 		found.MinKey = b.appendKey(nil, kept)
 	}
 	found.Rows, found.MaxKey = found.Rows+uint64(rows), b.appendKey(found.MaxKey[:0], b.end-1)
+	if b.deletes != nil {
+		return b.deletes.refill(b, kept, rows)
+	}
 	return nil
 }
 

@@ -44,7 +44,9 @@ type parquetFormat struct{}
 func (parquetFormat) Name() string { return Name }
 
 // Capabilities are those of a worker that has the format. See [worker.Capable].
-func (parquetFormat) Capabilities() []string { return []string{"parquet+schema", TiedCells} }
+func (parquetFormat) Capabilities() []string {
+	return []string{"parquet+schema", "parquet+delete", TiedCells}
+}
 
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 

@@ -33,11 +33,12 @@ type fataler interface {
 
 // table stands in for the catalog, with one cell.
 type table struct {
-	spec  *tampv1.TableSpec
-	store *memstore.Store
-	runs  []*tampv1.Run
-	cuts  [][]byte
-	names int
+	spec    *tampv1.TableSpec
+	store   *memstore.Store
+	runs    []*tampv1.Run
+	cuts    [][]byte
+	rewrite *tampv1.Rewrite
+	names   int
 }
 
 func newTable(sortBy ...string) *table {
@@ -89,7 +90,7 @@ func (tb *table) mustIngest(t fataler, files ...[]byte) {
 
 func (tb *table) tryMerge(runs []*tampv1.Run) (worker.Result, error) {
 	tb.names++
-	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs, CutKeys: tb.cuts}}
+	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs, CutKeys: tb.cuts, Rewrite: tb.rewrite}}
 	return format.Merger(parquet.Format).Merge(context.Background(), worker.NewTask(lease, tb.store, nil))
 }
 
@@ -118,12 +119,12 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		}
 		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)
 	}
-	if rows != result.Drops.GetOverwritten() || allDigests && digest != result.Drops.GetColumnDigest() {
+	if rows != result.Drops.GetOverwritten()+result.Drops.GetDeleted() || allDigests && digest != result.Drops.GetColumnDigest() {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
 	}
 	// The catalog lets only such a table's digests change.
 	converts := strings.HasPrefix(tb.spec.Schema, `{"evolved":true`) || strings.Contains(tb.spec.FormatOptions, " REPEATED")
-	if result.Drops.GetOverwritten() == 0 && result.Drops.GetColumnDigest() != 0 && !converts {
+	if result.Drops.GetOverwritten()+result.Drops.GetDeleted() == 0 && result.Drops.GetColumnDigest() != 0 && !converts {
 		t.Fatalf("the merge changed the digests, and the table does not say that it may: %v", tb.spec)
 	}
 	tb.runs = slices.Replace(tb.runs, 0, n, &tampv1.Run{Files: result.Files})

@@ -52,6 +52,8 @@ type pass struct {
 	rowsWithinKey int64
 	// mends is set if surplus items are dropped, which would change the older kind of digest.
 	mends bool
+	// deletes is set if any buffer has some.
+	deletes bool
 	// maxItems bounds a batch of one column, unless it is 0.
 	maxItems int
 
@@ -78,6 +80,7 @@ type pass struct {
 	starts, items    []uint32
 	rows             []bufferedRow
 	overwritten      []uint16
+	ends             []uint64
 }
 
 type passColumn struct {
@@ -93,8 +96,8 @@ type passColumn struct {
 // A batch is rows that follow each other in the output, and come from one stretch of each of some files.
 type batch struct {
 	takes []take
-	// Its rows are from start up to end in the window. The first kept of them are written.
-	start, end, kept int
+	// Its rows are from start up to end in the window. The first kept of them are written, the next are deleted, and the rest overwritten.
+	start, end, kept, deleted int
 }
 
 type take struct {
@@ -114,9 +117,9 @@ type rowGroup struct {
 	// splitsKey is set if the row before has its first key, so that no file can begin with it.
 	splitsKey bool
 	// digest is of the rows that are written.
-	digest      uint64
-	overwritten merging.Sum
-	chunks      []*column.Chunk
+	digest               uint64
+	overwritten, deleted merging.Sum
+	chunks               []*column.Chunk
 }
 
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
@@ -239,10 +242,10 @@ func (p *pass) orderGroup() (*rowGroup, error) {
 			cutBatch(p.buffers, p.cuts[0])
 			_, last = endsOfBatch(p.buffers)
 		}
-		if err := p.takeBatch(group); err != nil {
+		if err := p.takeBatch(group, first, last); err != nil {
 			return nil, err
 		}
-		group.maxKey, p.lastKey = last, last
+		p.lastKey = last
 	}
 	for i := 0; group != nil && i < len(p.keys); i++ {
 		if err := p.finishChunk(p.keys[i], group); err != nil {
@@ -262,6 +265,7 @@ func (p *pass) chooseRows() (int, error) {
 }
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
+	rows += int(group.deleted.Rows) // They take room in the window too.
 	switch {
 	case splitsKey && p.rowsWithinKey > 0:
 		h := group.heft.plus(p.heftOfBatch())
@@ -282,7 +286,7 @@ func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey 
 }
 
 func (p *pass) startGroup(key []byte, splitsKey bool) *rowGroup {
-	group := &rowGroup{minKey: key, splitsKey: splitsKey, chunks: make([]*column.Chunk, len(p.columns))}
+	group := &rowGroup{splitsKey: splitsKey, chunks: make([]*column.Chunk, len(p.columns))}
 	p.cuts.Pass(key)
 	for _, c := range p.keys {
 		p.startChunk(c)
@@ -297,14 +301,14 @@ func (p *pass) startChunk(c *passColumn) {
 }
 
 func (p *pass) finishChunk(c *passColumn, group *rowGroup) (err error) {
-	if p.out != nil {
+	if p.out != nil && group.rows > 0 {
 		group.chunks[c.leaf.index], err = c.writer.Finish()
 	}
 	return err
 }
 
-// takeBatch sorts the chosen rows, adds them to the group, and moves their sort columns.
-func (p *pass) takeBatch(group *rowGroup) error {
+// takeBatch sorts the chosen rows, whose keys are from first to last, adds them to the group, and moves their sort columns.
+func (p *pass) takeBatch(group *rowGroup, first, last []byte) error {
 	next, estimate := batch{start: len(p.orders), end: len(p.orders)}, 0.0
 	for run, b := range p.buffers {
 		if b.count > 0 {
@@ -319,6 +323,19 @@ func (p *pass) takeBatch(group *rowGroup) error {
 	next.kept = rows
 	if len(next.takes) > 1 && p.rule.Fate(true, false) == merging.Overwritten {
 		next.kept = p.putOverwrittenLast(p.orders[next.start:])
+	}
+	if winners := p.orders[next.start:][:next.kept]; p.deletes {
+		next.kept = p.putDeletedLast(winners)
+		next.deleted = len(winners) - next.kept
+		if group.deleted.Rows += uint64(next.deleted); next.deleted > 0 && next.kept > 0 {
+			first, last = p.keyAt(winners[0]), p.keyAt(winners[next.kept-1])
+		}
+	}
+	if group.rows == 0 {
+		group.minKey = first
+	}
+	if next.kept > 0 {
+		group.maxKey = last
 	}
 	group.estimate += estimate * float64(next.kept) / float64(rows)
 	group.batches, group.rows = append(group.batches, next), group.rows+int64(next.kept)

@@ -14,6 +14,7 @@ type salvageCmd struct {
 	Tables        []string      `arg:"" optional:"" sep:"none" help:"The tables. The default is all."`
 	DryRun        bool          `commandLineOnly:"" help:"Only say what would happen."`
 	AsNewest      bool          `commandLineOnly:"" help:"Go on in a newest-wins table that has had other writes, although the salvaged rows then hide those."`
+	UndoDeletions bool          `commandLineOnly:"" help:"Go on in a table from which rows have been deleted since, although the salvaged rows may be among them."`
 	GiveUp        bool          `commandLineOnly:"" help:"Forget each ingest that cannot be committed, and go on with the next. Its uploads stay."`
 	RemoveUploads bool          `commandLineOnly:"" help:"Afterwards, and by itself: delete the uploads of earlier epochs that no table has."`
 	Yes           bool          `short:"y" commandLineOnly:"" help:"With --remove-uploads: do it. Without this, it only counts them."`
@@ -27,14 +28,14 @@ func (*salvageCmd) Help() string {
 }
 
 func (c *salvageCmd) Run(ctx context.Context, out *console) error {
-	if c.RemoveUploads && (len(c.Tables) > 0 || c.AsNewest || c.GiveUp) || c.Yes && (!c.RemoveUploads || c.DryRun) {
+	if c.RemoveUploads && (len(c.Tables) > 0 || c.AsNewest || c.UndoDeletions || c.GiveUp) || c.Yes && (!c.RemoveUploads || c.DryRun) {
 		return usagef("--remove-uploads is for the whole cluster, and takes only --yes or --dry-run")
 	}
 	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
 		if c.RemoveUploads {
 			return c.removeUploads(ctx, out, conn)
 		}
-		report, err := conn.Salvage(ctx, &tampv1.SalvageRequest{TableNames: c.Tables, DryRun: c.DryRun, AsNewest: c.AsNewest, GiveUp: c.GiveUp})
+		report, err := conn.Salvage(ctx, &tampv1.SalvageRequest{TableNames: c.Tables, DryRun: c.DryRun, AsNewest: c.AsNewest, UndoDeletions: c.UndoDeletions, GiveUp: c.GiveUp})
 		if err != nil {
 			return err
 		}

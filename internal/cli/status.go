@@ -147,6 +147,9 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 		printCatalog(g, s.Totals, s.UncountedShards == 0)
 	}
 	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
+	if n := s.Totals.GetTablesDeletingRows(); n > 0 {
+		g.row("Deletions", fmt.Sprintf(`open in %s; "tamp table list" says which`, plural(n, "table")))
+	}
 	printBackupAge(g, s)
 	printParent(g, s)
 	printEarlierUploads(g, s.Totals)

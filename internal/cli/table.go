@@ -28,6 +28,8 @@ type tableCmd struct {
 	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
+	DeleteRows  tableDeleteRowsCmd  `cmd:"" help:"Delete the rows that have some keys, or that meet a predicate."`
+	Deletions   tableDeletionsCmd   `cmd:"" help:"Show how far deletions of rows are, or cancel one."`
 	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what one had, in a backup or at some time."`
 	Bounds      tableBoundsCmd      `cmd:"" help:"Show or choose the columns by which a Parquet table's files are pruned."`
 	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
@@ -186,6 +188,9 @@ func (c *tableListCmd) Run(ctx context.Context, out *console) error {
 			if t.Spec.Restoring != "" {
 				name += " (being restored)"
 			}
+			if t.OpenDeletions > 0 {
+				name += " (deleting rows)"
+			}
 			if c.Paused && t.MergingPaused {
 				name += " (not merging)"
 			}
@@ -247,6 +252,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	}
 	if t.OverlaidRows > 0 {
 		g.row("dead-rows", "at most "+count(t.OverlaidRows))
+	}
+	if t.LastDeletion > 0 {
+		g.row("deletions", fmt.Sprintf(`%s, of which %s open; see "tamp table deletions"`, count(t.LastDeletion), count(t.OpenDeletions)))
 	}
 	g.row("garbage", fmt.Sprintf("%s, %s held, %v; %v more stays for backups", plural(t.GarbageFiles, "file"), count(t.HeldFiles), byteSize(t.GarbageBytes), byteSize(t.BackupBytes)))
 	if t.HeldByBackupUnixMs != 0 {

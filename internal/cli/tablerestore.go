@@ -43,6 +43,8 @@ type tableRestoreCmd struct {
 	At     string `placeholder:"TIME" xor:"past" commandLineOnly:"" help:"Copy it as it was at this time, within the delete delay, such as 2026-01-02T15:04:05Z."`
 	As     string `placeholder:"NAME" commandLineOnly:"" help:"The new table's name, which must be free. Default: the same."`
 	Cancel bool   `commandLineOnly:"" help:"Give up an unfinished restore: drop what it has made, and let the backup expire."`
+
+	UndoDeletions bool `commandLineOnly:"" help:"Go on although the copy may have rows that have since been deleted."`
 	connectFlags
 }
 
@@ -96,6 +98,9 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 		if err == nil && image.Phase().Unfinished() != "" {
 			err = errors.New("the table was still being filled then; use a later backup or time")
 		}
+		if err == nil && r.table == nil {
+			err = r.nameUndoneDeletions(ctx, out, image, c.UndoDeletions)
+		}
 		if err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
@@ -122,6 +127,23 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 	}
 	r.from, err = r.vault.find(ctx, backupName)
 	return err
+}
+
+// nameUndoneDeletions refuses a copy that may have deleted rows, unless that is allowed.
+func (r *tableRestore) nameUndoneDeletions(ctx context.Context, out *console, image *catalog.Image, allowed bool) error {
+	ctx, cancel := r.conn.bound(ctx)
+	defer cancel()
+	list, err := r.conn.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: image.Spec().GetName(), Id: uint64(image.ID())})
+	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return err
+	}
+	switch undone := describeUndone(image.UndoneByCopy(list.GetDeletions())); {
+	case undone != "" && !allowed:
+		return fmt.Errorf("the copy may have the rows of these deletions:\n%sTo go ahead, add --undo-deletions, and then repeat them on the copy", undone)
+	case undone != "":
+		fmt.Fprintf(out.stdout, "The copy may have the rows of these deletions, so repeat them on it:\n%s", undone)
+	}
+	return nil
 }
 
 func isBackupID(text string) bool {

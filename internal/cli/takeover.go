@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -97,4 +98,13 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), printable(newest.Writer))
 	}
 	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
+	var undone strings.Builder
+	for _, s := range shards {
+		for _, table := range s.Undone {
+			undone.WriteString(describeUndone(table))
+		}
+	}
+	if undone.Len() > 0 {
+		fmt.Fprintf(out.stdout, "The rows of these deletions come back, so repeat them afterwards:\n%s", &undone)
+	}
 }

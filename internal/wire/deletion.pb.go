@@ -331,7 +331,9 @@ type Deletions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version at which runs last changed their cell while any was open.
 	JoinedVersion uint64 `protobuf:"varint,30,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
-	Last          uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// The number and the request of the latest.
+	Last        uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	LastRequest uint64 `protobuf:"fixed64,6,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	// By number.
 	Open []*SavedDeletion `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
 	// In the order in which they ended. They have no filter.
@@ -383,6 +385,13 @@ func (x *Deletions) GetJoinedVersion() uint64 {
 func (x *Deletions) GetLast() uint64 {
 	if x != nil {
 		return x.Last
+	}
+	return 0
+}
+
+func (x *Deletions) GetLastRequest() uint64 {
+	if x != nil {
+		return x.LastRequest
 	}
 	return 0
 }
@@ -548,10 +557,11 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\xef\x01\n" +
+	"lastWindow\"\x92\x02\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\x04R\x04last\x12,\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
+	"\flast_request\x18\x06 \x01(\x06R\vlastRequest\x12,\n" +
 	"\x04open\x18\x02 \x03(\v2\x18.tamp.wire.SavedDeletionR\x04open\x12.\n" +
 	"\x05ended\x18\x03 \x03(\v2\x18.tamp.wire.SavedDeletionR\x05ended\x12\x1c\n" +
 	"\tforgotten\x18\x04 \x01(\x04R\tforgotten\x12+\n" +

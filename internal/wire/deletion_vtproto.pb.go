@@ -340,6 +340,12 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.LastRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastRequest))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.ForgottenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenVersion))
 		i--
@@ -637,6 +643,9 @@ func (m *Deletions) SizeVT() (n int) {
 	}
 	if m.ForgottenVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenVersion))
+	}
+	if m.LastRequest != 0 {
+		n += 9
 	}
 	if m.JoinedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinedVersion))
@@ -1498,6 +1507,16 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequest", wireType)
+			}
+			m.LastRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinedVersion", wireType)

@@ -148,6 +148,8 @@ type Ingest struct {
 	Replaced *v1.Cells `protobuf:"bytes,8,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Its table's writes_sum until then.
 	WritesBefore uint64 `protobuf:"fixed64,9,opt,name=writes_before,json=writesBefore,proto3" json:"writes_before,omitempty"`
+	// The request of its table's latest deletion of rows then.
+	AfterDeletion uint64 `protobuf:"fixed64,35,opt,name=after_deletion,json=afterDeletion,proto3" json:"after_deletion,omitempty"`
 	// The count and the hash of Unsettled, just after it.
 	Count uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
 	Hash  uint64 `protobuf:"fixed64,11,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -249,6 +251,13 @@ func (x *Ingest) GetReplaced() *v1.Cells {
 func (x *Ingest) GetWritesBefore() uint64 {
 	if x != nil {
 		return x.WritesBefore
+	}
+	return 0
+}
+
+func (x *Ingest) GetAfterDeletion() uint64 {
+	if x != nil {
+		return x.AfterDeletion
 	}
 	return 0
 }
@@ -767,10 +776,11 @@ type SalvageStep struct {
 	// For ASK: how many ingests to pass over.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// For BEGIN and COMMIT, which do nothing unless this ingest is the first.
-	Id       uint64    `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
-	Token    *v1.Token `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	AsNewest bool      `protobuf:"varint,6,opt,name=as_newest,json=asNewest,proto3" json:"as_newest,omitempty"`
-	GiveUp   bool      `protobuf:"varint,7,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	Id            uint64    `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	Token         *v1.Token `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	AsNewest      bool      `protobuf:"varint,6,opt,name=as_newest,json=asNewest,proto3" json:"as_newest,omitempty"`
+	UndoDeletions bool      `protobuf:"varint,35,opt,name=undo_deletions,json=undoDeletions,proto3" json:"undo_deletions,omitempty"`
+	GiveUp        bool      `protobuf:"varint,7,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	// What a catalog cannot judge: the ids of ingests whose uploads are gone, and why the files do not fit the table, if they do not.
 	Missing []uint64 `protobuf:"fixed64,8,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	Misfit  string   `protobuf:"bytes,9,opt,name=misfit,proto3" json:"misfit,omitempty"`
@@ -848,6 +858,13 @@ func (x *SalvageStep) GetToken() *v1.Token {
 func (x *SalvageStep) GetAsNewest() bool {
 	if x != nil {
 		return x.AsNewest
+	}
+	return false
+}
+
+func (x *SalvageStep) GetUndoDeletions() bool {
+	if x != nil {
+		return x.UndoDeletions
 	}
 	return false
 }
@@ -1122,7 +1139,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\x8f\x03\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\x03\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -1132,7 +1149,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\bproducer\x18\x06 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12*\n" +
 	"\breplaced\x18\b \x01(\v2\x0e.tamp.v1.CellsR\breplaced\x12#\n" +
-	"\rwrites_before\x18\t \x01(\x06R\fwritesBefore\x12\x14\n" +
+	"\rwrites_before\x18\t \x01(\x06R\fwritesBefore\x12%\n" +
+	"\x0eafter_deletion\x18# \x01(\x06R\rafterDeletion\x12\x14\n" +
 	"\x05count\x18\n" +
 	" \x01(\x04R\x05count\x12\x12\n" +
 	"\x04hash\x18\v \x01(\x06R\x04hash\x12\x1f\n" +
@@ -1173,14 +1191,15 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
 	"\aingests\x18\x03 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12&\n" +
-	"\x0fwrites_given_up\x18\x04 \x01(\x06R\rwritesGivenUp\"\xe8\x02\n" +
+	"\x0fwrites_given_up\x18\x04 \x01(\x06R\rwritesGivenUp\"\x8f\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12$\n" +
 	"\x05token\x18\x05 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1b\n" +
-	"\tas_newest\x18\x06 \x01(\bR\basNewest\x12\x17\n" +
+	"\tas_newest\x18\x06 \x01(\bR\basNewest\x12%\n" +
+	"\x0eundo_deletions\x18# \x01(\bR\rundoDeletions\x12\x17\n" +
 	"\agive_up\x18\a \x01(\bR\x06giveUp\x12\x18\n" +
 	"\amissing\x18\b \x03(\x06R\amissing\x12\x16\n" +
 	"\x06misfit\x18\t \x01(\tR\x06misfit\x12\x14\n" +

@@ -51,6 +51,14 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterDeletion != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterDeletion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.Doubtful {
 		i--
 		if m.Doubtful {
@@ -608,6 +616,18 @@ func (m *SalvageStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoDeletions {
+		i--
+		if m.UndoDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Terms != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Terms))
@@ -1005,6 +1025,9 @@ func (m *Ingest) SizeVT() (n int) {
 	if m.Doubtful {
 		n += 2
 	}
+	if m.AfterDeletion != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1222,6 +1245,9 @@ func (m *SalvageStep) SizeVT() (n int) {
 	}
 	if m.Terms != 0 {
 		n += 9
+	}
+	if m.UndoDeletions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1644,6 +1670,16 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Doubtful = bool(v != 0)
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterDeletion", wireType)
+			}
+			m.AfterDeletion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterDeletion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2875,6 +2911,26 @@ func (m *SalvageStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Terms = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndoDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

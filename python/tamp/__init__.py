@@ -2,10 +2,12 @@
 
 from ._cells import windows_of
 from ._client import Client
+from ._deleting import Deletion
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._flush import Append, Appended, FlushError
 from ._follow import Follower
 from ._opening import File
+from ._predicates import Column, Predicate, column
 from ._snapshot import Snapshot
 from ._union import Union, union
 
@@ -14,16 +16,20 @@ __all__ = [
     "Appended",
     "BadDataError",
     "Client",
+    "Column",
     "ConflictError",
+    "Deletion",
     "Error",
     "File",
     "FlushError",
     "Follower",
     "NoVerdictError",
+    "Predicate",
     "RefusedError",
     "SequenceUsedError",
     "Snapshot",
     "Union",
+    "column",
     "union",
     "windows_of",
 ]

@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from ._arguments import instance, name, names, seconds, text, whole_number
 from ._cells import Partitions, Windows, seconds_in
+from ._deleting import Deletion, delete_rows, deletions
 from ._describing import readers_metadata
 from ._errors import Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError, flush
@@ -21,6 +22,7 @@ from ._lease import Grant, Lease
 from ._listing import Selection, columns_of_files
 from ._nodes import LOCAL_CLUSTER, Message, Nodes, table_path
 from ._options import Options
+from ._predicates import Predicate
 from ._replacing import Replacement
 from ._rows import as_table
 from ._schemas import Schemas
@@ -159,6 +161,26 @@ class Client:
         path, change = table_path(name("table", table)), {"joining": joining(steps)}
         seen = self._nodes.call("GET", path)["table"]
         self._nodes.call("PATCH", path, change | {"id": seen["id"], "revision": seen["revision"]})
+
+    def delete_rows(
+        self,
+        table: str,
+        where: Predicate,
+        *,
+        partition: str | None = None,
+        min_window: int | None = None,
+        max_window: int | None = None,
+        dry_run: bool = False,
+    ) -> Deletion:
+        """Has workers delete the rows so far that meet a predicate, such as tamp.column("user") == "u3".
+
+        Snapshots may have them until the result's wait() returns. A dry run only counts the files that may have any.
+        """
+        return delete_rows(self._nodes, Selection(table, partition, min_window, max_window), where, dry_run)
+
+    def deletions(self, table: str) -> list[Deletion]:
+        """Returns the table's open deletions, and the latest that have ended."""
+        return deletions(self._nodes, name("table", table))
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""

@@ -33,11 +33,12 @@ func RuleOf(table *tampv1.TableSpec, job *tampv1.Job) Rule {
 // A Fate is what a merge does with a row.
 type Fate byte
 
-// A row is written, or dropped for a newer one of its key, or dropped as a tombstone that hides nothing any more.
+// A row is written, or dropped: for a newer one of its key, as a tombstone that hides nothing any more, or by one of the job's deletes.
 const (
 	Kept Fate = iota
 	Overwritten
 	Purged
+	Deleted
 )
 
 // Fate judges a row. hasNewer says that the merge has a newer row of the same key.
@@ -92,7 +93,7 @@ type Ledger struct {
 	open           Sum
 	minKey, maxKey []byte
 	// dropped is indexed by Fate.
-	dropped [Purged + 1]Sum
+	dropped [Deleted + 1]Sum
 }
 
 // NewLedger starts with no rows. job is nil for an ingest.
@@ -146,8 +147,8 @@ func (l *Ledger) EndFile() *tampv1.File {
 
 // Drops returns what a commit declares of the rows that were dropped.
 func (l *Ledger) Drops() *tampv1.Drops {
-	drops := &tampv1.Drops{Overwritten: l.dropped[Overwritten].Rows, Tombstones: l.dropped[Purged].Rows}
-	digest := l.dropped[Overwritten].Digest + l.dropped[Purged].Digest
+	drops := &tampv1.Drops{Overwritten: l.dropped[Overwritten].Rows, Tombstones: l.dropped[Purged].Rows, Deleted: l.dropped[Deleted].Rows}
+	digest := l.dropped[Overwritten].Digest + l.dropped[Purged].Digest + l.dropped[Deleted].Digest
 	if l.kind == ByColumn {
 		drops.ColumnDigest = digest
 	} else {

@@ -138,7 +138,7 @@ type list struct {
 
 func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, token *tampv1.Token) (*wire.Outcome, error) {
 	step := &wire.SalvageStep{
-		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(),
+		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(), UndoDeletions: l.req.GetUndoDeletions(),
 		Misfit: l.misfit, Terms: l.terms, Missing: l.missing,
 	}
 	if kind != wire.SalvageStep_KIND_FORECAST {

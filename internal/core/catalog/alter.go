@@ -58,6 +58,9 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
+	if open := t.deletions.GetOpen(); exported && !t.exported && len(open) > 0 {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deletion %d of table %q is open, and a manifest would have its rows: wait for it, or cancel it", open[0].Shown.Number, req.GetTable())
+	}
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}

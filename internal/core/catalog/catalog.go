@@ -237,7 +237,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 		s.ClonedFrom = c.Parents()[0]
 	}
 	s.Chain = c.chainStatus()
-	s.Diverged = c.Diverged()
+	s.Diverged, s.TablesDeletingRows = c.Diverged(), uint64(c.deleting.Len())
 	s.OpenLeases = uint64(c.OpenLeases())
 	s.WaitingJobs = uint64(len(c.waiting))
 	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()

@@ -87,7 +87,7 @@ func (c *Catalog) cloneDeletions(t, old *Table) {
 		return
 	}
 	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows
-	t.deletions = &wire.Deletions{Last: old.deletions.Last}
+	t.deletions = &wire.Deletions{Last: old.deletions.Last, LastRequest: old.deletions.LastRequest}
 	for _, d := range old.deletions.Open {
 		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left})
 	}

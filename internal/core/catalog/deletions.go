@@ -59,7 +59,7 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	c.touch(t)
 	had := t.deletions
 	t.deletions = &wire.Deletions{
-		Last: had.GetLast(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
+		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
 		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(),
 	}
 	return t.deletions
@@ -122,14 +122,14 @@ func (c *Catalog) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 			"over %d deletions have ended since this request was made, and it may be one of them: look at the table again", maxEndedDeletions)
 	}
 	if req.Filter.Condition != nil && req.Columns != HashOfColumns(t.spec) {
-		return wire.Throttle(1, "the table's columns changed while the predicate was being checked")
+		return &wire.Outcome{Unfinished: true} // The door checks the predicate again.
 	}
 	if refusal := t.RefuseDeletion(req); refusal != nil {
 		return refusal
 	}
 	d, deletions := t.newDeletion(req), c.changeDeletions(t)
 	d.LastJob = uint64(c.lastJob)
-	deletions.Last, deletions.Open = d.Shown.Number, append(deletions.Open, d)
+	deletions.Last, deletions.LastRequest, deletions.Open = d.Shown.Number, d.Shown.Request, append(deletions.Open, d)
 	c.indexDeletions(t)
 	return &wire.Outcome{Deletion: t.show(d)}
 }
@@ -173,7 +173,7 @@ func (c *Catalog) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
 		// The range never grows, since merges may have crossed the fence outside it.
 		switch left, some := commonCells(d.Left, count.Cells); {
 		case !some:
-			d.Shown.FilesLeft, d.Shown.RowsLeft, d.Shown.BytesLeft, d.Shown.DoneUnixMs = new(uint64), 0, 0, req.UnixMs
+			d.Shown.DoneUnixMs = req.UnixMs
 			c.endDeletion(t, i, tampv1.DeletionState_DELETION_STATE_DONE)
 		case proto.Equal(left, d.Left):
 			continue
@@ -210,13 +210,22 @@ func (c *Catalog) endDeletion(t *Table, index int, state tampv1.DeletionState) {
 	deletions := t.deletions
 	d := &wire.SavedDeletion{Shown: t.show(deletions.Open[index]), Version: uint64(t.version)}
 	c.noteKeepers(t, d)
-	d.Shown.State = state
+	d.Shown.State, d.Shown.FilesLeft, d.Shown.RowsLeft, d.Shown.BytesLeft = state, new(uint64), 0, 0
 	deletions.Open, deletions.Ended = slices.Delete(deletions.Open, index, index+1), append(deletions.Ended, d)
 	if oldest := deletions.Ended[0]; len(deletions.Ended) > maxEndedDeletions {
 		deletions.Forgotten, deletions.ForgottenVersion = max(deletions.Forgotten, oldest.Shown.Number), oldest.Version
 		deletions.Ended = deletions.Ended[1:]
 	}
 	c.indexDeletions(t)
+}
+
+// endDeletionsOfDropped keeps their records, which a restore of the table needs.
+func (c *Catalog) endDeletionsOfDropped(t *Table) {
+	if len(t.deletions.GetOpen()) > 0 {
+		for range c.changeDeletions(t).Open {
+			c.endDeletion(t, 0, tampv1.DeletionState_DELETION_STATE_DONE)
+		}
+	}
 }
 
 func (c *Catalog) cancelDeletion(req *tampv1.CancelDeletionRequest) *wire.Outcome {

@@ -94,8 +94,8 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.dropCells(t, &tampv1.Cells{})
 	c.raiseVersion(t)
 	t.history.wake()
-	t.dropped, t.deletions = true, nil
-	c.indexDeletions(t)
+	t.dropped = true
+	c.endDeletionsOfDropped(t)
 	c.epoch++
 	t.producers, t.producerSum, t.summarySum = newProducers(), 0, 0
 	delete(c.byName, req.GetTable())

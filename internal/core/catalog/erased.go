@@ -9,13 +9,16 @@ import (
 
 // Once a deletion is done, its rows are only in files that have left the table: garbage, and those that backups keep.
 
-// Deletions describes a table's, at a time in Unix ms.
+// Deletions describes a table's, at a time in Unix ms. With 0, the times of their erasure count from now.
 func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	for _, d := range t.allDeletions() {
 		shown := t.show(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			if shown.KeptBy, shown.ErasedUnixMs = c.keeperOf(t, d, nowMs); shown.KeptBy == "" {
+			var forMs int64
+			if shown.KeptBy, forMs = c.keeperOf(t, d, nowMs); shown.KeptBy == "" {
 				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
+			} else if forMs > 0 {
+				shown.ErasedUnixMs = nowMs + forMs
 			}
 		}
 		all = append(all, shown)
@@ -23,8 +26,8 @@ func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	return all
 }
 
-// keeperOf says what may keep a deletion's rows in the store for longest, or "", and until when. That is 0 if it takes an operator.
-func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
+// keeperOf says what may keep a deletion's rows in the store for longest, or "", and for about how long. That is 0 if it takes an operator.
+func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, forMs int64) {
 	settings, delayMs := c.Settings(), int64(c.deleteDelayMs())
 	n, _ := findHold(c.backups.Holds, d.LastHold+1)
 	older, newer := c.backups.Holds[:n], c.backups.Holds[n:]
@@ -46,13 +49,13 @@ func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper
 		if toCome <= 0 {
 			return `a backup that is past the count, and may be exported or cloned: see "tamp backup list"`, 0
 		}
-		return "backups, until they expire", nowMs + toCome*int64(settings.GetBackupEveryMs()) + delayMs
+		return "backups", toCome*int64(settings.GetBackupEveryMs()) + delayMs
 	case isGarbage && t.garbageBlocked():
-		return "a reader's pin", nowMs + max(delayMs, int64(settings.GetMaxPinMs()))
+		return "a reader's pin", max(delayMs, int64(settings.GetMaxPinMs()))
 	case isGarbage && d.Shown.DoneUnixMs+delayMs > nowMs:
-		return "the delete delay", d.Shown.DoneUnixMs + delayMs
+		return "the delete delay", min(delayMs, d.Shown.DoneUnixMs+delayMs-nowMs)
 	case isGarbage:
-		return "the delete delay", nowMs + delayMs
+		return "the delete delay", delayMs
 	}
 	return "", 0
 }
@@ -86,21 +89,4 @@ func (c *Catalog) followKeepers(t *Table, released bool) {
 			d.LastHold = 0
 		}
 	}
-}
-
-// UndoneBy returns the table's deletions that going back to a past state of it would undo. That may be nil.
-// Those that were open then are among them, unless they go on.
-func (t *tableState) UndoneBy(past *Image, openOnesGoOn bool) (undone []*tampv1.Deletion) {
-	var had []*wire.SavedDeletion
-	if past != nil && openOnesGoOn {
-		had = past.allDeletions()
-	} else if past != nil {
-		had = past.deletions.GetEnded()
-	}
-	for _, d := range t.allDeletions() {
-		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_CANCELLED && indexOfRequest(had, d.Shown.Request) < 0 {
-			undone = append(undone, t.show(d))
-		}
-	}
-	return undone
 }

@@ -177,6 +177,8 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
 	case p.anyExpired(string(in.Runs)):
 		return false, "the table's retention has dropped one of its windows"
+	case len(in.Runs) > 0 && !p.step.UndoDeletions && p.deletedSince(in) != "":
+		return false, p.deletedSince(in)
 	case p.NewestWins() && p.writes != in.WritesBefore && !p.step.AsNewest && len(in.Runs) > 0:
 		return false, "the table has had other writes, whose rows these would hide where they share a key. To go ahead, add --as-newest"
 	}

@@ -109,7 +109,7 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 		in := &wire.Ingest{
 			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: []byte(req.Runs), Producer: strings.Clone(req.Producer),
 			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
-			FirstEpoch: firstEpoch, FirstCount: firstCount,
+			FirstEpoch: firstEpoch, FirstCount: firstCount, AfterDeletion: t.deletions.GetLastRequest(),
 		}
 		u.ingests, u.bytes = append(u.ingests, in), u.bytes+in.SizeVT()
 	}

@@ -44,6 +44,7 @@ func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
 		found.add(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
 			troubled-quarantined, d.explainTrouble(t, false, false))
 	}
+	d.explainDeletions(t, &found)
 	foreseen := d.foresee(t)
 	d.explainReady(t, &found)
 	if jobs > troubled || t.OpenMerges() > quarantined {
@@ -88,6 +89,9 @@ func explainMerges(t *table) string {
 func (d *Dispatcher) explainReady(t *table, found *findings) {
 	c, ok := d.nextOf(t, 0)
 	switch {
+	case ok && c.job != nil && kindOfRewrite(c.job.Job) != 0:
+		found.add(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot of a worker that declares %q.", c.job.Needs())
+		(*found)[len(*found)-1].Capability = c.job.Needs()
 	case ok && c.needsCuts():
 		found.add(tampv1.FindingKind_FINDING_KIND_READY,
 			"A job is ready, and waits for a free slot of a worker that honours cut keys, since it has runs of %s or more.",

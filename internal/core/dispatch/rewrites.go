@@ -2,10 +2,15 @@ package dispatch
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A rewrite's jobs wait with their table's others, and take their turns as the parts of any merge. When the claim of a worker
@@ -96,4 +101,33 @@ func (d *Dispatcher) Unfenced(of *catalog.Table, first catalog.Cell, last *catal
 	}
 	d.startScan(newScan(d.table(of), anyWork, cellRange{first, *cmp.Or(last, &catalog.Cell{}), last == nil}))
 	d.scanAllForced(of)
+}
+
+// explainDeletions describes the oldest that is open, and the latest whose rows have left the listings but not the store.
+func (d *Dispatcher) explainDeletions(t *table, found *findings) {
+	const kind = tampv1.FindingKind_FINDING_KIND_DELETING_ROWS
+	var open []*tampv1.Deletion
+	var done *tampv1.Deletion
+	for _, deletion := range d.catalog.Deletions(t.Table, 0) {
+		if deletion.State == tampv1.DeletionState_DELETION_STATE_OPEN {
+			open = append(open, deletion)
+		} else if deletion.KeptBy != "" {
+			done = deletion
+		}
+	}
+	if len(open) > 0 {
+		progress := "is still looking for its files."
+		if oldest := open[0]; oldest.FilesLeft != nil {
+			progress = fmt.Sprintf("has files left to rewrite: %d (%s).", oldest.GetFilesLeft(), humanize.IBytes(oldest.BytesLeft))
+		}
+		if _, _, quarantined := t.JobCounts(); quarantined > 0 {
+			progress += " It cannot end while a run that it needs is set apart."
+		}
+		found.add(kind, `Open deletions of rows: %d. Deletion %d %s See "tamp table deletions".`, len(open), open[0].Number, progress)
+	}
+	if left := time.Duration(done.GetErasedUnixMs()) * time.Millisecond; left > 0 {
+		found.add(kind, "Deletion %d is done. Its rows are kept in the store by %s. They go within about %v.", done.Number, done.KeptBy, roundUp(left))
+	} else if done != nil {
+		found.add(kind, "Deletion %d is done. Its rows are kept in the store by %s.", done.Number, done.KeptBy)
+	}
 }

@@ -18,11 +18,16 @@ const (
 
 // CheckDeletion checks what a door has made of a request to delete rows.
 func CheckDeletion(req *wire.DeleteRows) error {
-	if len(req.GetFilter().GetKeys()) == 0 && req.GetFilter().GetCondition() == nil {
-		return errors.New(`the request has no keys and no predicate; to delete whole cells, drop them, as "tamp table drop-windows" does`)
-	}
 	if req.GetDeletion().GetRequest() == 0 || req.GetTable() == 0 {
 		return errors.New(`a deletion needs a random number as its "request", and the table's "id" and "last_deletion", so that a delayed retry cannot delete later rows`)
+	}
+	return CheckRowsToDelete(req)
+}
+
+// CheckRowsToDelete is all that a dry run needs of CheckDeletion.
+func CheckRowsToDelete(req *wire.DeleteRows) error {
+	if len(req.GetFilter().GetKeys()) == 0 && req.GetFilter().GetCondition() == nil {
+		return errors.New(`the request has no keys and no predicate; to delete whole cells, drop them, as "tamp table drop-windows" does`)
 	}
 	return cmp.Or(checkCells(req.Deletion.Cells), checkText("the description", req.Deletion.Description, MaxDescriptionBytes),
 		atMost("the size of the keys and the predicate", req.Filter.SizeVT(), maxFilterBytes))

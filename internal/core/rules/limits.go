@@ -40,8 +40,8 @@ const (
 	maxBlobBytes       = 4096
 	maxBoundsBytes     = 2048
 	maxFormats         = 32 // In a poll.
-	maxCapabilities    = 16
-	maxCapabilityBytes = 32
+	maxCapabilities    = 2 * maxFormats
+	maxCapabilityBytes = 256 // One may start with a format's name.
 	maxFanIn           = 100
 	maxWeight          = 1000
 	maxDeclinedPolls   = 100_000

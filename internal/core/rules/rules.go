@@ -95,8 +95,8 @@ func IsTrial(cmd *wire.Command) bool {
 var errUnknownField = errors.New("the request has a field that this release does not know: upgrade the cluster before its clients")
 
 // CheckKnownFields keeps a newer client's fields out of the state, where a later release would find them unchecked.
-func CheckKnownFields(cmd *wire.Command) error {
-	if hasUnknownField(cmd.ProtoReflect()) {
+func CheckKnownFields(request protoreflect.ProtoMessage) error {
+	if hasUnknownField(request.ProtoReflect()) {
 		return errUnknownField
 	}
 	return nil

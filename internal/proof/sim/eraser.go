@@ -176,7 +176,8 @@ func (e *erasure) checkErased() {
 }
 
 func passes(filter *tampv1.RowFilter, row *check.Row) bool {
-	return filter.HasKey(row.GetKey()) && (filter.GetCondition() == nil || predicate.Passes(filter.GetCondition(), textOfValue(row.GetValue())))
+	key := string(row.GetKey())
+	return filter.HasKeysBetween(key, key) && (filter.GetCondition() == nil || predicate.Passes(filter.GetCondition(), textOfValue(row.GetValue())))
 }
 
 // capabilities are those of a worker's polls. One worker knows nothing of deletions.

@@ -71,6 +71,9 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_PruneFiles_FullMethodName:          readers,
 	tampv1.Tamp_GetSchema_FullMethodName:           readers,
 	tampv1.Tamp_DeclareSchema_FullMethodName:       readers | changes, // The handler lets them make only a dry run, and only admins drop columns.
+	tampv1.Tamp_DeleteRows_FullMethodName:          admins,
+	tampv1.Tamp_CancelDeletion_FullMethodName:      admins,
+	tampv1.Tamp_ListDeletions_FullMethodName:       admins | onlyReads, // They name whom they have erased.
 	tampv1.Tamp_DropTable_FullMethodName:           admins,
 	tampv1.Tamp_SubmitJob_FullMethodName:           writers | changes,
 	tampv1.Tamp_ListUnneeded_FullMethodName:        readers,

@@ -34,6 +34,7 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return nil // These reach only the caller's own leases.
 	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest,
 		*tampv1.PruneFilesRequest, *tampv1.GetSchemaRequest, *tampv1.DeclareSchemaRequest,
+		*tampv1.DeleteRowsRequest, *tampv1.ListDeletionsRequest, *tampv1.CancelDeletionRequest,
 		*tampv1.AlterTableRequest, *tampv1.DropTableRequest, *tampv1.CancelJobRequest, *tampv1.SubmitJobRequest:
 		return c.refuseTable(r.(interface{ GetTable() string }).GetTable())
 	case *tampv1.ListFilesRequest:

@@ -22,6 +22,9 @@ http:
     - {selector: tamp.v1.Tamp.ListTables, get: /v1/tables}
     - {selector: tamp.v1.Tamp.ListJobs, get: /v1/jobs}
     - {selector: tamp.v1.Tamp.CancelJob, delete: "/v1/tables/{table}/jobs/{job}"}
+    - {selector: tamp.v1.Tamp.DeleteRows, post: "/v1/tables/{table}/deletions", body: "*"}
+    - {selector: tamp.v1.Tamp.ListDeletions, get: "/v1/tables/{table}/deletions"}
+    - {selector: tamp.v1.Tamp.CancelDeletion, delete: "/v1/tables/{table}/deletions/{request}"}
     - {selector: tamp.v1.Tamp.SubmitJob, post: "/v1/tables/{table}/jobs", body: "*"}
     - {selector: tamp.v1.Tamp.Import, post: "/v1/tables/{table}/imports", body: "*"}
     - {selector: tamp.v1.Tamp.ListUnneeded, get: /v1/unneeded}

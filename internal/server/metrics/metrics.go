@@ -136,6 +136,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	}
 	s.gauge("running_jobs", "Jobs with an open lease.", float64(shard.RunningJobs))
 	s.gauge("waiting_jobs", "Jobs between attempts, and parts of merges that are yet to start.", float64(shard.WaitingJobs))
+	s.gauge("tables_deleting_rows", "Tables that have an open deletion of rows.", float64(shard.TablesDeletingRows))
 	s.gauge("failing_jobs", "Jobs that have failed three times or more.", float64(shard.FailingJobs))
 	s.gauge("quarantined_runs", "Runs that are set aside for a bad file.", float64(shard.QuarantinedRuns))
 	s.gauge("open_leases", "Attempts, ingests and pins.", float64(shard.OpenLeases))

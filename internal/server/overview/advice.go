@@ -277,7 +277,7 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 
 // explainWait says why a job that is ready has no slot.
 func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
-	format := catalog.WorkKind(table.GetSpec())
+	format := cmp.Or(f.Capability, catalog.WorkKind(table.GetSpec()))
 	var slots, idle uint32
 	var blocked *tampv1.Worker
 	for _, w := range c.workers {

@@ -109,6 +109,8 @@ const (
 	FindingKind_FINDING_KIND_NO_ANSWER FindingKind = 13
 	// Old windows are being joined.
 	FindingKind_FINDING_KIND_JOINING FindingKind = 30
+	// A deletion of rows is open, or its rows are still in the store.
+	FindingKind_FINDING_KIND_DELETING_ROWS FindingKind = 14
 )
 
 // Enum value maps for FindingKind.
@@ -129,6 +131,7 @@ var (
 		12: "FINDING_KIND_OWN_PLANNER",
 		13: "FINDING_KIND_NO_ANSWER",
 		30: "FINDING_KIND_JOINING",
+		14: "FINDING_KIND_DELETING_ROWS",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -146,6 +149,7 @@ var (
 		"FINDING_KIND_OWN_PLANNER":      12,
 		"FINDING_KIND_NO_ANSWER":        13,
 		"FINDING_KIND_JOINING":          30,
+		"FINDING_KIND_DELETING_ROWS":    14,
 	}
 )
 
@@ -810,6 +814,8 @@ type ShardStatus struct {
 	Ready []*ReadyWork `protobuf:"bytes,76,rep,name=ready,proto3" json:"ready,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
+	// Tables that have an open deletion of rows.
+	TablesDeletingRows uint64 `protobuf:"varint,350,opt,name=tables_deleting_rows,json=tablesDeletingRows,proto3" json:"tables_deleting_rows,omitempty"`
 	// Over the last 10 s.
 	JobsPerSecond float64 `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
 	// How fast the backlog fell over the last 10 s. Negative if it grew. A cluster's total covers more time if jobs are long.
@@ -1239,6 +1245,13 @@ func (x *ShardStatus) GetReady() []*ReadyWork {
 func (x *ShardStatus) GetFailingJobs() uint64 {
 	if x != nil {
 		return x.FailingJobs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTablesDeletingRows() uint64 {
+	if x != nil {
+		return x.TablesDeletingRows
 	}
 	return 0
 }
@@ -2267,7 +2280,9 @@ type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  FindingKind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.v1.FindingKind" json:"kind,omitempty"`
 	// The state, its cause and the next step. It may quote users' text.
-	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// For a job that is ready: the capability that it needs beyond those of its table.
+	Capability    string `protobuf:"bytes,3,opt,name=capability,proto3" json:"capability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2312,6 +2327,13 @@ func (x *Finding) GetKind() FindingKind {
 func (x *Finding) GetText() string {
 	if x != nil {
 		return x.Text
+	}
+	return ""
+}
+
+func (x *Finding) GetCapability() string {
+	if x != nil {
+		return x.Capability
 	}
 	return ""
 }
@@ -2682,7 +2704,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xe7\x13\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x9a\x14\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2742,7 +2764,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\vready_bytes\x18K \x01(\x04R\n" +
 	"readyBytes\x12(\n" +
 	"\x05ready\x18L \x03(\v2\x12.tamp.v1.ReadyWorkR\x05ready\x12!\n" +
-	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x12&\n" +
+	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x121\n" +
+	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
 	"\n" +
@@ -2851,10 +2874,13 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\ablocked\x18\t \x01(\bR\ablocked\"_\n" +
 	"\tDiagnosis\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12,\n" +
-	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"G\n" +
+	"\bfindings\x18\x02 \x03(\v2\x10.tamp.v1.FindingR\bfindings\"g\n" +
 	"\aFinding\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.FindingKindR\x04kind\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xa5\x06\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x03 \x01(\tR\n" +
+	"capability\"\xa5\x06\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -2893,7 +2919,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
 	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xb3\x03\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xd3\x03\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -2910,7 +2936,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x1dFINDING_KIND_NOTHING_TO_MERGE\x10\v\x12\x1c\n" +
 	"\x18FINDING_KIND_OWN_PLANNER\x10\f\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_ANSWER\x10\r\x12\x18\n" +
-	"\x14FINDING_KIND_JOINING\x10\x1eB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x14FINDING_KIND_JOINING\x10\x1e\x12\x1e\n" +
+	"\x1aFINDING_KIND_DELETING_ROWS\x10\x0eB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once

@@ -559,6 +559,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.TablesDeletingRows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablesDeletingRows))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.FinishedGrowth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedGrowth))
 		i--
@@ -2022,6 +2029,13 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Capability) > 0 {
+		i -= len(m.Capability)
+		copy(dAtA[i:], m.Capability)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Capability)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.Text) > 0 {
 		i -= len(m.Text)
 		copy(dAtA[i:], m.Text)
@@ -2773,6 +2787,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	if m.FinishedGrowth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedGrowth))
 	}
+	if m.TablesDeletingRows != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TablesDeletingRows))
+	}
 	if m.GarbageLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
 	}
@@ -3142,6 +3159,10 @@ func (m *Finding) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
 	l = len(m.Text)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Capability)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6129,6 +6150,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesDeletingRows", wireType)
+			}
+			m.TablesDeletingRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TablesDeletingRows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GarbageLagMs", wireType)
@@ -8656,6 +8696,38 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Text = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Capability", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Capability = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -333,8 +333,10 @@ func (x *Deletion) GetErasedUnixMs() int64 {
 }
 
 type ListDeletionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, it is this table of that name. One that was dropped is remembered for as long as any of its files.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,11 +378,17 @@ func (x *ListDeletionsRequest) GetTable() string {
 	return ""
 }
 
+func (x *ListDeletionsRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type DeletionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The open ones, and the last 256 that have ended, by number.
 	Deletions     []*Deletion `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	TableId       uint64      `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,13 +428,6 @@ func (x *DeletionList) GetDeletions() []*Deletion {
 		return x.Deletions
 	}
 	return nil
-}
-
-func (x *DeletionList) GetTableId() uint64 {
-	if x != nil {
-		return x.TableId
-	}
-	return 0
 }
 
 type CancelDeletionRequest struct {
@@ -482,6 +483,68 @@ func (x *CancelDeletionRequest) GetRequest() uint64 {
 	return 0
 }
 
+// The deletions of one table whose rows a restore brings back.
+type UndoneDeletions struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Deletions []*Deletion            `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// How many more there are.
+	Unlisted      uint64 `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneDeletions) Reset() {
+	*x = UndoneDeletions{}
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneDeletions) ProtoMessage() {}
+
+func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
+func (*UndoneDeletions) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UndoneDeletions) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *UndoneDeletions) GetDeletions() []*Deletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *UndoneDeletions) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_deletion_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
@@ -514,15 +577,19 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\fdeleted_rows\x18\v \x01(\x04R\vdeletedRows\x12\x17\n" +
 	"\akept_by\x18\f \x01(\tR\x06keptBy\x12$\n" +
 	"\x0eerased_unix_ms\x18\r \x01(\x03R\ferasedUnixMsB\r\n" +
-	"\v_files_left\",\n" +
+	"\v_files_left\"<\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"Z\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"?\n" +
 	"\fDeletionList\x12/\n" +
-	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x12\x19\n" +
-	"\btable_id\x18\x02 \x01(\x04R\atableId\"G\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\"G\n" +
 	"\x15CancelDeletionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\x06R\arequest*\x9a\x01\n" +
+	"\arequest\x18\x02 \x01(\x06R\arequest\"t\n" +
+	"\x0fUndoneDeletions\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12/\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x12\x1a\n" +
+	"\bunlisted\x18\x03 \x01(\x04R\bunlisted*\x9a\x01\n" +
 	"\rDeletionState\x12\x1e\n" +
 	"\x1aDELETION_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DELETION_STATE_OPEN\x10\x01\x12\x17\n" +
@@ -543,7 +610,7 @@ func file_proto_tamp_v1_deletion_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_deletion_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proto_tamp_v1_deletion_proto_goTypes = []any{
 	(DeletionState)(0),            // 0: tamp.v1.DeletionState
 	(*DeleteRowsRequest)(nil),     // 1: tamp.v1.DeleteRowsRequest
@@ -551,22 +618,24 @@ var file_proto_tamp_v1_deletion_proto_goTypes = []any{
 	(*ListDeletionsRequest)(nil),  // 3: tamp.v1.ListDeletionsRequest
 	(*DeletionList)(nil),          // 4: tamp.v1.DeletionList
 	(*CancelDeletionRequest)(nil), // 5: tamp.v1.CancelDeletionRequest
-	(*Cells)(nil),                 // 6: tamp.v1.Cells
-	(*KeyRange)(nil),              // 7: tamp.v1.KeyRange
-	(*Predicate)(nil),             // 8: tamp.v1.Predicate
+	(*UndoneDeletions)(nil),       // 6: tamp.v1.UndoneDeletions
+	(*Cells)(nil),                 // 7: tamp.v1.Cells
+	(*KeyRange)(nil),              // 8: tamp.v1.KeyRange
+	(*Predicate)(nil),             // 9: tamp.v1.Predicate
 }
 var file_proto_tamp_v1_deletion_proto_depIdxs = []int32{
-	6, // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
-	7, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
-	8, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
+	7, // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
+	8, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
+	9, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
 	0, // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
-	6, // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
+	7, // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
 	2, // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 6: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_deletion_proto_init() }
@@ -584,7 +653,7 @@ func file_proto_tamp_v1_deletion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_deletion_proto_rawDesc), len(file_proto_tamp_v1_deletion_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -177,7 +177,9 @@ type ShardTakeover struct {
 	HeadUnixMs int64       `protobuf:"varint,5,opt,name=head_unix_ms,json=headUnixMs,proto3" json:"head_unix_ms,omitempty"`
 	Files      *StoreCheck `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
 	// Objects in the chain's folder that are stray or damaged, and were passed over.
-	Faults        []string `protobuf:"bytes,7,rep,name=faults,proto3" json:"faults,omitempty"`
+	Faults []string `protobuf:"bytes,7,rep,name=faults,proto3" json:"faults,omitempty"`
+	// For a restore to a backup or a past time.
+	Undone        []*UndoneDeletions `protobuf:"bytes,350,rep,name=undone,proto3" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *ShardTakeover) GetFiles() *StoreCheck {
 func (x *ShardTakeover) GetFaults() []string {
 	if x != nil {
 		return x.Faults
+	}
+	return nil
+}
+
+func (x *ShardTakeover) GetUndone() []*UndoneDeletions {
+	if x != nil {
+		return x.Undone
 	}
 	return nil
 }
@@ -548,7 +557,7 @@ var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\xc3\x01\n" +
+	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\"\xc3\x01\n" +
 	"\x0fTakeoverRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
@@ -559,7 +568,7 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\x0eTakeoverReport\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x1c\n" +
 	"\tunreached\x18\x02 \x03(\rR\tunreached\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\tR\awaiting\"\xce\x01\n" +
+	"\awaiting\x18\x03 \x01(\tR\awaiting\"\x81\x02\n" +
 	"\rShardTakeover\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06adopts\x18\x02 \x01(\bR\x06adopts\x12\x12\n" +
@@ -568,7 +577,8 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\fhead_unix_ms\x18\x05 \x01(\x03R\n" +
 	"headUnixMs\x12)\n" +
 	"\x05files\x18\x06 \x01(\v2\x13.tamp.v1.StoreCheckR\x05files\x12\x16\n" +
-	"\x06faults\x18\a \x03(\tR\x06faults\"\xac\x01\n" +
+	"\x06faults\x18\a \x03(\tR\x06faults\x121\n" +
+	"\x06undone\x18\xde\x02 \x03(\v2\x18.tamp.v1.UndoneDeletionsR\x06undone\"\xac\x01\n" +
 	"\x13CheckRestoreRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1c\n" +
@@ -621,23 +631,25 @@ var file_proto_tamp_v1_recovery_proto_goTypes = []any{
 	(*StoreCheck)(nil),          // 6: tamp.v1.StoreCheck
 	nil,                         // 7: tamp.v1.CheckStoreRequest.CheckedEntry
 	nil,                         // 8: tamp.v1.StoreCheck.CheckedEntry
-	(*Settings)(nil),            // 9: tamp.v1.Settings
-	(*Store)(nil),               // 10: tamp.v1.Store
+	(*UndoneDeletions)(nil),     // 9: tamp.v1.UndoneDeletions
+	(*Settings)(nil),            // 10: tamp.v1.Settings
+	(*Store)(nil),               // 11: tamp.v1.Store
 }
 var file_proto_tamp_v1_recovery_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.TakeoverReport.shards:type_name -> tamp.v1.ShardTakeover
 	6,  // 1: tamp.v1.ShardTakeover.files:type_name -> tamp.v1.StoreCheck
-	9,  // 2: tamp.v1.CheckRestoreRequest.settings:type_name -> tamp.v1.Settings
-	0,  // 3: tamp.v1.CheckRestoreRequest.takeover:type_name -> tamp.v1.TakeoverRequest
-	2,  // 4: tamp.v1.RestorePlan.shards:type_name -> tamp.v1.ShardTakeover
-	10, // 5: tamp.v1.CheckStoreRequest.store:type_name -> tamp.v1.Store
-	7,  // 6: tamp.v1.CheckStoreRequest.checked:type_name -> tamp.v1.CheckStoreRequest.CheckedEntry
-	8,  // 7: tamp.v1.StoreCheck.checked:type_name -> tamp.v1.StoreCheck.CheckedEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 2: tamp.v1.ShardTakeover.undone:type_name -> tamp.v1.UndoneDeletions
+	10, // 3: tamp.v1.CheckRestoreRequest.settings:type_name -> tamp.v1.Settings
+	0,  // 4: tamp.v1.CheckRestoreRequest.takeover:type_name -> tamp.v1.TakeoverRequest
+	2,  // 5: tamp.v1.RestorePlan.shards:type_name -> tamp.v1.ShardTakeover
+	11, // 6: tamp.v1.CheckStoreRequest.store:type_name -> tamp.v1.Store
+	7,  // 7: tamp.v1.CheckStoreRequest.checked:type_name -> tamp.v1.CheckStoreRequest.CheckedEntry
+	8,  // 8: tamp.v1.StoreCheck.checked:type_name -> tamp.v1.StoreCheck.CheckedEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_recovery_proto_init() }
@@ -646,6 +658,7 @@ func file_proto_tamp_v1_recovery_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_cluster_proto_init()
+	file_proto_tamp_v1_deletion_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,7 +31,9 @@ type SalvageRequest struct {
 	// Go on in a newest-wins table that has had other writes since, although these rows then hide those.
 	AsNewest bool `protobuf:"varint,3,opt,name=as_newest,json=asNewest,proto3" json:"as_newest,omitempty"`
 	// Forget each ingest that cannot be committed, and go on with the next. Its uploads stay.
-	GiveUp        bool `protobuf:"varint,4,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,4,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// Go on in a table from which rows have been deleted since, although these may be among them.
+	UndoDeletions bool `protobuf:"varint,5,opt,name=undo_deletions,json=undoDeletions,proto3" json:"undo_deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *SalvageRequest) GetAsNewest() bool {
 func (x *SalvageRequest) GetGiveUp() bool {
 	if x != nil {
 		return x.GiveUp
+	}
+	return false
+}
+
+func (x *SalvageRequest) GetUndoDeletions() bool {
+	if x != nil {
+		return x.UndoDeletions
 	}
 	return false
 }
@@ -346,13 +355,14 @@ var File_proto_tamp_v1_salvage_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\x80\x01\n" +
+	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\xa7\x01\n" +
 	"\x0eSalvageRequest\x12\x1f\n" +
 	"\vtable_names\x18\x01 \x03(\tR\n" +
 	"tableNames\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
 	"\tas_newest\x18\x03 \x01(\bR\basNewest\x12\x17\n" +
-	"\agive_up\x18\x04 \x01(\bR\x06giveUp\"Z\n" +
+	"\agive_up\x18\x04 \x01(\bR\x06giveUp\x12%\n" +
+	"\x0eundo_deletions\x18\x05 \x01(\bR\rundoDeletions\"Z\n" +
 	"\rSalvageReport\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.tamp.v1.TableSalvageR\x06tables\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\"\xbd\x01\n" +

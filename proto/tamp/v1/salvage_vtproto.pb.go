@@ -48,6 +48,16 @@ func (m *SalvageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoDeletions {
+		i--
+		if m.UndoDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.GiveUp {
 		i--
 		if m.GiveUp {
@@ -319,6 +329,9 @@ func (m *SalvageRequest) SizeVT() (n int) {
 	if m.GiveUp {
 		n += 2
 	}
+	if m.UndoDeletions {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -525,6 +538,26 @@ func (m *SalvageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GiveUp = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UndoDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2449,7 +2449,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2644,7 +2644,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xf2\x17\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xbb\x19\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2663,7 +2663,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\tGetSchema\x12\x19.tamp.v1.GetSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12E\n" +
 	"\n" +
 	"PruneFiles\x12\x1a.tamp.v1.PruneFilesRequest\x1a\x1b.tamp.v1.PruneFilesResponse\x12D\n" +
-	"\rDeclareSchema\x12\x1d.tamp.v1.DeclareSchemaRequest\x1a\x14.tamp.v1.TableSchema\x126\n" +
+	"\rDeclareSchema\x12\x1d.tamp.v1.DeclareSchemaRequest\x1a\x14.tamp.v1.TableSchema\x12;\n" +
+	"\n" +
+	"DeleteRows\x12\x1a.tamp.v1.DeleteRowsRequest\x1a\x11.tamp.v1.Deletion\x12E\n" +
+	"\rListDeletions\x12\x1d.tamp.v1.ListDeletionsRequest\x1a\x15.tamp.v1.DeletionList\x12C\n" +
+	"\x0eCancelDeletion\x12\x1e.tamp.v1.CancelDeletionRequest\x1a\x11.tamp.v1.Deletion\x126\n" +
 	"\tDropTable\x12\x19.tamp.v1.DropTableRequest\x1a\x0e.tamp.v1.Table\x12G\n" +
 	"\n" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
@@ -2780,46 +2784,51 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*GetSchemaRequest)(nil),        // 60: tamp.v1.GetSchemaRequest
 	(*PruneFilesRequest)(nil),       // 61: tamp.v1.PruneFilesRequest
 	(*DeclareSchemaRequest)(nil),    // 62: tamp.v1.DeclareSchemaRequest
-	(*ImportRequest)(nil),           // 63: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 64: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 65: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 66: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 67: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 68: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 69: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 70: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 71: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 72: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 73: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 74: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 75: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 76: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 77: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 78: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 79: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 80: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 81: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 82: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 83: tamp.v1.CheckOutputsResponse
-	(*TableSchema)(nil),             // 84: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 85: tamp.v1.PruneFilesResponse
-	(*ImportResponse)(nil),          // 86: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 87: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 88: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 89: tamp.v1.Credential
-	(*CredentialList)(nil),          // 90: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 91: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 92: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 93: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 94: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 95: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 96: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 97: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 98: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 99: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 100: tamp.v1.Placement
-	(*AddressList)(nil),             // 101: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 102: tamp.v1.ClusterStatus
+	(*DeleteRowsRequest)(nil),       // 63: tamp.v1.DeleteRowsRequest
+	(*ListDeletionsRequest)(nil),    // 64: tamp.v1.ListDeletionsRequest
+	(*CancelDeletionRequest)(nil),   // 65: tamp.v1.CancelDeletionRequest
+	(*ImportRequest)(nil),           // 66: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 67: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 68: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 69: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 70: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 71: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 72: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 73: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 74: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 75: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 76: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 77: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 78: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 79: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 80: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 81: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 82: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 83: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 84: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 85: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 86: tamp.v1.CheckOutputsResponse
+	(*TableSchema)(nil),             // 87: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 88: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 89: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 90: tamp.v1.DeletionList
+	(*ImportResponse)(nil),          // 91: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 92: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 93: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 94: tamp.v1.Credential
+	(*CredentialList)(nil),          // 95: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 96: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 97: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 98: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 99: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 100: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 101: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 102: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 103: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 104: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 105: tamp.v1.Placement
+	(*AddressList)(nil),             // 106: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 107: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2876,88 +2885,94 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	60,  // 51: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
 	61,  // 52: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
 	62,  // 53: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	15,  // 54: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16,  // 55: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18,  // 56: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21,  // 57: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24,  // 58: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22,  // 59: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	63,  // 60: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	64,  // 61: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	65,  // 62: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	66,  // 63: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	67,  // 64: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	68,  // 65: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	69,  // 66: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	70,  // 67: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	71,  // 68: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	72,  // 69: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	73,  // 70: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26,  // 71: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29,  // 72: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27,  // 73: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30,  // 74: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	74,  // 75: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	75,  // 76: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	76,  // 77: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	77,  // 78: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	78,  // 79: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	79,  // 80: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	80,  // 81: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	81,  // 82: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	82,  // 83: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31,  // 84: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32,  // 85: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 86: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41,  // 87: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41,  // 88: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41,  // 89: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42,  // 90: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42,  // 91: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42,  // 92: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 93: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	83,  // 94: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 95: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11,  // 96: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	45,  // 97: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	45,  // 98: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	84,  // 99: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	85,  // 100: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	84,  // 101: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	45,  // 102: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17,  // 103: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20,  // 104: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	45,  // 105: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25,  // 106: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23,  // 107: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	86,  // 108: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	87,  // 109: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	45,  // 110: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	88,  // 111: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	89,  // 112: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	89,  // 113: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	90,  // 114: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	91,  // 115: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	92,  // 116: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	91,  // 117: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	91,  // 118: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	93,  // 119: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	58,  // 120: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28,  // 121: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	93,  // 122: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	94,  // 123: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	95,  // 124: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	96,  // 125: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	97,  // 126: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	98,  // 127: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	99,  // 128: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	100, // 129: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	100, // 130: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	101, // 131: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	93,  // 132: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	102, // 133: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	86,  // [86:134] is the sub-list for method output_type
-	38,  // [38:86] is the sub-list for method input_type
+	63,  // 54: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	64,  // 55: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	65,  // 56: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	15,  // 57: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16,  // 58: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18,  // 59: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21,  // 60: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24,  // 61: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22,  // 62: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	66,  // 63: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	67,  // 64: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	68,  // 65: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	69,  // 66: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	70,  // 67: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	71,  // 68: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	72,  // 69: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	73,  // 70: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	74,  // 71: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	75,  // 72: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	76,  // 73: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 74: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 75: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 76: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 77: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	77,  // 78: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	78,  // 79: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	79,  // 80: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	80,  // 81: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	81,  // 82: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	82,  // 83: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	83,  // 84: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	84,  // 85: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	85,  // 86: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 87: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 88: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 89: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 90: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 91: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 92: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 93: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 94: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 95: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 96: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	86,  // 97: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 98: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	11,  // 99: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 100: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 101: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	87,  // 102: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	88,  // 103: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	87,  // 104: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	89,  // 105: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	90,  // 106: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	89,  // 107: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	45,  // 108: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 109: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 110: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 111: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 112: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23,  // 113: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	91,  // 114: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	92,  // 115: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 116: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	93,  // 117: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	94,  // 118: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	94,  // 119: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	95,  // 120: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	96,  // 121: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	97,  // 122: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	96,  // 123: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	96,  // 124: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	98,  // 125: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	58,  // 126: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 127: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	98,  // 128: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	99,  // 129: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	100, // 130: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	101, // 131: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	102, // 132: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	103, // 133: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	104, // 134: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	105, // 135: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	105, // 136: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	106, // 137: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	98,  // 138: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	107, // 139: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	89,  // [89:140] is the sub-list for method output_type
+	38,  // [38:89] is the sub-list for method input_type
 	38,  // [38:38] is the sub-list for extension type_name
 	38,  // [38:38] is the sub-list for extension extendee
 	0,   // [0:38] is the sub-list for field type_name
@@ -2974,6 +2989,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_check_proto_init()
 	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
+	file_proto_tamp_v1_deletion_proto_init()
 	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()

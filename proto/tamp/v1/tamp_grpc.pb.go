@@ -35,6 +35,9 @@ const (
 	Tamp_GetSchema_FullMethodName           = "/tamp.v1.Tamp/GetSchema"
 	Tamp_PruneFiles_FullMethodName          = "/tamp.v1.Tamp/PruneFiles"
 	Tamp_DeclareSchema_FullMethodName       = "/tamp.v1.Tamp/DeclareSchema"
+	Tamp_DeleteRows_FullMethodName          = "/tamp.v1.Tamp/DeleteRows"
+	Tamp_ListDeletions_FullMethodName       = "/tamp.v1.Tamp/ListDeletions"
+	Tamp_CancelDeletion_FullMethodName      = "/tamp.v1.Tamp/CancelDeletion"
 	Tamp_DropTable_FullMethodName           = "/tamp.v1.Tamp/DropTable"
 	Tamp_ListTables_FullMethodName          = "/tamp.v1.Tamp/ListTables"
 	Tamp_ListJobs_FullMethodName            = "/tamp.v1.Tamp/ListJobs"
@@ -101,6 +104,11 @@ type TampClient interface {
 	// Applies a filter to a listing that the caller already has.
 	PruneFiles(ctx context.Context, in *PruneFilesRequest, opts ...grpc.CallOption) (*PruneFilesResponse, error)
 	DeclareSchema(ctx context.Context, in *DeclareSchemaRequest, opts ...grpc.CallOption) (*TableSchema, error)
+	// Has workers delete some rows. It returns once the request is saved to the store, so that no takeover can undo it.
+	DeleteRows(ctx context.Context, in *DeleteRowsRequest, opts ...grpc.CallOption) (*Deletion, error)
+	ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*DeletionList, error)
+	// Ends a deletion, unless it is done already.
+	CancelDeletion(ctx context.Context, in *CancelDeletionRequest, opts ...grpc.CallOption) (*Deletion, error)
 	// Returns the table as it was.
 	DropTable(ctx context.Context, in *DropTableRequest, opts ...grpc.CallOption) (*Table, error)
 	ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error)
@@ -337,6 +345,36 @@ func (c *tampClient) DeclareSchema(ctx context.Context, in *DeclareSchemaRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TableSchema)
 	err := c.cc.Invoke(ctx, Tamp_DeclareSchema_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) DeleteRows(ctx context.Context, in *DeleteRowsRequest, opts ...grpc.CallOption) (*Deletion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Deletion)
+	err := c.cc.Invoke(ctx, Tamp_DeleteRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) ListDeletions(ctx context.Context, in *ListDeletionsRequest, opts ...grpc.CallOption) (*DeletionList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeletionList)
+	err := c.cc.Invoke(ctx, Tamp_ListDeletions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) CancelDeletion(ctx context.Context, in *CancelDeletionRequest, opts ...grpc.CallOption) (*Deletion, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Deletion)
+	err := c.cc.Invoke(ctx, Tamp_CancelDeletion_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -713,6 +751,11 @@ type TampServer interface {
 	// Applies a filter to a listing that the caller already has.
 	PruneFiles(context.Context, *PruneFilesRequest) (*PruneFilesResponse, error)
 	DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error)
+	// Has workers delete some rows. It returns once the request is saved to the store, so that no takeover can undo it.
+	DeleteRows(context.Context, *DeleteRowsRequest) (*Deletion, error)
+	ListDeletions(context.Context, *ListDeletionsRequest) (*DeletionList, error)
+	// Ends a deletion, unless it is done already.
+	CancelDeletion(context.Context, *CancelDeletionRequest) (*Deletion, error)
 	// Returns the table as it was.
 	DropTable(context.Context, *DropTableRequest) (*Table, error)
 	ListTables(*ListTablesRequest, grpc.ServerStreamingServer[ListTablesResponse]) error
@@ -827,6 +870,15 @@ func (UnimplementedTampServer) PruneFiles(context.Context, *PruneFilesRequest) (
 }
 func (UnimplementedTampServer) DeclareSchema(context.Context, *DeclareSchemaRequest) (*TableSchema, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeclareSchema not implemented")
+}
+func (UnimplementedTampServer) DeleteRows(context.Context, *DeleteRowsRequest) (*Deletion, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteRows not implemented")
+}
+func (UnimplementedTampServer) ListDeletions(context.Context, *ListDeletionsRequest) (*DeletionList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDeletions not implemented")
+}
+func (UnimplementedTampServer) CancelDeletion(context.Context, *CancelDeletionRequest) (*Deletion, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelDeletion not implemented")
 }
 func (UnimplementedTampServer) DropTable(context.Context, *DropTableRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropTable not implemented")
@@ -1200,6 +1252,60 @@ func _Tamp_DeclareSchema_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).DeclareSchema(ctx, req.(*DeclareSchemaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_DeleteRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).DeleteRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_DeleteRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).DeleteRows(ctx, req.(*DeleteRowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_ListDeletions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDeletionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ListDeletions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ListDeletions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ListDeletions(ctx, req.(*ListDeletionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_CancelDeletion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelDeletionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).CancelDeletion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_CancelDeletion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).CancelDeletion(ctx, req.(*CancelDeletionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1824,6 +1930,18 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeclareSchema",
 			Handler:    _Tamp_DeclareSchema_Handler,
+		},
+		{
+			MethodName: "DeleteRows",
+			Handler:    _Tamp_DeleteRows_Handler,
+		},
+		{
+			MethodName: "ListDeletions",
+			Handler:    _Tamp_ListDeletions_Handler,
+		},
+		{
+			MethodName: "CancelDeletion",
+			Handler:    _Tamp_CancelDeletion_Handler,
 		},
 		{
 			MethodName: "DropTable",

@@ -7,7 +7,7 @@ const PAGE_CELLS = 32;
 
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
-  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good",
+  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", "deleting rows": "accent",
 };
 
 const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
@@ -31,6 +31,7 @@ const describe = (table, slots) => facts({
   Ingested: bytes(table.ingested_bytes),
   "Write amplification": amplification(table),
   "Dead rows, at most": count(table.overlaid_rows),
+  ...(table.open_deletions > 0 && { "Open deletions": count(table.open_deletions), "Left to rewrite": bytes(table.deletion_bytes_left) }),
   "Garbage files": count(table.garbage_files),
   "Garbage size": bytes(table.garbage_bytes),
   "Kept for backups": bytes(table.backup_bytes),

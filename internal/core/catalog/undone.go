@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A restore and a salvage both bring back rows from before some deletions, and must say which.
+
+// A shard's report describes this many, and counts the others.
+const maxUndoneNamed = 64
+
+// undoneAmong takes the deletions that a table remembers, and returns those that came after a past state of it.
+func (t *tableState) undoneAmong(present []*tampv1.Deletion) *tampv1.UndoneDeletions {
+	undone, had := &tampv1.UndoneDeletions{Table: t.spec.GetName()}, t.allDeletions()
+	last, later := t.deletions.GetLast(), uint64(0)
+	for _, d := range present {
+		if last = max(last, d.Number); d.Number > t.deletions.GetLast() {
+			later++
+		}
+		if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 && d.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
+			undone.Deletions = append(undone.Deletions, d)
+		}
+	}
+	undone.Unlisted = last - t.deletions.GetLast() - later
+	return undone
+}
+
+// UndoneByCopy returns the deletions whose rows a copy of this past state may have, given those of the table now.
+func (im *Image) UndoneByCopy(present []*tampv1.Deletion) *tampv1.UndoneDeletions {
+	undone := im.undoneAmong(present)
+	for i, d := range im.deletions.GetOpen() {
+		undone.Deletions = slices.Insert(undone.Deletions, i, im.show(d))
+	}
+	return undone
+}
+
+// UndoneByRewind returns the deletions that going back to a past state would undo. Those that were open then go on.
+func (c *Catalog) UndoneByRewind(past *Catalog) (all []*tampv1.UndoneDeletions) {
+	room := maxUndoneNamed
+	for t := range c.TablesAfter(0) {
+		if t.deletions == nil {
+			continue
+		}
+		old := past.peek(t.table)
+		if old == nil {
+			continue
+		}
+		undone := old.undoneAmong(c.Deletions(t, 0))
+		named := min(room, len(undone.Deletions))
+		undone.Deletions, undone.Unlisted = undone.Deletions[:named], undone.Unlisted+uint64(len(undone.Deletions)-named)
+		if room -= named; named > 0 || undone.Unlisted > 0 {
+			all = append(all, undone)
+		}
+	}
+	return all
+}
+
+// deletedSince says why a lost ingest may have rows that should be deleted, or returns "".
+func (t *tableState) deletedSince(in *wire.Ingest) string {
+	var numbers []uint64
+	all := t.allDeletions()
+	// If the ingest came after one that is unknown here, it is either forgotten or was lost too.
+	for _, d := range all[indexOfRequest(all, in.GetAfterDeletion())+1:] {
+		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
+			numbers = append(numbers, d.Shown.Number)
+		}
+	}
+	if len(numbers) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(`it may be older than deletions %v of the table, and bring back their rows. To go ahead, add --undo-deletions, and then repeat those: see "tamp table deletions"`, numbers)
+}

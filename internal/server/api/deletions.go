@@ -1,0 +1,165 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// DeleteRows implements tampv1.TampServer.
+func (s *Service) DeleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest) (*tampv1.Deletion, error) {
+	// A field that is not understood may be one that narrows the deletion.
+	if err := cmp.Or(rules.CheckSize(req.SizeVT()), rules.CheckKnownFields(req), checkAll(req.Cells, false)); err != nil {
+		return nil, badRequest(err)
+	}
+	if req.DryRun {
+		return s.forecastDeletion(ctx, req)
+	}
+	for {
+		found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+		if err != nil {
+			return nil, err
+		}
+		if req.Id != 0 && req.Id != found.GetTable().GetId() {
+			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was dropped after this request was made, and another has its name")
+		}
+		checked, err := deletionOf(req, found.GetTable().GetSpec())
+		if err != nil {
+			return nil, err
+		}
+		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: checked}})
+		if err != nil {
+			return nil, err
+		}
+		if !outcome.GetUnfinished() {
+			return outcome.GetDeletion(), s.promise(ctx, rules.ShardOfTableID(catalog.TableID(req.Id)), "the deletion")
+		}
+	}
+}
+
+func (s *Service) forecastDeletion(ctx context.Context, req *tampv1.DeleteRowsRequest) (forecast *tampv1.Deletion, err error) {
+	err = read[tampv1.Deletion]{
+		method: tampv1.Tamp_DeleteRows_FullMethodName, request: req,
+		local: func(shard uint32) (err error) {
+			defer pager.Catch(&err)
+			var image *catalog.Image
+			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() }); err != nil {
+				return err
+			}
+			checked, err := deletionOf(req, image.Spec())
+			if err != nil {
+				return err
+			}
+			if err := rules.CheckRowsToDelete(checked); err != nil {
+				return badRequest(err)
+			}
+			if refusal := image.RefuseDeletion(checked); refusal != nil {
+				return statusOfRefusal(refusal.GetRefusal())
+			}
+			forecast = image.Forecast(checked, func() bool { return ctx.Err() == nil })
+			return ctx.Err()
+		},
+		send: func(d *tampv1.Deletion) error { forecast = d; return nil },
+	}.ofTable(ctx, s, req.Table)
+	return forecast, err
+}
+
+// deletionOf checks a request against its table's columns.
+func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.DeleteRows, error) {
+	keys, err := rules.SortKeyRanges(req.Keys)
+	if err != nil {
+		return nil, badRequest(err)
+	}
+	filter := &tampv1.RowFilter{Keys: keys}
+	if req.Where != nil {
+		schema, err := schemaOf(spec)
+		if err != nil {
+			return nil, err
+		}
+		if filter.Condition, err = schema.Bind(req.Where); err != nil {
+			return nil, badRequest(fmt.Errorf("table %q cannot take the predicate: %w", spec.GetName(), err))
+		}
+	}
+	return &wire.DeleteRows{
+		Table: req.Id, LastDeletion: req.LastDeletion, Filter: filter, Columns: catalog.HashOfColumns(spec),
+		Deletion: &tampv1.Deletion{
+			Request: req.Request, Cells: cmp.Or(req.Cells, &tampv1.Cells{}), Description: describeDeletion(req.Where, keys), RequestedUnixMs: time.Now().UnixMilli(),
+		},
+	}, nil
+}
+
+func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
+	const ellipsis = "..."
+	var parts, ranges []string
+	if where != nil {
+		parts = append(parts, predicate.Format(where))
+	}
+	for _, r := range keys[:min(len(keys), rules.MaxDescriptionBytes)] {
+		switch {
+		case r.MaxKey == nil:
+			ranges = append(ranges, fmt.Sprintf("from %.64q", r.MinKey))
+		case string(r.MinKey) == string(r.MaxKey):
+			ranges = append(ranges, fmt.Sprintf("%.200q", r.MinKey))
+		default:
+			ranges = append(ranges, fmt.Sprintf("%.64q to %.64q", r.MinKey, r.MaxKey))
+		}
+	}
+	if len(ranges) > 0 {
+		parts = append(parts, "keys "+strings.Join(ranges, ", "))
+	}
+	text := strings.Join(parts, "; ")
+	if len(text) > rules.MaxDescriptionBytes {
+		text = text[:rules.MaxDescriptionBytes-len(ellipsis)] + ellipsis
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// ListDeletions implements tampv1.TampServer.
+func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRequest) (list *tampv1.DeletionList, err error) {
+	err = read[tampv1.DeletionList]{
+		method: tampv1.Tamp_ListDeletions_FullMethodName, request: req,
+		local: func(shard uint32) error {
+			describe := func(c *catalog.Catalog, t *catalog.Table) {
+				list = &tampv1.DeletionList{Deletions: c.Deletions(t, time.Now().UnixMilli())}
+			}
+			if req.Id == 0 {
+				return s.withTable(ctx, shard, req.Table, describe)
+			}
+			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+				if t := c.TableByID(catalog.TableID(req.Id)); t != nil && t.Spec().GetName() == req.Table {
+					describe(c, t)
+				}
+			})
+			if err != nil {
+				return statusOfFault(err)
+			} else if list == nil {
+				return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q with id %d", req.Table, req.Id))
+			}
+			return nil
+		},
+		send: func(l *tampv1.DeletionList) error { list = l; return nil },
+	}.ofTable(ctx, s, req.Table)
+	return list, err
+}
+
+// CancelDeletion implements tampv1.TampServer.
+func (s *Service) CancelDeletion(ctx context.Context, req *tampv1.CancelDeletionRequest) (*tampv1.Deletion, error) {
+	call, err := s.route(&wire.Command{Op: &wire.Command_CancelDeletion{CancelDeletion: req}})
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := s.perform(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	return outcome.GetDeletion(), s.promise(ctx, call.Shard, "the cancellation")
+}
