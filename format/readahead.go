@@ -24,6 +24,8 @@ type readAhead struct {
 	worker.Store
 	small []*tampv1.File
 	index map[string]int
+	// width is how many requests a run may have at once for a large file.
+	width int
 
 	mu sync.Mutex
 	// fetches belong to small[first:], in order. Each waits for its file, and returns nil if that did not arrive whole.
@@ -32,7 +34,7 @@ type readAhead struct {
 }
 
 func newReadAhead(store worker.Store, runs []*tampv1.Run) *readAhead {
-	r := &readAhead{Store: store, index: map[string]int{}}
+	r := &readAhead{Store: store, index: map[string]int{}, width: scanConnections / max(len(runs), 1)}
 	for _, run := range runs {
 		for _, file := range run.Files {
 			if file.Bytes > 0 && file.Bytes <= smallFileBytes {
@@ -51,7 +53,7 @@ func (r *readAhead) Get(ctx context.Context, path string, offset, length int64) 
 			return io.NopCloser(bytes.NewReader(content[offset : offset+length])), nil
 		}
 	}
-	return r.Store.Get(ctx, path, offset, length)
+	return getInPieces(ctx, r.Store, path, offset, length, r.width)
 }
 
 // Checksum implements [worker.Checksummer], which the embedded interface would hide.
