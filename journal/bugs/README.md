@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each. Models found them all. [The README](../../README.md#known-issues) lists those that are open.
+One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
 - [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
 - [A restore to a time went back too far, if it also ended a move](restore-at-read-a-stale-copy.md)

@@ -1,4 +1,4 @@
-"""Each of these shows one of the README's known issues, and fails once that is gone."""
+"""Each of these shows a bug in docs/known-issues.md, and fails once that is gone."""
 
 import base64
 import contextlib

@@ -1,4 +1,4 @@
-// Package known marks a test as an expected failure: one that shows a bug in the README's known issues.
+// Package known marks a test as an expected failure: one that shows a bug in docs/known-issues.md.
 package known
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Bug(t testing.TB, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Fatal("the known bug no longer shows: make this an ordinary test, and delete its line from the README's known issues")
+		t.Fatal("the known bug no longer shows: make this an ordinary test, and delete its line from docs/known-issues.md")
 	}
 	t.Logf("known bug: %v", wrong)
 }
