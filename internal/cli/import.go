@@ -81,7 +81,7 @@ type importing struct {
 
 func filesIn(runs []manifest.Run) (files int) {
 	for _, run := range runs {
-		files += run.Files
+		files += run.Files()
 	}
 	return files
 }
@@ -221,7 +221,8 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 			case present[i] && line != 0:
 				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
 			case !present[i]:
-				firstFresh[cell], t.fresh = batch[i].Line, append(t.fresh, batch[i])
+				firstFresh[cell] = batch[i].Line
+				t.addFresh(batch[i])
 			}
 		}
 		bar.add(filesIn(batch))
@@ -237,6 +238,15 @@ func (t *importing) judge(ctx context.Context, conn *connection, bar *progressBa
 		return err
 	}
 	return t.checkExport(ctx, conn)
+}
+
+// addFresh shares the manifest's list for as long as all its runs are fresh.
+func (t *importing) addFresh(run manifest.Run) {
+	if n := len(t.fresh); t.Runs[n] == run {
+		t.fresh = slices.Clip(t.Runs[:n+1])
+	} else {
+		t.fresh = append(t.fresh, run)
+	}
 }
 
 // find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.
@@ -336,7 +346,7 @@ func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch
 		request.Sequences, sequences = sequences[:n], sequences[n:]
 		runs, files, size := 0, 0, 0
 		for ; n == 0 && runs < len(left); runs++ {
-			files, size = files+left[runs].Files, size+left[runs].Size()
+			files, size = files+left[runs].Files(), size+left[runs].Size()
 			if runs > 0 && (files > importBatchFiles || size > importBatchBytes) {
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,18 +26,10 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 		return err
 	}
 	defer store.Close()
-	var paths []string
-	for _, t := range tables {
-		for _, run := range t.fresh {
-			for _, f := range run.Decode().GetFiles() {
-				paths = append(paths, f.Path)
-			}
-		}
-	}
-	sizes, err := collector.Sizes(ctx, chores.Machine{}, store, paths)
-	if err != nil {
-		return fmt.Errorf("%w"+unchecked, err)
-	}
+	nextPath, stop := iter.Pull(freshPaths(tables))
+	defer stop()
+	var sizes map[string]int64
+	sized := 0 // How many of the next files it covers.
 	inspectors := make([]*inspector, len(tables))
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelInspections)
@@ -53,6 +46,13 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 				if checking.Err() != nil {
 					return cmp.Or(group.Wait(), ctx.Err())
 				}
+				if sized == 0 {
+					if sizes, sized, err = nextSizes(checking, store, nextPath); err != nil {
+						return cmp.Or(group.Wait(), fmt.Errorf("%w"+unchecked, err))
+					}
+				}
+				sized--
+				sizes := sizes
 				group.Go(func() error {
 					if err := checkObject(checking, sizes, inspectors[i], decoded, f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
@@ -70,6 +70,36 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 		t.spec = inspectors[i].widened()
 	}
 	return nil
+}
+
+func freshPaths(tables []*importing) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, t := range tables {
+			for _, run := range t.fresh {
+				for _, f := range run.Decode().GetFiles() {
+					if !yield(f.Path) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// The store is asked about so many files at a time.
+const sizedAtOnce = 1 << 20
+
+func nextSizes(ctx context.Context, store collector.Lister, nextPath func() (string, bool)) (sizes map[string]int64, files int, err error) {
+	var paths []string
+	for len(paths) < sizedAtOnce {
+		path, more := nextPath()
+		if !more {
+			break
+		}
+		paths = append(paths, path)
+	}
+	sizes, err = collector.Sizes(ctx, chores.Machine{}, store, paths)
+	return sizes, len(paths), err
 }
 
 const unchecked = "\nTo import without checking the store, add --no-check-store"

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -134,4 +135,26 @@ func FuzzRoundTrip(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestALargeManifestsRunsLeaveMemory(t *testing.T) {
+	defer func(usual int) { spoolBytes = usual }(spoolBytes)
+	spoolBytes = 100
+	var text strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&text, `{"table":"t%d","files":[{"path":"old/%d","bytes":1,"rows":1,"min_key_text":"a","max_key_text":"m"}]}`+"\n", i%2, i)
+	}
+	tables, err := Read(strings.NewReader(text.String()), "tamp", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range 100 {
+		if run := tables[i%2].Runs[i/2]; run.Decode().Files[0].Path != fmt.Sprint("old/", i) || len(run.spool.rest) > 2*spoolBytes {
+			t.Fatalf("run %d is %v, beside %d bytes in memory", i, run.Decode(), len(run.spool.rest))
+		}
+	}
+	t.Setenv("TMPDIR", t.TempDir()+"/none")
+	if _, err := Read(strings.NewReader(text.String()), "tamp", false); err == nil || !strings.Contains(err.Error(), "TMPDIR") {
+		t.Error(err)
+	}
 }

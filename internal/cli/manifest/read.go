@@ -70,24 +70,6 @@ func (t *Table) Fingerprint(runs int) uint64 {
 	return hash.Sum64()
 }
 
-// A Run is kept encoded, to save memory.
-type Run struct {
-	Line, Files int
-	encoded     []byte
-}
-
-// Size returns the run's bytes in a request.
-func (r Run) Size() int { return len(r.encoded) }
-
-// Decode returns the run.
-func (r Run) Decode() *tampv1.Run {
-	run := &tampv1.Run{}
-	if err := run.UnmarshalVT(r.encoded); err != nil {
-		panic(fmt.Sprintf("the run of line %d does not decode: %v", r.Line, err))
-	}
-	return run
-}
-
 type reader struct {
 	root   string
 	number int
@@ -102,12 +84,13 @@ type reader struct {
 	byName          map[string]*Table
 	// The line of each path, by the hash that the cluster also uses.
 	paths map[uint64]int
+	spool *spool
 }
 
 // Read reads a whole manifest, and checks all that it can without a cluster, whose root it is given.
 // An error names the line. With edited, an export's lines need not be as they were written.
 func Read(from io.Reader, root string, edited bool) ([]*Table, error) {
-	r := &reader{root: root, edited: edited, byName: map[string]*Table{}, paths: map[uint64]int{}}
+	r := &reader{root: root, edited: edited, byName: map[string]*Table{}, paths: map[uint64]int{}, spool: &spool{}}
 	lines := bufio.NewScanner(transform.NewReader(from, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 	lines.Split(scanLine)
@@ -312,7 +295,7 @@ func (r *reader) addRun(line *Line) error {
 			MinKey: append(o.GetMinKeyBase64(), o.GetMinKeyText()...), MaxKey: append(o.GetMaxKeyBase64(), o.GetMaxKeyText()...),
 		})
 	}
-	encoded, err := run.MarshalVT()
-	t.Runs = append(t.Runs, Run{Line: r.number, Files: len(run.GetFiles()), encoded: encoded})
+	added, err := r.spool.add(r.number, run)
+	t.Runs = append(t.Runs, added)
 	return cmp.Or(rules.CheckImportedRun(run), rules.CheckOutsideRoot(r.root, run), err)
 }
