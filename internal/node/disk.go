@@ -100,11 +100,10 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.inBackground(func() {
 		start := time.Now()
 		size, err := h.save(file, state)
-		if h.ctx.Err() != nil {
-			return
+		for err != nil && h.ctx.Err() == nil && h.outlast("save a snapshot", err) {
+			size, err = h.save(file, state)
 		}
-		if err != nil {
-			h.node.fail(h.node.diskFault("save a snapshot", err))
+		if err != nil || h.ctx.Err() != nil {
 			return
 		}
 		h.logger.Debug("saved a snapshot", "bytes", size, "took", time.Since(start))

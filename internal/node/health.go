@@ -49,6 +49,9 @@ func (n *Node) Unfit() string {
 	if placement.HasLeft(m.placement(), m.id) {
 		return "it is being removed"
 	}
+	if int64(n.now()) < n.fullNoticeAt.Load()+int64(2*tendEvery) && n.fullNoticeAt.Load() != 0 {
+		return "its disk is full"
+	}
 	if why := n.stalled(unfitAfter); why != "" {
 		return why
 	}

@@ -85,6 +85,9 @@ func (n *Node) keepReserves(m *member) {
 		r := judgeReserves(append(n.diskGauges(m.log.nextSnapshot.Load()), memory), m.files())
 		n.reserves.Store(r)
 		n.divideBudgets(m.hosted())
+		for _, h := range m.hosted() {
+			h.measureSegments(r.diskTight)
+		}
 		if r.shortage != nil || last.shortage != nil {
 			m.door.mailbox.post(func(time.Duration) { m.door.door.SetShortage(r.shortage) })
 		}

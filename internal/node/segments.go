@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"maps"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/segment"
@@ -20,14 +22,14 @@ const (
 	// Descriptors that were not used for so many rounds are closed.
 	idleRounds = 60
 	// Only a collection shows which files may go. While the disk is tight, one is forced after so many rounds.
-	tightRounds = 5
+	tightRounds = 2
 )
 
 func (h *shardHost) openSegments() *segstore.Dir {
 	n := h.node
 	return n.segments.Dir(segstore.Config{
 		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.mendable(),
-		WriteFailed: func(err error) { n.fail(n.diskFault("write its catalog", err)) },
+		WriteFailed: func(err error) (again bool) { return h.outlast("write its catalog", err) },
 	})
 }
 
@@ -50,6 +52,37 @@ func (h *shardHost) Load(work func() func()) {
 		<-h.node.loading
 		h.mailbox.post(func(time.Duration) { then() })
 	})
+}
+
+// outlast takes the failure of a write that can be repeated. If the disk is only full, it waits a while and returns true.
+// Otherwise the node stops. Meanwhile it is unfit, and its replicas follow until too much is unwritten.
+func (h *shardHost) outlast(step string, err error) (again bool) {
+	if !errors.Is(err, syscall.ENOSPC) {
+		h.node.fail(h.node.diskFault(step, err))
+		return false
+	}
+	if last, now := h.node.fullNoticeAt.Load(), int64(h.node.now()); now >= last && h.node.fullNoticeAt.CompareAndSwap(last, now+int64(noticeEvery)) {
+		h.logger.Error(`the disk is full, so this node waits to `+step+`. See "Memory or disk runs short" in the runbook`, "cause", err)
+		for _, other := range h.member.hosted() {
+			if other.isLoaded() {
+				other.mailbox.post(func(time.Duration) { other.shard.HandOver(0) })
+			}
+		}
+	}
+	select {
+	case <-time.After(tendEvery):
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+func (h *shardHost) measureSegments(diskTight bool) {
+	if diskTight && h.isLoaded() {
+		h.tightFileBytes.Store(h.segments.Bytes())
+	} else {
+		h.tightFileBytes.Store(0)
+	}
 }
 
 // holdSegments makes those of a snapshot file durable, and keeps them until that is deleted.

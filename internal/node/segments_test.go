@@ -22,10 +22,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -189,7 +187,7 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 	c := pagingCluster(t, 3, func(n *testNode) {
 		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full.Load() && n.member.Id == 3 && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
-				return syscall.ENOSPC
+				return syscall.EIO
 			}
 			return nil
 		}))
@@ -197,7 +195,7 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 	n := c.nodes[2]
 	full.Store(true)
 	c.importFiles(c.nodes[0], 0)
-	if err := c.failure(n); !errors.Is(err, syscall.ENOSPC) {
+	if err := c.failure(n); !errors.Is(err, syscall.EIO) {
 		t.Fatal(err)
 	}
 	c.crash(n)
@@ -288,12 +286,14 @@ func TestReplicasThatBootWithoutTheirSegmentsKeepTheirVotes(t *testing.T) {
 	}
 }
 
-func TestKnownBugADropWritesOnThoughTheDiskIsFull(t *testing.T) {
+func TestANodeOutlastsADiskThatHasNoRoomForItsCatalog(t *testing.T) {
 	var full atomic.Bool
+	var refused atomic.Int64
 	c := pagingCluster(t, 1, func(n *testNode) {
 		n.cfg.diskSpace = func() (size, free uint64) { return 1 << 40, map[bool]uint64{false: 1 << 39}[full.Load()] }
 		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
+				refused.Add(1)
 				return syscall.ENOSPC
 			}
 			return nil
@@ -303,17 +303,14 @@ func TestKnownBugADropWritesOnThoughTheDiskIsFull(t *testing.T) {
 	for partition := range 10 {
 		c.importFiles(n, partition)
 	}
-	drop := &tampv1.DropTableRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}
-	session, err := n.OpenSession(1, 0, func([]*wire.Outcome, bool) {})
-	must(t, err)
-	defer session.Close()
-	c.writeUntilSnapshots(n, 2)
 	full.Store(true)
-	call, _ := door.Route(1, &wire.Command{Op: &wire.Command_DropTable{DropTable: drop}}, 1)
-	session.Submit([]door.Call{call})
-	select {
-	case err = <-n.Failed():
-	case <-time.After(patience):
-	}
-	known.Bug(t, err)
+	c.importFiles(n, 10)
+	c.eventually("a write is refused", func() bool { return refused.Load() > 0 && n.Unfit() == "its disk is full" })
+	c.importFiles(n, 11)
+	c.checkFiles(n, 12)
+	full.Store(false)
+	c.writeUntilSnapshots(n, 2)
+	c.crash(n)
+	c.start(n)
+	c.checkFiles(n, 12)
 }

@@ -58,8 +58,8 @@ type shardHost struct {
 	snapshotBytes     atomic.Uint64 // Of the one that the log names.
 
 	// The shard is given these at each tick.
-	workingBudget, logBudget atomic.Uint64
-	demand                   demand
+	workingBudget, logBudget, tightFileBytes atomic.Uint64
+	demand                                   demand
 
 	// The leader's commands as of its last turn, for the flusher.
 	waiting, inFlight atomic.Int64
@@ -133,6 +133,7 @@ func (h *shardHost) tick(now time.Duration) {
 	}
 	h.repeater.tickTaken()
 	h.shard.SetBudget(h.workingBudget.Load())
+	h.shard.SetTightDisk(h.tightFileBytes.Load())
 	h.shard.Replica().SetLogBudget(h.logBudget.Load())
 	h.shard.Tick(now)
 	status, last := h.shard.Replica().Status(), h.view.Load()

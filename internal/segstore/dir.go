@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,8 +27,8 @@ type Config struct {
 	Path string
 	// MakeDir durably makes the folder. It is called before the first write.
 	MakeDir func() error
-	// WriteFailed is told of a segment that cannot be stored. That stays readable, from memory.
-	WriteFailed func(error)
+	// WriteFailed is told of a segment that cannot be stored, and says whether to try again. That stays readable, from memory.
+	WriteFailed func(error) (again bool)
 	// Mendable lets Open take a missing file for a damaged one, in place of failing.
 	Mendable bool
 	// SegmentBytes is for tests. Zero means segment.DefaultBytes.
@@ -41,9 +42,10 @@ type Dir struct {
 	*Cache
 	pool *Pool
 	cfg  Config
-	// prepare precedes the first write, and removeStrays the first sweep too.
-	prepare, removeStrays func() error
-	writes                sync.WaitGroup
+	// removeStrays precedes the first write, and the first sweep.
+	removeStrays func() error
+	prepared     atomic.Bool
+	writes       sync.WaitGroup
 	// removing is held to delete files, and shared to write them. So no file goes just after it has been received again.
 	removing sync.RWMutex
 
@@ -57,8 +59,15 @@ type Dir struct {
 func (p *Pool) Dir(cfg Config) *Dir {
 	d := &Dir{Cache: p.Cache, pool: p, cfg: cfg, files: map[segment.ID]*file{}, held: map[uint64]any{}}
 	d.removeStrays = sync.OnceValue(d.removeUnknownFiles)
-	d.prepare = sync.OnceValue(func() error { return cmp.Or(cfg.MakeDir(), d.removeStrays()) })
 	return d
+}
+
+func (d *Dir) prepare() (err error) {
+	if !d.prepared.Load() {
+		err = cmp.Or(d.cfg.MakeDir(), d.removeStrays())
+		d.prepared.Store(err == nil)
+	}
+	return err
 }
 
 func (d *Dir) path(id segment.ID) string { return d.cfg.FS.PathJoin(d.cfg.Path, id.String()+Suffix) }

@@ -25,7 +25,7 @@ func must[T any](v T, err error) T {
 }
 
 func dirOn(t *testing.T, fs vfs.FS) *Dir {
-	d := NewPool(0).Dir(Config{FS: fs, Path: "/", MakeDir: func() error { return nil }, WriteFailed: func(error) {}, SegmentBytes: 1})
+	d := NewPool(0).Dir(Config{FS: fs, Path: "/", MakeDir: func() error { return nil }, WriteFailed: func(error) bool { return false }, SegmentBytes: 1})
 	t.Cleanup(d.Close)
 	return d
 }
@@ -130,7 +130,7 @@ func TestTheScrubberFindsDamageAndACopyMendsIt(t *testing.T) {
 
 func TestASegmentThatCannotBeWrittenStaysReadableAndFailsTheSync(t *testing.T) {
 	failed := make(chan error, 1)
-	d := NewPool(0).Dir(Config{FS: vfs.NewMem(), Path: "/absent", MakeDir: func() error { return nil }, WriteFailed: func(err error) { failed <- err }})
+	d := NewPool(0).Dir(Config{FS: vfs.NewMem(), Path: "/absent", MakeDir: func() error { return nil }, WriteFailed: func(err error) bool { failed <- err; return false }})
 	w := segment.NewWriter(d)
 	ref := w.Put(segment.Pages, 0, "item")
 	set := w.Checkpoint(nil).Set

@@ -87,21 +87,26 @@ func (f *file) handle() *handle {
 // store leaves the sync of the folder to Dir.Sync.
 func (f *file) store(data []byte) error {
 	d := f.dir
-	err := d.prepare()
-	if err == nil {
-		d.removing.RLock()
-		d.pool.writing <- struct{}{}
-		err = replace(d.cfg.FS, d.path(f.ID), data)
-		<-d.pool.writing
-		d.removing.RUnlock()
-	}
-	if err != nil {
-		d.cfg.WriteFailed(err)
-		return err
+	for err := f.tryToStore(data); err != nil; err = f.tryToStore(data) {
+		if !d.cfg.WriteFailed(err) {
+			return err
+		}
 	}
 	f.closeDescriptor(false)
 	f.unwritten.Store(nil)
 	return nil
+}
+
+func (f *file) tryToStore(data []byte) error {
+	d := f.dir
+	if err := d.prepare(); err != nil {
+		return err
+	}
+	d.removing.RLock()
+	defer d.removing.RUnlock()
+	d.pool.writing <- struct{}{}
+	defer func() { <-d.pool.writing }()
+	return replace(d.cfg.FS, d.path(f.ID), data)
 }
 
 func replace(fs vfs.FS, path string, data []byte) error {

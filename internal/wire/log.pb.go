@@ -103,7 +103,7 @@ type Command struct {
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// With alter_table: the new format options only add to those of this table at this revision, so its files still fit them.
 	Extends *TableRevision `protobuf:"bytes,161,opt,name=extends,proto3" json:"extends,omitempty"`
-	// With a removal of a file: what the door has found in the table's garbage, so that no replica's loop need read that.
+	// With a removal of a file: what the door has found in its cell and in the table's garbage, so that no replica's loop need read that.
 	FoundInputs *FoundInputs `protobuf:"bytes,162,opt,name=found_inputs,json=foundInputs,proto3" json:"found_inputs,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
@@ -1212,9 +1212,13 @@ func (x *TableRevision) GetRevision() uint64 {
 
 // The files that a file was merged from, and that are not yet deleted: how many, and the first few.
 type FoundInputs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	Paths []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Of the run that has the file, or 0 if none has.
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// How many files of the cell it may hide rows of.
+	Hidden        uint64 `protobuf:"varint,4,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1265,20 @@ func (x *FoundInputs) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *FoundInputs) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FoundInputs) GetHidden() uint64 {
+	if x != nil {
+		return x.Hidden
+	}
+	return 0
 }
 
 var File_internal_wire_log_proto protoreflect.FileDescriptor
@@ -1351,10 +1369,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\"A\n" +
 	"\rTableRevision\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"9\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"m\n" +
 	"\vFoundInputs\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06hidden\x18\x04 \x01(\x04R\x06hiddenB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_log_proto_rawDescOnce sync.Once

@@ -100,7 +100,8 @@ type Catalog struct {
 	retaining      btree.Set[TableID]   // Tables with a retention.
 	joiningTables  btree.Set[TableID]   // Tables with steps that join windows.
 	tidying        btree.Set[TableID]   // Tables with marks.
-	tidyBudget     int                  // What is left of it in the entry being applied.
+	tidyPaused     tidyPause
+	tidyBudget     int // What is left of it in the entry being applied.
 	slabPool       runstore.Pool
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.

@@ -71,7 +71,7 @@ func (r *coldReplica) restart() {
 
 func (r *coldReplica) clean() {
 	disk := r.pager.Writer()
-	victim, lane := disk.Victim()
+	victim, lane := disk.Victim(false)
 	if victim == 0 {
 		return
 	}

@@ -70,6 +70,9 @@ func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
 // NextTidy returns the next step of tidying among those that need no read, or nil.
 func (c *Catalog) NextTidy() (next *wire.Command) {
 	const maxTried = 4
+	if c.tidyPaused.logging {
+		return nil
+	}
 	tried := 0
 	c.tidying.Scan(func(id TableID) bool {
 		if cmd := (&wire.Command{Op: &wire.Command_Tidy{Tidy: uint64(id)}}); c.ReadyFor(cmd.Step()) {

@@ -139,14 +139,7 @@ func (c *Catalog) needsOfAlter(cmd *wire.Command) {
 		return
 	}
 	if removal := req.GetRemove(); removal != nil {
-		cells := cmp.Or(removal.GetIn(), &tampv1.Cells{})
-		t.scanCells(cells, math.MaxInt, math.MaxInt)
-		if run := t.liveRunWith(removal.GetPath(), cells); run.Record != "" {
-			t.runs.Touch(Span{Cell: run.Cell, Last: math.MaxUint64})
-			if !removal.GetForce() && cmd.GetFoundInputs() == nil {
-				t.needsOfInputs()
-			}
-		}
+		t.needsOfRemoval(removal, cmd.GetFoundInputs())
 	}
 	if req.GetDrop() != nil {
 		t.needsOfDropping(req.GetDrop())
@@ -162,8 +155,18 @@ func (c *Catalog) needsOfDropTable(req *tampv1.DropTableRequest) {
 	}
 }
 
+// A tidyPause says what this replica holds back: logging further steps of tidying, and applying them.
+type tidyPause struct{ logging, applying bool }
+
+// PauseTidying holds back further steps. A leader applies those that it has logged, since all else would wait behind them.
+func (c *Catalog) PauseTidying(paused, leads bool) {
+	c.tidyPaused = tidyPause{paused, paused && !leads}
+}
+
 func (c *Catalog) needsOfTidy(id uint64) {
-	if t := c.table(TableID(id)); t != nil {
+	if c.tidyPaused.applying {
+		c.pager.Postpone()
+	} else if t := c.table(TableID(id)); t != nil {
 		budget := tidyOldRunsPerEntry
 		for _, m := range t.runs.Marks {
 			budget = t.needsOfMark(m, budget)

@@ -213,6 +213,28 @@ func TestARemovalThatADoorHasLocatedReadsNoGarbageOnTheLoop(t *testing.T) {
 	}
 }
 
+func TestARemovalThatADoorHasLocatedReadsLittleOfADeepCell(t *testing.T) {
+	t.Parallel()
+	for _, force := range []bool{false, true} {
+		c := newBackedUp()
+		r := onDisk(t, c.Catalog)
+		for range 20 {
+			c.do(c.beginIngest(500))
+		}
+		path := slices.Collect(c.Table("t").Known)[5000]
+		r.restart()
+		removal := &tampv1.FileRemoval{Path: path, Force: force}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").revision, Remove: removal}
+		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
+		removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
+		r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+		reason := r.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0].GetRefusal().GetReason()
+		if reads, stalls := r.pager.Counts(); stalls > 0 || reads > 20 || reason != "" || r.Table("t").Files() != 9999 {
+			t.Errorf("after %d reads and %d stalls: %q", reads, stalls, reason)
+		}
+	}
+}
+
 // One of 24 shards' part in ten minutes of 20,000 jobs/s, with a checkpoint every 5 s. The heap has the tables, and not the segments.
 func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 	const checkpoints, jobsEach, tables = 120, 4167, 2000

@@ -63,7 +63,10 @@ func (s size) minus(less size) size {
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
 func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.FoundInputs) *wire.Outcome {
-	run := t.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	run := t.runToRemove(req, inputs)
+	if run.Record == "" && inputs.GetPosition() != 0 {
+		return wire.Throttle(1, "the run with %q has just changed", req.GetPath())
+	}
 	if run.Record == "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
 	}
@@ -73,9 +76,9 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	var hazards []string
 	if !req.GetForce() {
 		if inputs == nil {
-			inputs = t.inputsOf(kept[i].Origin)
+			inputs = t.survey(&run, &kept[i])
 		}
-		hazards = t.hazardsOfRemoving(&run, files[i], inputs, hasVersionColumn(t.spec))
+		hazards = hazardsOfRemoving(inputs, hasVersionColumn(t.spec))
 	}
 	if len(hazards) > 0 {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
@@ -126,19 +129,51 @@ func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) (found Run) {
 	return found
 }
 
-// Locate returns the one cell in which a removal need look for its path, whether or not that is live, and the file's
-// inputs if they matter. It may read all that the table has, so it must not be called on the shard's loop.
-func (im *Image) Locate(req *tampv1.FileRemoval) (in *tampv1.Cells, inputs *wire.FoundInputs) {
+// runToRemove returns the zero Run if there is none. It searches only if the door has not.
+func (t *Table) runToRemove(req *tampv1.FileRemoval, found *wire.FoundInputs) Run {
+	if found == nil {
+		return t.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	}
+	at := Place{Cell: Cell{Partition: req.GetIn().GetPartition(), Window: req.GetIn().GetMinWindow()}, Position: Position(found.GetPosition())}
+	for _, run := range t.runs.Around(at.Span(), 0, nil) {
+		if t.holds(&run, req.GetPath()) && t.Live(&run) {
+			return run
+		}
+	}
+	return Run{}
+}
+
+func (t *Table) needsOfRemoval(req *tampv1.FileRemoval, found *wire.FoundInputs) {
+	if found == nil {
+		t.scanCells(cmp.Or(req.GetIn(), &tampv1.Cells{}), math.MaxInt, math.MaxInt)
+	}
+	if run := t.runToRemove(req, found); run.Record != "" {
+		t.runs.Touch(run.Span())
+		// The newest run that stays is written too.
+		for _, newest := range t.runs.Around(endOf(run.Cell), 2, nil) {
+			t.runs.Touch(newest.Span())
+		}
+		if !req.GetForce() && found == nil {
+			t.needsOfInputs()
+		}
+	}
+}
+
+// Locate returns the cell of a removal's path, and all else that judging it would have to search for. It may read all that
+// the table has, so it must not be called on the shard's loop.
+func (im *Image) Locate(req *tampv1.FileRemoval) (in *tampv1.Cells, found *wire.FoundInputs) {
 	run := im.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+	found = &wire.FoundInputs{}
 	if run.Record != "" && !req.GetForce() {
 		for f := range run.EachFile() {
 			if im.path(f.Origin, f.Name) == req.GetPath() {
-				inputs = im.inputsOf(f.Origin)
+				found = im.survey(&run, f)
 			}
 		}
 	}
 	cell := run.Detached()
-	return cmp.Or(req.GetIn(), &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}), inputs
+	found.Position = uint64(run.Position)
+	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}, found
 }
 
 // hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.
@@ -147,28 +182,35 @@ func hasVersionColumn(spec *tampv1.TableSpec) bool {
 	return spec.GetFormat() == "parquet" && json.Unmarshal([]byte(spec.GetFormatOptions()), &options) == nil && options.Version != ""
 }
 
-// hazardsOfRemoving names what a file's removal may cost beyond its own rows. With anyOrder, later runs too may hold older values.
-func (t *tableState) hazardsOfRemoving(run *Run, f *tampv1.File, inputs *wire.FoundInputs, anyOrder bool) (hazards []string) {
-	if t.spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS {
-		overlaps, hidden := keyFilter(&tampv1.ListFilesRequest{MinKey: f.GetMinKey(), MaxKey: append([]byte{}, f.GetMaxKey()...)}), 0
-		for older := range t.RunsIn(run.Cell) {
-			if older.Place == run.Place {
-				if anyOrder {
-					continue
-				}
-				break
+// survey finds a file's inputs, and the files whose rows it may hide. With a version column, later runs too may hold older values.
+func (t *tableState) survey(run *Run, f *File) *wire.FoundInputs {
+	found := t.inputsOf(f.Origin)
+	if !t.NewestWins() {
+		return found
+	}
+	overlaps := keyFilter(&tampv1.ListFilesRequest{MinKey: []byte(f.MinKey), MaxKey: append([]byte{}, f.MaxKey...)})
+	for other := range t.RunsIn(run.Cell) {
+		if other.Place == run.Place {
+			if hasVersionColumn(t.spec) {
+				continue
 			}
-			for file := range older.EachFile() {
-				if overlaps(file.MinKey, file.MaxKey) {
-					hidden++
-				}
+			break
+		}
+		for file := range other.EachFile() {
+			if overlaps(file.MinKey, file.MaxKey) {
+				found.Hidden++
 			}
 		}
-		if hidden > 0 && anyOrder {
-			hazards = append(hazards, fmt.Sprintf("other files overlap its keys (%d of them), so values of lower versions would show again", hidden))
-		} else if hidden > 0 {
-			hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
-		}
+	}
+	return found
+}
+
+// hazardsOfRemoving names what a file's removal may cost beyond its own rows.
+func hazardsOfRemoving(inputs *wire.FoundInputs, anyOrder bool) (hazards []string) {
+	if hidden := inputs.GetHidden(); hidden > 0 && anyOrder {
+		hazards = append(hazards, fmt.Sprintf("other files overlap its keys (%d of them), so values of lower versions would show again", hidden))
+	} else if hidden > 0 {
+		hazards = append(hazards, fmt.Sprintf("older files overlap its keys (%d of them), so values that it overwrote or deleted would show again", hidden))
 	}
 	if inputs.GetFiles() > 0 {
 		hazards = append(hazards, fmt.Sprintf("%d files that it was merged from would then be deleted, and may be the last copy of its rows (they start with %q)",

@@ -120,7 +120,7 @@ func BenchmarkFilling(b *testing.B) {
 
 func saveAndClean(trie *Trie) {
 	disk := trie.pager.Writer()
-	for victim, _ := disk.Victim(); victim != 0; victim, _ = disk.Victim() {
+	for victim, _ := disk.Victim(false); victim != 0; victim, _ = disk.Victim(false) {
 		items, _ := disk.Set().Items(victim)
 		for _, item := range items {
 			trie.Move(item.Ref, item.Data)

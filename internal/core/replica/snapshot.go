@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,13 @@ func (r *Replica) saveSnapshotIfDue() {
 
 // SaveSnapshotSoon asks for a snapshot, so that the driver can free the stored log. One that is under way will do.
 func (r *Replica) SaveSnapshotSoon() { r.snapshots.requested = r.snapshots.saving == nil }
+
+// SaveSnapshotIfDropped asks for a snapshot, if that would let segments leave the disk.
+func (r *Replica) SaveSnapshotIfDropped() {
+	if s := &r.snapshots; s.droppedBytes > 0 {
+		s.droppedBytes = math.MaxInt64
+	}
+}
 
 // Dropped counts segments that the machine no longer needs. The last snapshot keeps them on the disk, so enough of them bring the next.
 func (r *Replica) Dropped(bytes uint64) { r.snapshots.droppedBytes += bytes }

@@ -18,7 +18,11 @@ type laneUse struct {
 
 // Victim returns a segment whose live items should be put again, or 0. That is the emptiest of a lane that wastes
 // too much, or else the least of the small ones that the checkpoints of a quiet shard leave.
-func (w *Writer) Victim() (ID, Lane) {
+func (w *Writer) Victim(tightDisk bool) (ID, Lane) {
+	allowance := uint64(livePerDeadByte)
+	if tightDisk {
+		allowance *= 4
+	}
 	var uses [lanes]laneUse
 	live := func(id ID) float64 { return float64(w.counts[id].bytes) }
 	share := func(id ID) float64 { return live(id) / float64(w.now.sealed[id].Bytes) }
@@ -37,7 +41,7 @@ func (w *Writer) Victim() (ID, Lane) {
 	}
 	for lane := range lanes {
 		switch u := uses[lane]; {
-		case u.stored-u.live > u.live/livePerDeadByte+uint64(w.limits[lane]):
+		case u.stored-u.live > u.live/allowance+uint64(w.limits[lane]):
 			return u.emptiest, lane
 		case u.small > smallPerSegment+u.large:
 			return u.least, lane

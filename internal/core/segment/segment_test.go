@@ -46,7 +46,7 @@ func TestEveryItemSurvivesCleaningAndReopeningInBoundedSpace(t *testing.T) {
 		for range random.IntN(2 + round%40*(round/100%2)) {
 			put(random.Uint64N(1+random.Uint64N(256)), strings.Repeat(string(rune('a'+round%26)), random.IntN(200)))
 		}
-		for id, _ := w.Victim(); id != 0; id, _ = w.Victim() {
+		for id, _ := w.Victim(false); id != 0; id, _ = w.Victim(false) {
 			for _, item := range must(w.Set().Items(id)) {
 				if refs[item.Owner] == item.Ref {
 					put(item.Owner, item.Data)

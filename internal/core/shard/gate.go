@@ -26,6 +26,8 @@ type paging struct {
 	failed []func()
 	// The entries that had been applied when the budget was last checked.
 	checked uint64
+	// From SetTightDisk.
+	tightFileBytes uint64
 	// From BootStateless.
 	siteAtBoot catalog.ChainSite
 }
@@ -53,6 +55,7 @@ func (s *Shard) tickPaging() {
 	}
 	p.failed = nil
 	s.rebuildIfDue()
+	s.paceTidying()
 	if s.risen {
 		s.replica.SaveSnapshotSoon()
 	}

@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestADropOnATightDiskWaitsUntilWhatItHasFreedIsGone(t *testing.T) {
+	l, _ := newLone(t, 0)
+	for range 9 {
+		req := &tampv1.CommitRequest{}
+		for range 1000 {
+			req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Bytes: 1, Rows: 1}}})
+		}
+		wantCommitted(t, l.do(t, commitRuns(l.do(t, beginIngest("t")), req)))
+	}
+	l.SetTightDisk(2 * maxUnreclaimedBytes)
+	l.sync(replica.TickInterval)
+	l.do(t, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(l.catalog.Table("t").ID())}}})
+	for _, waits := range []bool{true, false} {
+		for range 10 {
+			l.sync(replica.TickInterval)
+		}
+		if l.catalog.Tidying() != waits {
+			t.Fatalf("the drop should wait: %v", waits)
+		}
+		l.SetTightDisk(maxUnreclaimedBytes)
+	}
+}
