@@ -182,6 +182,10 @@ class Client:
         """Returns the table's open deletions, and the latest that have ended."""
         return deletions(self._nodes, name("table", table))
 
+    def choose_bounds(self, table: str, columns: Sequence[str]) -> None:
+        """Has new files record the bounds of up to eight columns, beside those of times, so that filters skip files."""
+        self._schemas.choose_bounds(name("table", table), [] if columns in ([], ()) else names("columns", columns))
+
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""
         query = urlencode({"producer": name("producer", producer)})
@@ -271,10 +275,12 @@ class Client:
         max_key: Key = None,
         backup: str | None = None,
         at: datetime | str | None = None,
+        where: str | None = None,
     ) -> Snapshot:
         """Pins and lists a version that has every append acknowledged so far. Close it when done.
 
         A key is a value of the first sort column, or a tuple for the first few. Ranges include both ends.
+        where chooses rows as in SQL, such as "host = 'a' AND time >= '2026-01-31'", and lists only files that may have one.
         With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
         With at, a time that has a zone and is within the delete delay, it is the table as it was then.
         """
@@ -282,7 +288,7 @@ class Client:
             if min_key is not None or max_key is not None:
                 raise ValueError("give key, or else min_key and max_key")
             min_key = max_key = key
-        selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup, at)
+        selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup, at, where)
         pin = self._pin(selection)
         try:
             parts = [line["result"] for line in self._nodes.stream("GET", selection.path())]
@@ -290,7 +296,7 @@ class Client:
             if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
             return selection.snapshot(
-                listed, [run for part in parts for run in part["runs"]], store, self._schemas, pin
+                parts[0], [run for part in parts for run in part["runs"]], store, self._nodes, self._schemas, pin
             )
         except BaseException:
             if pin:

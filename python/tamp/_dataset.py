@@ -31,7 +31,7 @@ from ._serving import Origin
 # A dataset keeps its smallest files in memory, up to this much.
 _KEPT_BYTES = 64 << 20
 # Each fragment has its own filesystem or none, but pyarrow crashes when asked for a dataset's that has none.
-_UNUSED = pa.fs.LocalFileSystem()
+UNUSED = pa.fs.LocalFileSystem()
 
 _Columns = Sequence[str] | Mapping[str, ds.Expression] | None
 
@@ -44,8 +44,9 @@ def files_dataset(
     keys: ds.Expression | None,
     *,
     for_view: bool,
+    opened: dict[File, ds.ParquetFileFragment] | None = None,
 ) -> ds.Dataset:
-    """Takes each cell's runs, oldest first. keys chooses a range of the sort order."""
+    """Takes each cell's runs, oldest first. keys chooses a range of the sort order. opened keeps files for later calls."""
     if reserved := set(RESERVED_NAMES) & set(schema.names):
         raise Error(
             f"pyarrow cannot query a table that has a column named {min(reserved)!r}. Read each of the snapshot's files "
@@ -61,10 +62,12 @@ def files_dataset(
     # Bounds that leave NaNs out cannot say where a range of floats ends.
     seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
 
+    fragments_of = {} if opened is None else opened
     known = options.dropped | set(schema.names)
 
     def parts_of(file: File) -> list[ds.ParquetFileFragment]:
-        whole = opener.open(file, parquet, keep=file.path in kept)
+        if (whole := fragments_of.get(file)) is None:
+            whole = fragments_of[file] = opener.open(file, parquet, keep=file.path in kept)
         if undeclared := set(whole.physical_schema.names) - known:
             raise Error(
                 f"{file.path} has a column {min(undeclared)!r} that the table does not declare, and a reader would miss. "
@@ -79,7 +82,7 @@ def files_dataset(
 
     cells = list(cells)
     files = [file for cell in cells for run in cell for file in run]
-    kept = _smallest(files)
+    kept = _smallest(files, fragments_of)
     with Pool(REQUESTS_AT_ONCE) as pool:
         parts = iter(list(pool.map(parts_of, files)))
     fragments: list[ds.Fragment] = []
@@ -95,10 +98,18 @@ def files_dataset(
     return dataset.in_memory(rows.cast(schema))
 
 
-def _smallest(files: Sequence[File]) -> set[str]:
-    by_size = sorted(files, key=lambda file: file.bytes)
+def _smallest(files: Sequence[File], opened: Mapping[File, ds.ParquetFileFragment]) -> set[str]:
+    room = _KEPT_BYTES - sum(file.bytes for file, fragment in list(opened.items()) if fragment.buffer is not None)
+    by_size = sorted((file for file in files if file not in opened), key=lambda file: file.bytes)
     totals = itertools.accumulate(file.bytes for file in by_size)
-    return {file.path for file, total in zip(by_size, totals, strict=True) if total <= _KEPT_BYTES}
+    return {file.path for file, total in zip(by_size, totals, strict=True) if total <= room}
+
+
+def filtered(dataset: ds.Dataset, where: ds.Expression, stored: pa.Schema) -> ds.Dataset:
+    """Takes what files_dataset returned. pyarrow cannot compare the bounds of an extension."""
+    if isinstance(dataset, _Files) and any(f.type != plain(f.type) for f in _fields_in(stored, where)):
+        return dataset.in_memory(dataset.to_table().filter(where))
+    return dataset.filter(where)
 
 
 def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
@@ -110,7 +121,7 @@ def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) ->
             fragments += part.get_fragments()
         else:
             fragments.append(in_memory(part.to_table(), parquet))
-    return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet, _UNUSED)
+    return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet, UNUSED)
 
 
 def _parquet() -> ds.ParquetFileFormat:
@@ -202,7 +213,7 @@ def _unpickled(
         return Refusal()
     with Pool(REQUESTS_AT_ONCE) as pool:
         fragments = list(pool.map(lambda part: part.fetch(parquet) if isinstance(part, _Sent) else part, parts))
-    return kind(fragments, schema, parquet, _UNUSED, *others)
+    return kind(fragments, schema, parquet, UNUSED, *others)
 
 
 def _fields_in(schema: pa.Schema, *expressions: ds.Expression | str) -> list[pa.Field]:

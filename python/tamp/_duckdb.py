@@ -25,6 +25,9 @@ def _readable(kind: pa.DataType) -> pa.DataType:
     # DuckDB's intervals, and its timestamps that have a zone, count microseconds.
     if pa.types.is_timestamp(kind) and kind.unit == "ns":
         return pa.timestamp("ns")
+    # DuckDB would make the same of it, and can then hand on its filters.
+    if pa.types.is_timestamp(kind) and kind.tz:
+        return pa.timestamp("us", kind.tz)
     return pa.int64() if kind == pa.duration("ns") else kind
 
 
@@ -71,7 +74,7 @@ def _filters_alike(kind: pa.DataType) -> bool:
     the column's unit. An integer above 2^63 fails the query.
     """
     if pa.types.is_timestamp(kind):
-        return bool(kind.unit == "us")
+        return bool(kind.unit == "us" or (kind.unit == "ms" and kind.tz))
     if pa.types.is_integer(kind):
         return bool(kind != pa.uint64())
     return kind in (pa.bool_(), pa.string(), pa.binary(), pa.date32())

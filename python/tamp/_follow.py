@@ -82,7 +82,7 @@ class Follower:
 
     def _snapshot(self) -> Snapshot:
         return self._selection.snapshot(
-            self._head["table"], self._runs, self._stores.of(self._head), self._schemas, self._hold
+            self._head, self._runs, self._stores.of(self._head), self._nodes, self._schemas, self._hold
         )
 
 

@@ -17,7 +17,9 @@ _DAY = 86400
 
 
 def joining(steps: Mapping[dt.timedelta, dt.timedelta]) -> Message:
-    instance("steps", steps, Mapping, "a dictionary of lengths and ages, such as {timedelta(days=1): timedelta(days=2)}")
+    instance(
+        "steps", steps, Mapping, "a dictionary of lengths and ages, such as {timedelta(days=1): timedelta(days=2)}"
+    )
     pairs = sorted((_seconds("a length", length), _seconds("an age", age)) for length, age in steps.items())
     return {"steps": [{"seconds": length, "age_seconds": age} for length, age in pairs]}
 

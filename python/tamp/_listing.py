@@ -13,9 +13,10 @@ from ._columns import Columns, columns_in
 from ._errors import Error
 from ._joining import Times
 from ._keys import Key, KeyRange
-from ._nodes import Message, table_path
+from ._nodes import Message, Nodes, table_path
 from ._opening import File
 from ._options import Options
+from ._pruning import Pruner
 from ._schemas import Schemas
 from ._snapshot import Hold, Snapshot
 from ._store import Store
@@ -33,6 +34,7 @@ class Selection:
     max_key: Key = None
     backup: str | None = None
     at: datetime | str | None = None
+    where: str | None = None
 
     def __post_init__(self) -> None:
         self.table = name("table", self.table)
@@ -44,6 +46,8 @@ class Selection:
             self.max_window = whole_number("max_window", self.max_window, WINDOWS)
             if self.min_window is not None and self.min_window > self.max_window:
                 raise ValueError(f"min_window is {self.min_window}, which is above max_window, {self.max_window}")
+        if self.where is not None and not text("where", self.where, "a filter as in SQL"):
+            raise ValueError("where is empty")
         if self.backup is not None:
             self.backup = name("backup", self.backup)
         if isinstance(self.at, datetime):
@@ -58,34 +62,40 @@ class Selection:
         return {bound: value for bound, value in bounds.items() if value is not None}
 
     def path(self, **more: object) -> str:
-        past = {"backup": self.backup, "at": self.at}
-        query = self.cells() | more | {key: value for key, value in past.items() if value}
+        others = {"backup": self.backup, "at": self.at, "where": self.where}
+        query = self.cells() | more | {key: value for key, value in others.items() if value}
         if self.min_window is not None or self.max_window is not None:
             query["filters_rows"] = "true"
         return f"{table_path(self.table)}/files?{urlencode(query)}"
 
     def snapshot(
-        self, listed: Message, runs: Sequence[Message], store: Store, schemas: Schemas, hold: Hold | None
+        self, head: Message, runs: Sequence[Message], store: Store, nodes: Nodes, schemas: Schemas, hold: Hold | None
     ) -> Snapshot:
-        """listed is the table as the listing gave it."""
-        pairs = [(file, _file_of(file, run, store)) for run in runs for file in run["files"]]
+        """head is the listing's first part."""
+        listed = head["table"]
+        found = [(run, file, _file_of(file, run, store)) for run in runs for file in run["files"]]
         options = Options.of_table(spec := listed["spec"])
         if not options.columns:
-            spec = schemas.with_stored(spec, columns_of_files([file for _, file in pairs], store))
+            spec = schemas.with_stored(spec, columns_of_files([file for *_, file in found], store))
             options = Options.of_table(spec)
         rows = None
         if options.columns and (self.min_key is not None or self.max_key is not None):
             keys = KeyRange(options, self.min_key, self.max_key)
             rows = keys.filter
-            pairs = [
-                p for p in pairs if keys.overlaps(*(base64.b64decode(p[0][end]) for end in ("min_key", "max_key")))
+            found = [
+                f for f in found if keys.overlaps(*(base64.b64decode(f[1][end]) for end in ("min_key", "max_key")))
             ]
-        files = [file for _, file in pairs]
+        files = [file for *_, file in found]
         snapshot = Snapshot(
             hold, store, self.table, int(listed["version"]), options, files, rows, lambda: schemas.whole(spec)
         )
         snapshot._times = Times.of(files, options, self.min_window, self.max_window)
-        if self.min_key is None and self.max_key is None and not (self.backup or self.at or snapshot._times):
+        snapshot._pruner, snapshot._condition = Pruner(nodes, spec, found), head.get("condition")
+        if (
+            self.min_key is None
+            and self.max_key is None
+            and not (self.backup or self.at or self.where or snapshot._times)
+        ):
             snapshot._read = self._replacement(listed, runs)
         return snapshot
 
@@ -100,9 +110,9 @@ class Selection:
 
 
 def _file_of(file: Message, run: Message, store: Store) -> File:
-    path, sizes = f"{store.bucket}/{file['path']}", (int(file["bytes"]), int(file["rows"]))
+    path, size, rows = f"{store.bucket}/{file['path']}", int(file["bytes"]), int(file["rows"])
     place = run["partition"], int(run["window"]), int(run["position"])
-    return File(path, *sizes, *place, file.get("checksum"), int(run.get("window_seconds", 0)))
+    return File(path, size, rows, *place, file.get("checksum"), int(run.get("window_seconds", 0)))
 
 
 def columns_of_files(files: Sequence[File], store: Store) -> Iterator[Columns]:

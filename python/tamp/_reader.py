@@ -13,6 +13,7 @@ from ._converting import column_as
 from ._describing import categories_of
 from ._duckdb import add_view, duckdb_schema
 from ._forks import refuse_a_fork
+from ._pruning import Deferred, Source
 
 if TYPE_CHECKING:
     import duckdb
@@ -26,7 +27,7 @@ class Reader(ABC):
     schema: pa.Schema
 
     @abstractmethod
-    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset: ...
+    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source: ...
 
     @abstractmethod
     def _marked(self) -> dict[str, pa.Field]:
@@ -37,6 +38,9 @@ class Reader(ABC):
 
     def __enter__(self) -> Self:
         return self
+
+    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
+        return self._source(schema, for_view=for_view)(None)
 
     def dataset(self) -> ds.Dataset:
         """Returns the files as a pyarrow dataset. A column that a file lacks is null in its rows."""
@@ -49,7 +53,8 @@ class Reader(ABC):
 
         if connection is not None:
             instance("connection", connection, duckdb.DuckDBPyConnection, "a connection of DuckDB's")
-        dataset = self._dataset(duckdb_schema(self.schema), for_view=True)
+        schema = duckdb_schema(self.schema)
+        dataset = Deferred(schema, self._source(schema, for_view=True))
         if connection is None:
             connection = duckdb.connect(config={"autoinstall_known_extensions": False})
         add_view(connection, self.table, self.schema, dataset)

@@ -22,7 +22,7 @@ class Replacement:
         if read._read is None:
             raise ValueError(
                 "only whole cells can be replaced, and this snapshot is of a range of keys or of the past, "
-                "or has only some of a joined cell's windows"
+                "or has a filter, or only some of a joined cell's windows"
             )
         self._snapshot, self._read = read, read._read
         self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)

@@ -2,17 +2,15 @@
 
 import bisect
 import functools
-import math
-import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from ._bounds import float_form, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
 from ._converting import converted
 from ._describing import notes_of
@@ -36,6 +34,7 @@ class Part:
     rows: int
     min_key: bytes
     max_key: bytes
+    bounds: bytes
 
 
 def sort_types(columns: Columns, sort_by: Sequence[str]) -> list[pa.DataType]:
@@ -90,6 +89,14 @@ class SortedRows:
         # A column with no type is left out, and so reads as null whatever type it gets later.
         typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
         self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
+        bounded = {name: options.columns[name] for name in fit.bounded}
+        self._bounded = schema_of({name: text for name, text in bounded.items() if not text.startswith("INT96")})
+
+    def _bounds(self, rows: pa.Table) -> bytes:
+        written = converted(rows, pa.schema(field for field in self._schema if field.name in self._bounded.names))
+        columns = {name: _as_stored(written[name], self._bounded.field(name).type) for name in written.column_names}
+        absent = pa.chunked_array([pa.nulls(rows.num_rows)])
+        return packed_bounds({name: columns.get(name, absent) for name in self._bounded.names}, self._bounded)
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
@@ -120,7 +127,8 @@ class SortedRows:
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data := sink.getvalue()))
             _check_chunks(footer)
-            yield Part(sealed(data, footer), end - start, self._key(start), self._key(end - 1))
+            keys = self._key(start), self._key(end - 1)
+            yield Part(sealed(data, footer), end - start, *keys, self._bounds(self._rows[start:end]))
 
 
 def without_views(rows: pa.Table) -> pa.Table:
@@ -218,7 +226,7 @@ def encode_value(value: pa.Scalar, declared: str) -> bytes:
 
 def _encode_stored(value: pa.Scalar, declared: str) -> bytes:
     if pa.types.is_decimal(value.type) and declared.startswith("INT") and value.is_valid:
-        return _encode(_unscaled(value.as_py(), value.type), pa.int64())
+        return _encode(unscaled(value.as_py(), value.type), pa.int64())
     return _encode(value.as_py(), value.type)
 
 
@@ -232,14 +240,5 @@ def _encode(value: Any, kind: pa.DataType) -> bytes:
     if isinstance(value, int):
         return b"\0" + (value if pa.types.is_unsigned_integer(kind) else value + _SIGN).to_bytes(8)
     if isinstance(value, float):
-        if math.isnan(value):
-            return b"\0" + b"\xff" * 8
-        bits = int.from_bytes(struct.pack(">d", value)) | _SIGN
-        return b"\0" + (bits ^ (2**64 - 1) if value < 0 else bits).to_bytes(8)
-    return b"\0" + (_unscaled(value, kind) + (1 << 255)).to_bytes(32)
-
-
-def _unscaled(value: Decimal, kind: pa.DataType) -> int:
-    """Decimal's own arithmetic would round to 28 digits."""
-    numerator, denominator = value.as_integer_ratio()
-    return int(numerator * 10**kind.scale // denominator)
+        return b"\0" + float_form(value)
+    return b"\0" + (unscaled(value, kind) + (1 << 255)).to_bytes(32)

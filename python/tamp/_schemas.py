@@ -27,6 +27,8 @@ class Fit:
     spec: Message
     # The table must first be given those, by Schemas.declare.
     is_due: bool
+    # The columns whose bounds a file records.
+    bounded: Sequence[str] = ()
 
     @functools.cached_property
     def options(self) -> Options:
@@ -74,6 +76,9 @@ class Schemas:
     def drop(self, table: str, columns: Sequence[str]) -> None:
         self._ask({"name": table}, {"drop": columns})
 
+    def choose_bounds(self, table: str, columns: Sequence[str]) -> None:
+        self._ask({"name": table}, {"bounds": {"names": columns}})
+
     def _try(self, spec: Message, request: Message) -> Message:
         return self._ask(
             spec, request | {"dry_run": True, "spec": {"name": spec["name"], "format": "parquet"} | _texts(spec)}
@@ -103,9 +108,8 @@ def _fit(spec: Message, answer: Message) -> Fit:
         "store_decimal_as_integer": answer["decimals_as_integers"],
         "use_deprecated_int96_timestamps": answer["int96"],
     }
-    return Fit(
-        _schema_in(base64.b64decode(answer["arrow_schema"])), settings, _changed(spec, answer), answer["changed"]
-    )
+    schema = _schema_in(base64.b64decode(answer["arrow_schema"]))
+    return Fit(schema, settings, _changed(spec, answer), answer["changed"], answer["bounded"])
 
 
 def _schema_in(message: bytes) -> pa.Schema:

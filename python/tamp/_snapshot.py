@@ -1,3 +1,4 @@
+import functools
 from collections.abc import Callable
 from itertools import groupby
 from typing import Protocol
@@ -6,13 +7,15 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._columns import schema_of
-from ._dataset import files_dataset
+from ._conditions import filter_of
+from ._dataset import files_dataset, filtered
 from ._errors import Error
 from ._forks import refuse_a_fork
 from ._joining import Times
 from ._nodes import Message
 from ._opening import File
 from ._options import Options
+from ._pruning import Pruner, Source
 from ._reader import Reader
 from ._store import Store
 
@@ -57,6 +60,9 @@ class Snapshot(Reader):
         self._closed = False
         # What Client.replace commits against. None if the snapshot is not of whole, live cells.
         self._read: Message | None = None
+        self._pruner: Pruner | None = None
+        # That of the filter which the files were listed by.
+        self._condition: Message | None = None
 
     @property
     def filesystem(self) -> "pa.fs.FileSystem":
@@ -67,18 +73,29 @@ class Snapshot(Reader):
         marks = self._options.marks
         return {field.name: field for field in self._whole_schema() if field.name in marks} if marks else {}
 
-    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
+    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source:
         refuse_a_fork()
         lost = self._hold and self._hold.lost
         if self._closed or lost:
             cause = "is closed" if self._closed else f"is no longer held ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
-        cells = (
-            [list(run) for _, run in groupby(cell, lambda file: file.position)]
-            for _, cell in groupby(self.files, lambda file: (file.partition, file.window))
-        )
-        dataset = files_dataset(cells, self._options, schema, self._store.opener, self._rows, for_view=for_view)
-        return dataset.filter(self._times.filter(self.schema, schema)) if self._times else dataset
+        where = self._condition and filter_of(self._condition, self.schema, schema)
+        if times := self._times:
+            where = times.filter(self.schema, schema) & (True if where is None else where)
+        opened: dict[File, ds.ParquetFileFragment] = {}
+
+        @functools.lru_cache(2)
+        def dataset(files: tuple[File, ...]) -> ds.Dataset:
+            cells = (
+                [list(run) for _, run in groupby(cell, lambda file: file.position)]
+                for _, cell in groupby(files, lambda file: (file.partition, file.window))
+            )
+            rows = files_dataset(
+                cells, self._options, schema, self._store.opener, self._rows, for_view=for_view, opened=opened
+            )
+            return rows if where is None else filtered(rows, where, self.schema)
+
+        return lambda wanted: dataset(tuple(self._pruner.files_for(wanted) if wanted and self._pruner else self.files))
 
     def close(self) -> None:
         self._closed = True

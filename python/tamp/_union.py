@@ -8,6 +8,8 @@ import pyarrow.dataset as ds
 from ._arguments import instance, name
 from ._dataset import joined
 from ._errors import BadDataError
+from ._nodes import Message
+from ._pruning import Source
 from ._reader import Reader
 from ._snapshot import Snapshot
 
@@ -18,13 +20,18 @@ class Union(Reader):
     def __init__(self, snapshots: Sequence[Snapshot], table: str) -> None:
         self.snapshots, self.table, self.schema = list(snapshots), table, _schema_of(snapshots)
 
-    def _dataset(self, schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
-        parts = []
-        for snapshot in self.snapshots:
-            part = snapshot._dataset(snapshot.schema, for_view=True)
-            # Its files may still have a column that it has dropped, and another has not.
-            parts.append(ds.dataset(part.to_table()) if snapshot._options.dropped & set(schema.names) else part)
-        return joined(parts, schema, for_view=for_view)
+    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source:
+        sources = [(snapshot._source(snapshot.schema, for_view=True), snapshot._options) for snapshot in self.snapshots]
+
+        def dataset(wanted: Message | None) -> ds.Dataset:
+            # A snapshot's files may still have a column that it has dropped, and another has not.
+            parts = [
+                ds.dataset(source(wanted).to_table()) if options.dropped & set(schema.names) else source(wanted)
+                for source, options in sources
+            ]
+            return joined(parts, schema, for_view=for_view)
+
+        return dataset
 
     def _marked(self) -> dict[str, pa.Field]:
         return {name: field for snapshot in self.snapshots for name, field in snapshot._marked().items()}

@@ -70,6 +70,7 @@ class Writer:
             "max_key": base64.b64encode(part.max_key).decode(),
             "checksum": checksum(part.data),
             "tombstones": 0,
+            "bounds": base64.b64encode(part.bounds).decode(),
         }
 
     def _confirm_store(self, lease: Grant, uploaded: str) -> None:

@@ -215,9 +215,9 @@ def test_a_connection_is_freed_with_its_view(client: tamp.Client, table: str, mo
     client.append(table, pa.table({"k": [1]}))
     with client.snapshot(table) as snapshot:
         dataset = snapshot._dataset(snapshot.schema, for_view=True)
-        held, given = weakref.ref(dataset), [dataset]
+        held, given = weakref.ref(dataset), [lambda _, rows=dataset: rows]
         del dataset
-        monkeypatch.setattr(snapshot, "_dataset", lambda *_, **__: given.pop())
+        monkeypatch.setattr(snapshot, "_source", lambda *_, **__: given.pop())
         assert snapshot.duckdb().sql(f"FROM {table}").fetchall() == [(1,)]
     gc.collect()
     assert held() is None

@@ -1,0 +1,96 @@
+"""Turns the condition that comes with a filtered listing into a filter of rows."""
+
+import base64
+import functools
+import math
+import operator
+from collections.abc import Sequence
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._bounds import float_of, integer_of, scale_of
+from ._columns import plain
+from ._nodes import Message
+
+
+def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Expression:
+    """The condition is for the table's own types, and the filter for those in which it is read."""
+    if condition["all"]:
+        return functools.reduce(operator.and_, (filter_of(part, stored, shown) for part in condition["all"]))
+    if condition["any"]:
+        return _any([filter_of(part, stored, shown) for part in condition["any"]])
+    name, edges = condition["column"], list(map(base64.b64decode, condition["edges"]))
+    column, kind = pc.field(name), _compared_as(plain(stored.field(name).type), edges)
+    if condition["null"]:
+        return column.is_null()
+    if is_inverse := edges[:1] == [b""]:
+        del edges[0]
+    compared = column if shown.field(name).type == kind else column.cast(kind)
+    if kind == pa.float64():
+        passes = _any([_float_from(compared, low) & ~_float_from(compared, high) for low, high in _ranges(edges)])
+    elif kind in (pa.string(), pa.binary()):
+        passes = _text_in(compared, kind, edges)
+    else:
+        passes = _integer_in(compared, kind, edges, 10 ** (condition["scale"] - scale_of(kind)))
+    return column.is_valid() & (~passes if is_inverse else passes)
+
+
+def _compared_as(kind: pa.DataType, edges: Sequence[bytes]) -> pa.DataType:
+    has_bytes = kind == pa.string() and any(edge.decode(errors="ignore").encode() != edge for edge in edges)
+    if has_bytes or pa.types.is_fixed_size_binary(kind):
+        return pa.binary()
+    return pa.float64() if pa.types.is_floating(kind) else pa.int8() if kind == pa.bool_() else kind
+
+
+def _ranges(edges: Sequence[bytes]) -> list[tuple[bytes, bytes | None]]:
+    """Each is from one edge up to another, or has no end."""
+    return list(zip(edges[::2], [*edges[1::2], None], strict=False))
+
+
+def _any(tests: Sequence[pc.Expression]) -> pc.Expression:
+    """Halving keeps a long list from overflowing Arrow's stack."""
+    if len(tests) <= 1:
+        return tests[0] if tests else pc.scalar(False)
+    return _any(tests[: len(tests) // 2]) | _any(tests[len(tests) // 2 :])
+
+
+def _float_from(column: pc.Expression, edge: bytes | None) -> pc.Expression:
+    """An edge that is just above a float has a ninth byte. NaN is the greatest."""
+    if edge is None or (math.isnan(value := float_of(edge[:8])) and len(edge) > 8):
+        return pc.scalar(False)
+    return column.is_nan() | (column > value if len(edge) > 8 else column >= value)
+
+
+def _text_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes]) -> pc.Expression:
+    points, tests = [], []
+    for low, high in _ranges(edges):
+        if high == low + b"\0":
+            points.append(low)
+        else:
+            tests.append((column >= pa.scalar(low, kind)) & (True if high is None else column < pa.scalar(high, kind)))
+    return _any([*tests, column.isin(pa.array(points, kind))] if points else tests)
+
+
+def _integer_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> pc.Expression:
+    """INT96 is read in a coarser unit than its edges have."""
+    if pa.types.is_decimal(kind):
+        held = range(1 - 10**kind.precision, 10**kind.precision)
+    else:
+        start = 0 if pa.types.is_unsigned_integer(kind) else -(1 << kind.bit_width - 1)
+        held = range(start, start + (1 << kind.bit_width))
+
+    def value(number: int) -> pa.Scalar:
+        return pa.scalar(Decimal(f"{number}e-{kind.scale}") if pa.types.is_decimal(kind) else number, kind)
+
+    def number_at(edge: bytes | None) -> int:
+        return held.stop if edge is None else min(max(-(-integer_of(edge) // coarser), held.start), held.stop)
+
+    points, tests = [], []
+    for first, last in ((number_at(low), number_at(high) - 1) for low, high in _ranges(edges)):
+        if first == last:
+            points.append(value(first))
+        elif first < last:
+            tests.append((column >= value(first)) & (column <= value(last)))
+    return _any([*tests, column.isin(pa.array(points, kind))] if points else tests)
