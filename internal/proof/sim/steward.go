@@ -41,12 +41,12 @@ func (s *steward) rest() {
 	})
 }
 
-// settingsNeedTending reports whether a move that has stopped has left its fence up, or a shard without its change.
+// settingsNeedTending reports whether a move or a takeover has left its fence up, or a shard without its change.
 func (s *steward) settingsNeedTending() bool {
 	first := s.leaderOf(s.groups[catalog.ClusterShard])
 	return first != nil && !s.world.task.underWay() && s.oneIn(2) && slices.ContainsFunc(s.groups, func(g *group) bool {
 		h := s.leaderOf(g)
-		return h != nil && (h.shard.Catalog().Fenced() || h.shard.Catalog().Cluster().GetVersion() < first.shard.Catalog().Cluster().GetVersion())
+		return h != nil && (h.shard.Catalog().Fenced() || h.shard.Catalog().NeedsCopy(first.shard.Catalog().Cluster()) || first.shard.Catalog().NeedsCopy(h.shard.Catalog().Cluster()))
 	})
 }
 
