@@ -16,7 +16,7 @@ import (
 type takeoverFlags struct {
 	AcceptDataLoss bool   `commandLineOnly:"" help:"Go ahead, though what never reached the store may be lost, and any other cluster on it stops. Without this, only say what would happen."`
 	MovedTo        string `commandLineOnly:"" placeholder:"URL" help:"Go on in the store at this address, to which the cluster has moved or the bucket was copied."`
-	OldStoreGone   bool   `commandLineOnly:"" help:"Go on in a store that the cluster has left, since the one that it went to is gone."`
+	OldStoreGone   bool   `commandLineOnly:"" help:"Go on in a store that the cluster has left, since the one that it went to is gone. With --moved-to, mark the present store as left."`
 	AllowMissing   bool   `commandLineOnly:"" help:"Give up the files that the store lacks."`
 }
 

@@ -379,6 +379,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Three late starts that no safe fix bounds](starts-that-no-safe-fix-bounds.md)
 - [Timers that were already due crashed the race detector](due-timers-crash-the-race-detector.md)
 - [Two bad requests were carried out](bad-requests-carried-out.md)
+- [Two guards of the old store were lost with their tests](two-guards-lost-with-their-tests.md)
 - [Two imports into one table shared one guard](two-imports-shared-one-guard.md)
 - [What no store knows (no design can fix it)](what-no-store-knows.md)
 - [What an override forgot was never deleted](garbage-that-an-override-forgot.md)

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/quarrystone/tamp/s3store"
@@ -17,7 +18,9 @@ import (
 
 const maxNoteBytes = 4096
 
-func (f Folder) notes() string { return fmt.Sprintf("%s%016x/left/%d/", Prefix(f.Root), f.ID, f.Shard) }
+func (f Folder) allNotes() string { return fmt.Sprintf("%s%016x/left/", Prefix(f.Root), f.ID) }
+
+func (f Folder) notes() string { return fmt.Sprintf("%s%d/", f.allNotes(), f.Shard) }
 
 // PutNote says that the chain went on at another endpoint after a link.
 func (f Folder) PutNote(ctx context.Context, link Name, endpoint string) error {
@@ -45,4 +48,15 @@ func (f Folder) NoteAfter(ctx context.Context, link Name) (string, error) {
 	}
 	endpoint, err := read(ctx, f.Store, last.Path, last.Bytes)
 	return strings.ToValidUTF8(string(endpoint), "?"), err
+}
+
+// Notes returns, by shard, the last link that a note names.
+func (f Folder) Notes(ctx context.Context, shards uint32) ([]Name, error) {
+	last := make([]Name, shards)
+	return last, f.Store.WalkAfter(ctx, f.allNotes(), "", func(note s3store.Entry) {
+		folder, name, _ := strings.Cut(strings.TrimPrefix(note.Path, f.allNotes()), "/")
+		if shard, err := strconv.ParseUint(folder, 10, 32); err == nil && uint32(shard) < shards && Name(name).Valid() {
+			last[shard] = Name(name)
+		}
+	})
 }

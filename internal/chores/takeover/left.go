@@ -15,7 +15,7 @@ import (
 
 // A store that was down at a move has no seal. If it comes back it gets a note instead: see chain.Folder.PutNote.
 
-const noteEvery = 10 * time.Second
+const noteEvery, lookForNotesEvery = 10 * time.Second, time.Minute
 
 // here is a shard as its own leader sees it.
 type here struct {
@@ -49,6 +49,28 @@ func (o Operator) NoteLeftStore(shard chores.Shard) chores.Chore {
 		return time.Second, err
 	}
 	return chores.Chore{Name: "noting a move in the old store", Step: step, Idle: time.Second}
+}
+
+// OutdateNotes returns shard 0's chore that has an idle shard write a link after a note. A rehearsal may have left that note, and it
+// would otherwise stop the shard at its next claim, and refuse its restore, however long the cluster had gone on.
+func (o Operator) OutdateNotes(shard chores.Shard) chores.Chore {
+	answered := map[chain.Name]bool{"": true}
+	step := func(ctx context.Context) (time.Duration, error) {
+		var h here
+		if err := shard.Inspect(ctx, h.take); err != nil || h.shard != catalog.ClusterShard || h.chain.Phase() != chainstate.Open || h.chain.GetSettled() == 0 {
+			return lookForNotesEvery, err
+		}
+		at, err := o.open(h.store, h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+		if err != nil {
+			return lookForNotesEvery, err
+		}
+		notes, _ := at.Notes(ctx, o.Genesis.GetShards()) // The shipper reports a store that is down.
+		for id, link := range notes {
+			answered[link] = answered[link] || chores.Settle(ctx, o.Cluster, uint32(id)) == nil
+		}
+		return lookForNotesEvery, nil
+	}
+	return chores.Chore{Name: "looking for a rehearsal's notes", Step: step, Idle: time.Second}
 }
 
 // StoreIsNotLeft is a check of the shipper's before each claim. It stops a copy of the cluster from before such a move.

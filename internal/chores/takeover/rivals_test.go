@@ -146,3 +146,29 @@ func TestARestoreThatEndsAMoveGoesBackByTheSealedStoresHistory(t *testing.T) {
 		wantLive(restored.Table(c.Name), files...)
 	})
 }
+
+// The rehearsal is an image that reaches the real store only after it has moved.
+func TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Shards: 2, Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		for c.Shard == 0 {
+			c = c.Create(c.Name + "t")
+		}
+		files := c.Ingest(1)
+		time.Sleep(10 * aWhile)
+		other.Mount(old.Copy())
+		rehearsal := c.Image().Start(c.T)
+		_, err := operatorOf(rehearsal).Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true})
+		must(c.T, err)
+		time.Sleep(5 * aWhile)
+		rehearsal.Stop()
+
+		c.Stop()
+		c = c.Image().Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+		files = append(files, c.Ingest(1)...)
+		time.Sleep(aWhile)
+		c.Stop()
+		wantLive(c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{}).Table(c.Name), files...)
+	})
+}

@@ -168,8 +168,8 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		}
 		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
 	}
-	// With --moved-to this may be a rehearsal, which must leave the real store as it is.
-	if last := s.chain.LastNamed(); s.old != nil && state == nil && last != "" && p.req.GetMovedTo() == "" {
+	// With --moved-to alone this may be a rehearsal, which must leave the real store as it is.
+	if last := s.chain.LastNamed(); s.old != nil && state == nil && last != "" && (p.req.GetMovedTo() == "" || p.req.GetOldStoreGone()) {
 		take.Left = &wire.LeftStore{Store: s.old, Link: last}
 	}
 	if s.recovery.GetRestoring() {

@@ -486,3 +486,14 @@ func TestAClusterThatHasLostLetsInOnlyRoot(t *testing.T) {
 	r.tamp("credential", "resume", "--all")
 	r.await("the admin to be let in", func() bool { _, err := admin.run("", "table", "list", "--timeout", "2s"); return err == nil })
 }
+
+// The folders and the bucket were both copied to new machines, and this is no rehearsal.
+func TestAStoreThatACopyHasLeftForGoodGetsItsNote(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 1)
+	r.rehearse()
+	r.tamp(takeover("--moved-to", r.store.copy().endpoint, "--old-store-gone")...)
+	r.awaitNote(r.store)
+	spare := r.spare()
+	spare.wantFailure("has moved", spare.restore("latest", r.store)...)
+}

@@ -355,16 +355,18 @@ func TestAClusterThatGoesOnIsNotStoppedByItsOwnNote(t *testing.T) {
 	r.wantRows("t", 1)
 }
 
-func TestAMoveOfManyShardsToASlowStoreEndsWithinItsFence(t *testing.T) {
+func TestAMoveOfManyShardsBetweenSlowStoresEndsWithinItsFence(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 64})
 	r.tamp("backup", "create")
 	slow := r.store.alias()
-	slow.watch(func(req *http.Request) bool {
-		if req.URL.Query().Has("prefix") {
-			time.Sleep(400 * time.Millisecond)
-		}
-		return false
-	})
+	for _, s := range []*store{r.store, slow} {
+		s.watch(func(req *http.Request) bool {
+			if req.URL.Query().Has("prefix") {
+				time.Sleep(400 * time.Millisecond)
+			}
+			return false
+		})
+	}
 	r.tamp(slow.move()...)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -184,4 +185,32 @@ func TestAMoveIsRefusedWithoutTheFilesThatOnlyAnEarlierReleasesBackupNames(t *te
 	cluster.wantFailure(onlyLater, other.move()...)
 	other.put(s.contents(onlyLater))
 	cluster.tamp(other.move()...)
+}
+
+// A node lets in whom the list names, and nobody while it gets none.
+func TestARestoreOfAnEarlierReleasesBackupVouchesForNobodyUntilItHasReadTheRevocations(t *testing.T) {
+	t.Parallel()
+	s := newStore(t)
+	_, backups := s.recorded("third")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var asked atomic.Bool
+	s.watch(func(req *http.Request) bool {
+		refused := strings.Contains(req.URL.RawQuery, "revocations")
+		asked.CompareAndSwap(false, refused)
+		return refused
+	})
+	cluster := operator{t: t, ctx: ctx}.spare()
+	restored := cluster.inBackground(cluster.restore(backups["plain"].ID, s, "--old-credentials", "keep", "--ship-every", "200ms")...)
+	cluster.await("a request for the revocations", asked.Load)
+	node := servertest.Dial(t, cluster.addresses[0])
+	if list, err := node.ListCredentials(ctx, &tampv1.ListCredentialsRequest{}); err == nil {
+		t.Errorf("before the store has answered, the cluster vouches for %v", list)
+	}
+	s.unblock()
+	must(t, restored())
+	cluster.await("the revocations to be read", func() bool {
+		_, err := node.ListCredentials(ctx, &tampv1.ListCredentialsRequest{})
+		return err == nil
+	})
 }

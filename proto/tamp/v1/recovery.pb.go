@@ -28,6 +28,7 @@ type TakeoverRequest struct {
 	// The endpoint of the store in which to go on, if that is not the cluster's present one.
 	MovedTo string `protobuf:"bytes,2,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	// Go on in a store that the cluster has left, since the one that it went to is gone. What was done there is lost.
+	// With moved_to: the present store is left for good, and is told so.
 	OldStoreGone bool `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
 	// Go on though the store lacks files that the tables or the backups need.
 	AllowMissing bool `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
