@@ -144,13 +144,18 @@ func (d *Driver) unfinished(listing *tampv1.Listing) string {
 		return fmt.Sprintf("%d deletions are open", len(d.open))
 	}
 	for _, run := range listing.GetRuns() {
-		for _, step := range joinSteps {
-			if end := run.Window - run.Window%step.Seconds + step.Seconds; end+step.AgeSeconds < d.now && run.WindowSeconds < step.Seconds {
-				return fmt.Sprintf("partition %q, window %d is not joined to %d s", run.Partition, run.Window, step.Seconds)
-			}
+		if !isJoined(run, joinSteps, d.now) {
+			return fmt.Sprintf("partition %q, window %d is joined only to %d s", run.Partition, run.Window, run.WindowSeconds)
 		}
 	}
 	return ""
+}
+
+// isJoined reports whether a run's cell has taken each step that is due at a time.
+func isJoined(run *tampv1.Run, steps []*tampv1.JoinStep, now int64) bool {
+	return !slices.ContainsFunc(steps, func(step *tampv1.JoinStep) bool {
+		return run.Window-run.Window%step.Seconds+step.Seconds+step.AgeSeconds < now && run.WindowSeconds < step.Seconds
+	})
 }
 
 // CheckBackup compares some scans of a backup with the state in which it was made.

@@ -228,10 +228,13 @@ func (r *run) prepareFiles(ctx context.Context) (err error) {
 		return err
 	}
 	r.planSideTables()
-	if r.python != "" {
-		return r.preparePython(ctx)
+	if r.ages {
+		err = r.prepareAgeing(ctx)
 	}
-	return nil
+	if err == nil && r.python != "" {
+		err = r.preparePython(ctx)
+	}
+	return err
 }
 
 func (r *run) tableNames() (names []string) {
@@ -278,6 +281,9 @@ func (r *run) load(ctx context.Context) error {
 	}
 	if r.python != "" {
 		tracks = append(tracks, r.drillPython)
+	}
+	if r.ages {
+		tracks = append(tracks, r.drillAgeing)
 	}
 	if r.noise != nil {
 		tracks = append(tracks, r.beNoisy)

@@ -104,6 +104,18 @@ func TestPromisesHoldOnAnUnevenFleet(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhileTablesAge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	r, err := runChaos(t, "--seed 1 --duration 10s --rate 10 --fan-in 4 --tables 2 --shards 2 --lease 2s --delete-delay 1s --ageing --safety-only --dir "+t.TempDir())
+	must(t, err)
+	if r.Faults == 0 || r.Checked["ageing: scans"] == 0 {
+		t.Errorf("the report is %+v", r)
+	}
+}
+
 func TestPromisesHoldWhileTheStoreMoves(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")

@@ -29,6 +29,7 @@ type config struct {
 	// These add loads, or narrow the faults.
 	minority, crowd, tls, uneven bool
 	noise                        []string
+	ages                         bool
 	python, linesMerger          string
 	// login is the root one of a secured cluster.
 	login local.Login
@@ -72,6 +73,7 @@ func (c *config) bind(f *flag.FlagSet) {
 		c.noise = strings.Split(list, ",")
 		return nil
 	})
+	f.BoolVar(&c.ages, "ageing", false, "add Parquet tables whose windows are joined, and whose rows are deleted, downsampled and read by filters")
 	f.StringVar(&c.python, "python", "", "`interpreter` with the package tamp: add a table that the Python client writes and reads")
 	f.StringVar(&c.linesMerger, "lines-merger", "", "`program` such as examples/exec/merge_lines.py: add a table that it merges, as with --exec")
 
@@ -142,8 +144,8 @@ func (c config) check() error {
 		return fmt.Errorf("--noisy takes %s", strings.Join(noiseKinds, ", "))
 	case c.noise != nil && (c.tls || c.login.Credential != ""):
 		return errors.New("--noisy needs an open cluster")
-	case c.crowd && c.python+c.linesMerger != "":
-		return errors.New("--python and --lines-merger need real files, and --crowd has none")
+	case c.crowd && (c.ages || c.python+c.linesMerger != ""):
+		return errors.New("--ageing, --python and --lines-merger need real files, and --crowd has none")
 	case c.movesStore && (c.crowd || c.noise != nil):
 		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
 	case c.grows && (c.nodes < 5 || c.replicas != 3):

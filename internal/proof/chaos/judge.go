@@ -42,6 +42,7 @@ type facts struct {
 	Usage                            usage
 	Credentials                      credentialDrill
 	Python                           pythonDrill
+	Ageing                           map[string]int
 }
 
 func (f *facts) save(dir string) error {
@@ -138,6 +139,7 @@ func judge(c config) (*report, error) {
 	r.Checked["members added"], r.Checked["members removed"] = f.Resizes.Added, f.Resizes.Removed
 	r.Checked["dead members removed"], r.Checked["faults while seats moved"] = f.Resizes.RemovedDead, f.Resizes.Faults
 	r.Checked["Python appends"], r.Checked["Python snapshots"] = f.Python.Appended, f.Python.Snapshots
+	maps.Copy(r.Checked, f.Ageing)
 	maps.DeleteFunc(r.Checked, func(_ string, count int) bool { return count == 0 })
 	if r.TimeBounds {
 		r.Details = append(r.Details, seen.healthyLeasesLost()...)

@@ -83,6 +83,7 @@ const (
 	streamFaults
 	streamSideTables
 	streamPython
+	streamAgeing
 )
 
 // random returns the numbers for one choice, which depend only on the seed.

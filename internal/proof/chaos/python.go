@@ -77,9 +77,7 @@ func (r *run) preparePython(ctx context.Context) error {
 		return fmt.Errorf("%s could not make a table (%w); it needs the package tamp", r.python, err)
 	}
 	table, err := r.operator.GetTable(ctx, r.plan.pythonTable())
-	if err == nil && r.cluster.tap != nil {
-		r.cluster.tap.unrecordedTable.Store(table.GetId())
-	}
+	r.cluster.tap.leaveOut(table.GetId())
 	return err
 }
 

@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +29,15 @@ type tap struct {
 	history  *recorder
 	// While lying is set, requests are carried out and then reported as failed.
 	lying atomic.Bool
-	// unrecordedTable is the id of a table that stays out of the history, or 0.
-	unrecordedTable atomic.Uint64
+	// unrecorded has the ids, as text, of the tables that stay out of the history.
+	unrecorded sync.Map
+}
+
+// leaveOut keeps a table's deletes out of the history. The tap may be nil.
+func (t *tap) leaveOut(table uint64) {
+	if t != nil {
+		t.unrecorded.Store(fmt.Sprint(table), true)
+	}
 }
 
 func openTap(store string, history *recorder) (_ *tap, err error) {
@@ -82,7 +91,7 @@ func (t *tap) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	sent := t.history.now()
 	for _, path := range request.Paths {
-		if !check.IsOwnRecord(defaultRoot, path) && !strings.Contains(path, fmt.Sprintf("/%d/", t.unrecordedTable.Load())) {
+		if _, leftOut := t.unrecorded.Load(filepath.Base(filepath.Dir(path))); !leftOut && !check.IsOwnRecord(defaultRoot, path) {
 			t.history.object(sent, check.Access_ACCESS_DELETE, path, nil)
 		}
 	}

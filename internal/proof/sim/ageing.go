@@ -122,7 +122,9 @@ func look[T any](a *ager, take func(*catalog.Catalog, *catalog.Table) *T) (*T, e
 }
 
 func (a *ager) perform(cmd *wire.Command) error {
-	outcome, err := wait(a, func(done func(*wire.Outcome)) { command(a.process, pick(a.world, a.nodes...).server, proto.CloneOf(cmd), done) })
+	outcome, err := wait(a, func(done func(*wire.Outcome)) {
+		command(a.process, pick(a.world, a.nodes...).server, proto.CloneOf(cmd), done)
+	})
 	switch refusal := outcome.GetRefusal(); {
 	case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
 		return errors.New(refusal.GetReason())
