@@ -22,7 +22,7 @@ var core = map[string][]string{
 	"internal/core/intact":     {},
 	"internal/core/flatmap":    {"internal/core/prefetch"},
 	"internal/core/segment":    {},
-	"internal/core/pager":      {"internal/core/segment"},
+	"internal/core/pager":      {"internal/core/flatmap", "internal/core/segment"},
 	"internal/core/runstore":   {"internal/core/pager", "internal/core/segment", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap"},
 	"internal/core/rules":      {"internal/core/runstore"},
 	"internal/core/hashtrie":   {"internal/core/segment", "internal/core/pager"},

@@ -3,6 +3,7 @@ package segstore
 import (
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
@@ -20,46 +21,37 @@ type Cache struct {
 
 type cachePart struct {
 	mu     sync.Mutex
-	places map[itemKey]int32
+	places flatmap.Map[uint64, int32] // Each is one more than a slot's index.
 	slots  []slot
 	vacant []int32
 	hand   int
 	bytes  int
 }
 
-// An itemKey leaves out the checksum, which package segment checks on every use.
-type itemKey struct {
-	segment segment.ID
-	offset  uint64
-}
-
+// Items that share a key take turns in a slot. Package segment checks each on every use.
 type slot struct {
-	key  itemKey
+	key  uint64
 	item string
 	used bool
 }
 
 // NewCache returns an empty one.
 func NewCache(bytes uint64) *Cache {
-	c := &Cache{partBytes: int(bytes / cacheParts)}
-	for i := range c.parts {
-		c.parts[i].places = map[itemKey]int32{}
-	}
-	return c
+	return &Cache{partBytes: int(bytes / cacheParts)}
 }
 
-func (c *Cache) lock(r segment.Ref) (*cachePart, itemKey) {
+func (c *Cache) lock(r segment.Ref) (*cachePart, uint64) {
 	p := &c.parts[(r.Sum^r.Offset)%cacheParts]
 	p.mu.Lock()
-	return p, itemKey{r.Segment, uint64(r.Offset)}
+	return p, r.Key()
 }
 
 // Recall returns an item, and counts that as a use.
 func (c *Cache) Recall(r segment.Ref) (item string, found bool) {
 	p, key := c.lock(r)
 	defer p.mu.Unlock()
-	place, found := p.places[key]
-	if !found {
+	place := p.places.Get(key) - 1
+	if place < 0 {
 		return "", false
 	}
 	p.slots[place].used = true
@@ -88,7 +80,8 @@ func (c *Cache) Remember(r segment.Ref, item string) {
 	}
 	place := p.vacant[len(p.vacant)-1]
 	p.vacant, p.bytes = p.vacant[:len(p.vacant)-1], p.bytes+cost
-	p.places[key], p.slots[place] = place, slot{key: key, item: item}
+	p.places.Set(key, place+1)
+	p.slots[place] = slot{key: key, item: item}
 }
 
 // Forget drops an item.
@@ -98,9 +91,9 @@ func (c *Cache) Forget(r segment.Ref) {
 	p.remove(key)
 }
 
-func (p *cachePart) remove(key itemKey) {
-	if place, found := p.places[key]; found {
-		delete(p.places, key)
+func (p *cachePart) remove(key uint64) {
+	if place := p.places.Get(key) - 1; place >= 0 {
+		p.places.Delete(key)
 		p.vacant, p.bytes = append(p.vacant, place), p.bytes-len(p.slots[place].item)-itemOverhead
 		p.slots[place] = slot{}
 	}

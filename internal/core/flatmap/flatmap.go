@@ -78,10 +78,24 @@ func (m *Map[K, V]) Delete(key K) {
 	if m.used == 0 {
 		return
 	}
-	hole, mask := m.find(key), len(m.slots)-1
-	if m.slots[hole].key == 0 {
-		return
+	if hole := m.find(key); m.slots[hole].key != 0 {
+		m.free(hole)
+		m.shrink()
 	}
+}
+
+// DeleteFunc removes the keys whose values match. It may be asked twice about those that do not.
+func (m *Map[K, V]) DeleteFunc(match func(V) bool) {
+	for i := range m.slots {
+		for m.slots[i].key != 0 && match(m.slots[i].value) {
+			m.free(i)
+		}
+	}
+	m.shrink()
+}
+
+func (m *Map[K, V]) free(hole int) {
+	mask := len(m.slots) - 1
 	// A search stops at a free slot, so each later key whose search passes the hole moves into it.
 	for i := (hole + 1) & mask; m.slots[i].key != 0; i = (i + 1) & mask {
 		if (i-m.home(m.slots[i].key))&mask >= (i-hole)&mask {
@@ -90,6 +104,9 @@ func (m *Map[K, V]) Delete(key K) {
 	}
 	m.slots[hole] = slot[K, V]{}
 	m.used--
+}
+
+func (m *Map[K, V]) shrink() {
 	if len(m.slots) > 16*max(m.used, minSlots) {
 		m.resize(len(m.slots) / 2)
 	}

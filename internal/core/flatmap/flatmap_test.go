@@ -23,6 +23,10 @@ func TestAMapAgreesWithGosOwnAsItGrowsAndShrinks(t *testing.T) {
 				m.Delete(key)
 				delete(want, key)
 			}
+			if step%3000 == 0 {
+				m.DeleteFunc(func(v int) bool { return v%2 == 0 })
+				maps.DeleteFunc(want, func(_ uint64, v int) bool { return v%2 == 0 })
+			}
 			key = keys[random.IntN(len(keys))]
 			m.Prefetch(key)
 			if m.Get(key) != want[key] || m.Get(0) != 0 || m.Len() != len(want) || (step%100 == 0 && !maps.Equal(maps.Collect(m.All), want)) {

@@ -11,6 +11,7 @@ package pager
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
@@ -19,10 +20,11 @@ type Pager struct {
 	writer   *segment.Writer
 	hasItems bool
 
-	// The items used since the last sweep, and those used between the last two.
-	held, older map[segment.Ref]string
-	heldBytes   uint64
-	dirtyBytes  int
+	// The items that were used since the last sweep but one, by their keys.
+	held       flatmap.Map[uint64, heldItem]
+	sweep      uint32
+	heldBytes  uint64
+	dirtyBytes int
 
 	trying, aside bool
 	misses        uint64 // Of Tries.
@@ -34,9 +36,15 @@ type Pager struct {
 	stalls, reads uint64
 }
 
+type heldItem struct {
+	ref   segment.Ref
+	item  string
+	sweep uint32 // That of its last use.
+}
+
 // Use gives a Pager its disk.
 func (p *Pager) Use(w *segment.Writer) {
-	p.writer, p.held, p.asked = w, map[segment.Ref]string{}, map[segment.Ref]bool{}
+	p.writer, p.asked = w, map[segment.Ref]bool{}
 	stored, _ := w.Bytes()
 	p.hasItems = stored > 0
 }
@@ -68,26 +76,25 @@ func (p *Pager) Free(r segment.Ref) {
 		return
 	}
 	p.writer.Free(r)
-	p.heldBytes -= uint64(len(p.held[r]))
-	delete(p.held, r)
-	delete(p.older, r)
+	if h := p.held.Get(r.Key()); h.sweep == p.sweep {
+		p.heldBytes -= uint64(len(h.item))
+	}
+	p.held.Delete(r.Key())
 	delete(p.asked, r)
 }
 
 // Hold counts as a use of an item that the caller has.
 func (p *Pager) Hold(r segment.Ref, item string) {
-	if _, held := p.held[r]; !held && !p.aside {
-		p.held[r] = item
+	if h := p.held.Get(r.Key()); (h.ref != r || h.sweep != p.sweep) && !p.aside {
+		p.held.Set(r.Key(), heldItem{r, item, p.sweep})
 		p.heldBytes += uint64(len(item))
 	}
 }
 
 // Peek is Get if the item is in memory, and otherwise does nothing.
 func (p *Pager) Peek(r segment.Ref) (item string, found bool) {
-	if item, found = p.held[r]; found {
-		return item, true
-	}
-	if item, found = p.older[r]; !found {
+	h := p.held.Get(r.Key())
+	if item, found = h.item, h.ref == r; !found {
 		item, found = p.writer.Cached(r)
 	}
 	if found {
@@ -204,7 +211,8 @@ func (p *Pager) Reading() int { return len(p.asked) }
 
 // Rotate ends a sweep. It lets go of the items that have had no use since the one before.
 func (p *Pager) Rotate() {
-	p.older, p.held, p.heldBytes = p.held, make(map[segment.Ref]string, len(p.held)/2), 0
+	p.held.DeleteFunc(func(h heldItem) bool { return h.sweep != p.sweep })
+	p.sweep, p.heldBytes = p.sweep+1, 0
 }
 
 // HeldBytes returns the size of the items that have been used since the last sweep.

@@ -37,7 +37,7 @@ func (t *tree) replace(last Place, pages []page) {
 
 // replaceAmong is replace beneath some nodes of one height, which it may change. It returns those that then stand there.
 func (t *tree) replaceAmong(nodes []node, height int, last *Place, with []node) []node {
-	i := min(search(nodes, last), len(nodes)-1)
+	i := min(row{nodes: nodes}.search(last), len(nodes)-1)
 	n := &nodes[i]
 	if height == 0 && n.last.before(last) {
 		return append(nodes, with...)
@@ -69,25 +69,23 @@ func (t *tree) indexesOf(nodes []node, growAtEnd bool) (indexes []node) {
 	}
 	for ; len(nodes) > 0; nodes = nodes[min(size, len(nodes)):] {
 		some := nodes[:min(size, len(nodes))]
-		indexes = append(indexes, node{page: page{last: some[len(some)-1].last}, index: t.newIndex(some)})
+		indexes = append(indexes, node{page: page{last: some[len(some)-1].last}, index: t.newIndex(row{nodes: some})})
 		t.addDirty(indexBytes)
 	}
 	return indexes
 }
 
-func (t *tree) newIndex(nodes []node) *index {
-	return &index{t.generation, append(make([]node, 0, len(nodes)+2), nodes...)}
-}
+func (t *tree) newIndex(r row) *index { return &index{t.generation, r.unpacked()} }
 
 // own makes a node an index that this tree may change.
 func (t *tree) own(n *node) *index {
 	if n.saved {
-		x := t.newIndex((&walk{tree: t}).nodesOf(n, make([]node, 0, maxFanOut)))
+		x := t.newIndex((&walk{tree: t}).rowOf(n))
 		t.drop(n)
 		*n = node{page: page{last: n.last}, index: x}
 		t.addDirty(indexBytes)
 	} else if n.index.generation != t.generation {
-		n.index = t.newIndex(n.index.nodes)
+		n.index = t.newIndex(row{nodes: n.index.nodes})
 	}
 	return n.index
 }

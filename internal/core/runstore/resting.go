@@ -19,7 +19,7 @@ func (l *List) Unrest() Unrest {
 func (l *List) SkipResting(from Cell, newestWins bool, want func(Unrest) bool) (next Cell, more bool) {
 	l.FlushAll()
 	s := restSkipper{walk: walk{tree: &l.pages}, from: Place{Cell: from}, newestWins: newestWins, want: want}
-	if s.empty() || s.skip([]node{s.root}, s.height) {
+	if s.empty() || s.skip(s.top(), s.height) {
 		return Cell{}, false
 	}
 	return s.found.Detached(), true
@@ -37,15 +37,15 @@ type restSkipper struct {
 }
 
 // skip reports whether it has passed all of some nodes.
-func (s *restSkipper) skip(nodes []node, height int) bool {
-	for i := search(nodes, &s.from); i < len(nodes); i++ {
-		switch n := &nodes[i]; {
+func (s *restSkipper) skip(r row, height int) bool {
+	for i := r.search(&s.from); i < r.len(); i++ {
+		switch n := r.node(i); {
 		case n.saved && s.pass(n.outline()):
 		case height > 0:
-			if !s.skip(s.nodesOf(n, nil), height-1) {
+			if !s.skip(s.rowOf(&n), height-1) {
 				return false
 			}
-		case !s.skipCells(new(s.pageOf(n)).from(s.from)):
+		case !s.skipCells(new(s.pageOf(&n)).from(s.from)):
 			return false
 		}
 	}

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
-// A saved page is an item that holds just its records. A saved index is its height, in one byte, and an entry for each node:
+// A saved page is an item that holds just its records. A saved index (see row.go) has an entry for each node:
 //
 //	length, last place, sum of the records beneath (8 bytes), outline, ref
 //
@@ -22,29 +21,6 @@ func appendEntry(b []byte, last Place, sum uint64, o *outline, at segment.Ref) [
 	start := len(b)
 	b = binary.LittleEndian.AppendUint64(AppendPlace(b, last), sum)
 	return Frame(at.Append(o.append(b)), start)
-}
-
-// aroundEntry divides a saved index's entries in three. In the middle are the first that ends at or after a place, and
-// the one before it. Most walks need no others, and unpacking them all would take several times as long.
-func aroundEntry(item string, at *Place) (before, middle, after string) {
-	starts := make([]int, 0, maxFanOut+1)
-	for start := 1; start < len(item); start += len(firstRecord(item[start:]).s) {
-		starts = append(starts, start)
-	}
-	n := len(starts)
-	i := sort.Search(n, func(i int) bool { return !new(firstRecord(item[starts[i]:])).Place().Less(*at) })
-	starts = append(starts, len(item))
-	start, end := starts[max(i-1, 0)], starts[min(i+1, n)]
-	return item[1:start], item[start:end], item[end:]
-}
-
-func appendEntries(nodes []node, entries string) []node {
-	for rest := entries; rest != ""; {
-		r := firstRecord(rest)
-		rest = rest[len(r.s):]
-		nodes = append(nodes, node{page: page{last: r.Place(), data: r.s, sum: r.Fixed64()}, saved: true})
-	}
-	return nodes
 }
 
 func (n *node) ref() segment.Ref { return segment.ParseRef(n.data[len(n.data)-segment.RefBytes:]) }
@@ -99,21 +75,14 @@ func (s *saver) save(n *node, height int) bool {
 		s.put(n, segment.Pages, n.data, outlineOf(n.data, s.newestWins))
 		return true
 	}
-	nodes, size := s.own(n).nodes, 1
+	nodes := s.own(n).nodes
 	for i := range nodes {
 		if !s.save(&nodes[i], height-1) {
 			return false
 		}
-		size += len(nodes[i].data)
 	}
-	var (
-		item  strings.Builder
-		whole outline
-	)
-	item.Grow(size)
-	item.WriteByte(byte(height))
+	var whole outline
 	for i := range nodes {
-		item.WriteString(nodes[i].data)
 		n.sum += nodes[i].sum
 		if o := nodes[i].outline(); i == 0 {
 			whole = o
@@ -121,7 +90,7 @@ func (s *saver) save(n *node, height int) bool {
 			whole.extend(&o, s.newestWins)
 		}
 	}
-	s.put(n, segment.Index, item.String(), whole)
+	s.put(n, segment.Index, packIndex(height, nodes), whole)
 	return true
 }
 
@@ -148,7 +117,7 @@ func OpenList(p *pager.Pager, root string) List {
 	l, r := NewList(p), Reader{s: root}
 	if root != "" {
 		l.highestWindow = r.Varint()
-		l.pages.root, l.pages.height = appendEntries(make([]node, 0, 1), r.Rest()[1:])[0], int(r.Rest()[0])
+		l.pages.root, l.pages.height = nodeOf(firstRecord(r.Rest()[1:])), int(r.Rest()[0])
 		l.sum = l.pages.root.sum
 	}
 	return l
@@ -166,16 +135,16 @@ func OpenFrozen(view pager.View, root string) List {
 func (l *List) Move(lane segment.Lane, at segment.Ref, item string) bool {
 	t, height, records := &l.pages, 0, item
 	if lane == segment.Index {
-		height, records = int(item[0]), item[1:]
+		height, records = int(item[0]), row{item: item}.entry(0).s
 	}
 	key := new(firstRecord(records)).Place()
 	if t.empty() || height > t.height || t.root.last.before(&key) {
 		return false
 	}
-	found, buf := t.root, make([]node, 0, maxFanOut)
+	found := t.root
 	for range t.height - height {
-		nodes := (&walk{tree: t}).nodesOf(&found, buf)
-		found = nodes[search(nodes, &key)]
+		r := (&walk{tree: t}).rowOf(&found)
+		found = r.node(r.search(&key))
 	}
 	if !found.saved || found.ref() != at {
 		return false
@@ -183,7 +152,7 @@ func (l *List) Move(lane segment.Lane, at segment.Ref, item string) bool {
 	n := &t.root
 	for range t.height - height {
 		nodes := t.own(n).nodes
-		n = &nodes[search(nodes, &key)]
+		n = &nodes[row{nodes: nodes}.search(&key)]
 	}
 	item = strings.Clone(item) // It may be part of a whole segment.
 	if height > 0 {
@@ -221,16 +190,17 @@ func (t *tree) eachNode(visit func(w *walk, n *node, height int)) {
 	if t.pager != nil {
 		w.view = t.pager.View()
 	}
-	var under func(nodes []node, height int)
-	under = func(nodes []node, height int) {
-		for i := range nodes {
-			if visit(w, &nodes[i], height); height > 0 {
-				under(w.nodesOf(&nodes[i], nil), height-1)
+	var under func(r row, height int)
+	under = func(r row, height int) {
+		for i := range r.len() {
+			n := r.node(i)
+			if visit(w, &n, height); height > 0 {
+				under(w.rowOf(&n), height-1)
 			}
 		}
 	}
 	if !t.empty() {
-		under([]node{t.root}, t.height)
+		under(t.top(), t.height)
 	}
 }
 
@@ -242,7 +212,7 @@ func (l *List) Verify() (err error) {
 			data := w.pageOf(n).data
 			is = newPage(data, len(data))
 		} else {
-			for _, beneath := range w.nodesOf(n, nil) {
+			for _, beneath := range w.rowOf(n).unpacked() {
 				is.last, is.sum = beneath.last, is.sum+beneath.sum
 			}
 		}

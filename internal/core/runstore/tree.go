@@ -1,7 +1,7 @@
 package runstore
 
 import (
-	"sort"
+	"unsafe"
 
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
@@ -51,10 +51,8 @@ func (t *tree) copy() tree {
 	return tree{root: t.root, height: t.height, generation: ^uint64(0), view: t.pager.View()}
 }
 
-// search returns the first of some nodes that ends at or after a place, or their number.
-func search(nodes []node, at *Place) int {
-	return sort.Search(len(nodes), func(i int) bool { return !nodes[i].last.before(at) })
-}
+// top returns the row that has only the root.
+func (t *tree) top() row { return row{nodes: unsafe.Slice(&t.root, 1)} }
 
 // A walk reads some of a tree's nodes.
 type walk struct {
@@ -80,39 +78,34 @@ func (w *walk) pageOf(n *node) page {
 	return n.page
 }
 
-// nodesOf returns an index's nodes. It unpacks those of a saved one into buf.
-func (w *walk) nodesOf(n *node, buf []node) []node {
+// rowOf returns an index's nodes.
+func (w *walk) rowOf(n *node) row {
 	if n.saved {
-		return appendEntries(buf, w.read(n.ref())[1:])
+		return row{item: w.read(n.ref())}
 	}
-	return n.index.nodes
+	return row{nodes: n.index.nodes}
 }
 
 // ascend yields the pages that end at or after a place.
 func (t *tree) ascend(from Place, yield func(page) bool) {
 	if w := (walk{tree: t}); !t.empty() {
-		w.ascend([]node{t.root}, t.height, &from, yield)
+		w.ascend(t.top(), t.height, &from, yield)
 	}
 }
 
-func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bool) (more bool) {
+func (w *walk) ascend(r row, height int, from *Place, yield func(page) bool) (more bool) {
 	more, expected := true, w.pager == nil
-	for i := search(nodes, from); i < len(nodes) && more; i++ {
-		w.readFarAhead(&nodes[i])
-		switch n := &nodes[i]; {
-		case height > 0 && n.saved:
-			_, near, after := aroundEntry(w.read(n.ref()), from)
-			more = w.ascend(appendEntries(make([]node, 0, 2), near), height-1, from, yield) &&
-				w.ascend(appendEntries(make([]node, 0, maxFanOut), after), height-1, from, yield)
-		case height > 0:
-			more = w.ascend(n.index.nodes, height-1, from, yield)
-		default:
-			if w.pages >= pagesBeforeReadingAhead && !expected {
-				expected = true
-				w.expect(nodes[i:])
-			}
-			more = yield(w.pageOf(n))
+	for i := r.search(from); i < r.len() && more; i++ {
+		n := r.node(i)
+		if w.readFarAhead(&n); height > 0 {
+			more = w.ascend(w.rowOf(&n), height-1, from, yield)
+			continue
 		}
+		if w.pages >= pagesBeforeReadingAhead && !expected {
+			expected = true
+			w.expect(r, i)
+		}
+		more = yield(w.pageOf(&n))
 	}
 	return more
 }
@@ -121,21 +114,21 @@ func (w *walk) ascend(nodes []node, height int, from *Place, yield func(page) bo
 func (t *tree) readFarAhead(n *node) {
 	if tried := t.pager.Tried(); tried >= longTry && n.saved {
 		if _, found := t.pager.Peek(n.ref()); !found {
-			t.expectFrom([]node{t.root}, t.height, n.last, min(tried, maxReadAhead))
+			t.expectFrom(t.top(), t.height, n.last, min(tried, maxReadAhead))
 		}
 	}
 }
 
 // expectFrom asks for about so many pages from a place on, or for the indexes that lead to them. It returns how many are left.
-func (t *tree) expectFrom(nodes []node, height int, from Place, pages int) int {
-	for i := search(nodes, &from); i < len(nodes) && pages > 0; i++ {
-		n, found := &nodes[i], true
+func (t *tree) expectFrom(r row, height int, from Place, pages int) int {
+	for i := r.search(&from); i < r.len() && pages > 0; i++ {
+		n, found := r.node(i), true
 		if n.saved {
 			t.pager.Expect(n.ref())
 			_, found = t.pager.Peek(n.ref())
 		}
 		if found && height > 0 {
-			pages = t.expectFrom((&walk{tree: t}).nodesOf(n, nil), height-1, from, pages)
+			pages = t.expectFrom((&walk{tree: t}).rowOf(&n), height-1, from, pages)
 		} else {
 			pages -= max(1, height*maxFanOut)
 		}
@@ -143,10 +136,10 @@ func (t *tree) expectFrom(nodes []node, height int, from Place, pages int) int {
 	return pages
 }
 
-func (t *tree) expect(nodes []node) {
-	for i := range nodes {
-		if nodes[i].saved {
-			t.pager.Expect(nodes[i].ref())
+func (t *tree) expect(r row, from int) {
+	for i := from; i < r.len(); i++ {
+		if n := r.node(i); n.saved {
+			t.pager.Expect(n.ref())
 		}
 	}
 }
@@ -154,25 +147,21 @@ func (t *tree) expect(nodes []node) {
 // descend yields the pages that end before a place, the last first. If inCell is set, it stops at one that ends in another cell.
 func (t *tree) descend(from Place, inCell bool, yield func(page) bool) {
 	if w := (walk{tree: t}); !t.empty() {
-		w.descend([]node{t.root}, t.height, &from, inCell, yield)
+		w.descend(t.top(), t.height, &from, inCell, yield)
 	}
 }
 
-func (w *walk) descend(nodes []node, height int, from *Place, inCell bool, yield func(page) bool) (more bool) {
+func (w *walk) descend(r row, height int, from *Place, inCell bool, yield func(page) bool) (more bool) {
 	more = true
-	for i := min(search(nodes, from), len(nodes)-1); i >= 0 && more; i-- {
-		n := &nodes[i]
+	for i := min(r.search(from), r.len()-1); i >= 0 && more; i-- {
+		n := r.node(i)
 		switch before := n.last.before(from); {
 		case before && inCell && n.last.Cell != from.Cell:
 			return false
-		case height > 0 && n.saved:
-			earlier, near, _ := aroundEntry(w.read(n.ref()), from)
-			more = w.descend(appendEntries(make([]node, 0, 2), near), height-1, from, inCell, yield) &&
-				w.descend(appendEntries(make([]node, 0, maxFanOut), earlier), height-1, from, inCell, yield)
 		case height > 0:
-			more = w.descend(n.index.nodes, height-1, from, inCell, yield)
+			more = w.descend(w.rowOf(&n), height-1, from, inCell, yield)
 		case before:
-			more = yield(w.pageOf(n))
+			more = yield(w.pageOf(&n))
 		}
 	}
 	return more
@@ -194,13 +183,13 @@ func (t *tree) pageFor(at Place) (found page, ok bool) {
 
 // warm reports whether the first page that ends at or after a place exists, and can be read without the disk.
 func (t *tree) warm(at Place) bool {
-	nodes := []node{t.root}
+	r := t.top()
 	for height := t.height; ; height-- {
-		i := search(nodes, &at)
-		if i == len(nodes) {
+		i := r.search(&at)
+		if i == r.len() {
 			return false
 		}
-		n := nodes[i]
+		n := r.node(i)
 		if n.saved && t.pager != nil {
 			if _, found := t.pager.Peek(n.ref()); !found {
 				return false
@@ -209,6 +198,6 @@ func (t *tree) warm(at Place) bool {
 		if height == 0 {
 			return true
 		}
-		nodes = (&walk{tree: t}).nodesOf(&n, nil)
+		r = (&walk{tree: t}).rowOf(&n)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -57,6 +58,12 @@ var (
 
 // IsZero reports whether the Ref names no item.
 func (r Ref) IsZero() bool { return r.Segment == 0 }
+
+// Key returns a number that is never 0, and that two items share only by a chance in 2^64.
+func (r Ref) Key() uint64 {
+	high, low := bits.Mul64(uint64(r.Segment), 0x9e3779b97f4a7c15)
+	return max(1, high^low+uint64(r.Offset))
+}
 
 // Append encodes the Ref.
 func (r Ref) Append(to []byte) []byte {
