@@ -185,3 +185,26 @@ func TestAScratchSpillsToAFileThatHasNoName(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadAtOnceGivesTheRightItemOrNone(t *testing.T) {
+	d := NewPool(0).Dir(Config{FS: vfs.Default, Path: t.TempDir(), MakeDir: func() error { return nil }, WriteFailed: func(error) {}})
+	defer d.Close()
+	w := segment.NewWriter(d)
+	ref := w.Put(segment.Pages, 0, "item")
+	save(t, d, w)
+	if _, found := w.ReadAtOnce(ref); found {
+		t.Error("it opened the file")
+	}
+	must(w.Set().Read(ref))
+	item, found := w.ReadAtOnce(ref)
+	if !found {
+		t.Skip("this file system cannot read without waiting")
+	}
+	path := d.path(ref.Segment)
+	if err := os.WriteFile(path, bytes.ToUpper(must(os.ReadFile(path))), 0o600); err != nil || item != "item" {
+		t.Fatal(item, err)
+	}
+	if item, found = w.ReadAtOnce(ref); found {
+		t.Errorf("it gave %q from a damaged file", item)
+	}
+}

@@ -147,6 +147,20 @@ func (h *handle) ReadAt(into []byte, offset int64) (int, error) {
 	return h.openAndRead(into, offset)
 }
 
+// ReadAtOnce implements segment.File. Opening a file may wait, so that is left to ReadAt.
+func (h *handle) ReadAtOnce(into []byte, offset int64) bool {
+	defer runtime.KeepAlive(h)
+	if data := h.unwritten.Load(); data != nil {
+		return copy(into, (*data)[offset:]) == len(into)
+	}
+	if !h.opening.TryRLock() {
+		return false
+	}
+	defer h.opening.RUnlock()
+	h.read.Store(true)
+	return h.descriptor != nil && readFromPageCache(h.descriptor.Fd(), into, offset)
+}
+
 // openAndRead keeps the descriptor, if the pool has one to spare.
 func (f *file) openAndRead(into []byte, offset int64) (int, error) {
 	f.opening.Lock()

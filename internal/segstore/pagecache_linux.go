@@ -11,3 +11,12 @@ func dropFromPageCache(descriptor uintptr) {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It is only advice.
 	}
 }
+
+// readFromPageCache fails if any of the bytes are only on the disk, or the file system cannot tell.
+func readFromPageCache(descriptor uintptr, into []byte, offset int64) bool {
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	n, err := unix.Preadv2(int(descriptor), [][]byte{into}, offset, unix.RWF_NOWAIT)
+	return err == nil && n == len(into)
+}

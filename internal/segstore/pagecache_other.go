@@ -3,3 +3,5 @@
 package segstore
 
 func dropFromPageCache(uintptr) {}
+
+func readFromPageCache(uintptr, []byte, int64) bool { return false }

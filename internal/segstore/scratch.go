@@ -94,4 +94,6 @@ func (s *Scratch) Open(info segment.Info) (segment.File, error) {
 
 type scratchFile struct{ io.ReaderAt }
 
+func (scratchFile) ReadAtOnce([]byte, int64) bool { return false }
+
 func (scratchFile) Failed(error) {}

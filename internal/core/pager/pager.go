@@ -91,8 +91,19 @@ func (p *Pager) Hold(r segment.Ref, item string) {
 	}
 }
 
-// Peek is Get if the item is in memory, and otherwise does nothing.
+// Peek is Get if that needs no wait, and otherwise does nothing. Most cold items are in the kernel's cache, and
+// reading them from there costs far less than abandoning a Try.
 func (p *Pager) Peek(r segment.Ref) (item string, found bool) {
+	if item, found = p.inMemory(r); found || p.asked[r] {
+		return item, found
+	}
+	if item, found = p.writer.ReadAtOnce(r); found {
+		p.Hold(r, item)
+	}
+	return item, found
+}
+
+func (p *Pager) inMemory(r segment.Ref) (item string, found bool) {
 	h := p.held.Get(r.Key())
 	if item, found = h.item, h.ref == r; !found {
 		item, found = p.writer.Cached(r)
@@ -131,7 +142,7 @@ func (p *Pager) Expect(r segment.Ref) {
 	if !p.trying {
 		return
 	}
-	if _, found := p.Peek(r); !found {
+	if _, found := p.inMemory(r); !found {
 		p.ask(r)
 	}
 }

@@ -101,7 +101,7 @@ func (w *walk) ascend(r row, height int, from *Place, yield func(page) bool) (mo
 			more = w.ascend(w.rowOf(&n), height-1, from, yield)
 			continue
 		}
-		if w.pages >= pagesBeforeReadingAhead && !expected {
+		if w.pages >= pagesBeforeReadingAhead && !expected && w.isCold(&n) {
 			expected = true
 			w.expect(r, i)
 		}
@@ -112,22 +112,28 @@ func (w *walk) ascend(r row, height int, from *Place, yield func(page) bool) (mo
 
 // readFarAhead precedes the reading of a node. A Try starts again after each miss, so a long one must have few.
 func (t *tree) readFarAhead(n *node) {
-	if tried := t.pager.Tried(); tried >= longTry && n.saved {
-		if _, found := t.pager.Peek(n.ref()); !found {
-			t.expectFrom(t.top(), t.height, n.last, min(tried, maxReadAhead))
-		}
+	if tried := t.pager.Tried(); tried >= longTry && t.isCold(n) {
+		t.expectFrom(t.top(), t.height, n.last, min(tried, maxReadAhead))
 	}
+}
+
+// isCold reports whether the live tree would wait for a node.
+func (t *tree) isCold(n *node) bool {
+	if !n.saved || t.pager == nil {
+		return false
+	}
+	_, found := t.pager.Peek(n.ref())
+	return !found
 }
 
 // expectFrom asks for about so many pages from a place on, or for the indexes that lead to them. It returns how many are left.
 func (t *tree) expectFrom(r row, height int, from Place, pages int) int {
 	for i := r.search(&from); i < r.len() && pages > 0; i++ {
-		n, found := r.node(i), true
+		n := r.node(i)
 		if n.saved {
 			t.pager.Expect(n.ref())
-			_, found = t.pager.Peek(n.ref())
 		}
-		if found && height > 0 {
+		if height > 0 && !t.isCold(&n) {
 			pages = t.expectFrom((&walk{tree: t}).rowOf(&n), height-1, from, pages)
 		} else {
 			pages -= max(1, height*maxFanOut)
@@ -190,10 +196,8 @@ func (t *tree) warm(at Place) bool {
 			return false
 		}
 		n := r.node(i)
-		if n.saved && t.pager != nil {
-			if _, found := t.pager.Peek(n.ref()); !found {
-				return false
-			}
+		if t.isCold(&n) {
+			return false
 		}
 		if height == 0 {
 			return true

@@ -47,6 +47,8 @@ func FileOf(data []byte) File { return memoryFile{bytes.NewReader(data)} }
 
 type memoryFile struct{ io.ReaderAt }
 
+func (memoryFile) ReadAtOnce([]byte, int64) bool { return false }
+
 func (memoryFile) Failed(error) {}
 
 // NoCache is a Cache that forgets at once.

@@ -130,6 +130,8 @@ type Cache interface {
 // A File is a stored segment, and is safe for concurrent use. Its store keeps it readable for as long as the File is reachable.
 type File interface {
 	io.ReaderAt
+	// ReadAtOnce reports whether it could fill the buffer with no wait for a disk.
+	ReadAtOnce(into []byte, offset int64) bool
 	// Failed is told of each read that failed or gave wrong bytes.
 	Failed(cause error)
 }

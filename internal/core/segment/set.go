@@ -43,6 +43,19 @@ func (s *Set) Cached(r Ref) (item string, found bool) {
 	return "", false
 }
 
+// ReadAtOnce returns a verified item if its file can give it with no wait. Any fault is left for Read to find.
+func (s *Set) ReadAtOnce(r Ref) (item string, found bool) {
+	in := s.sealed[r.Segment]
+	if in.file == nil || !r.within(int(in.Bytes)) {
+		return "", false
+	}
+	data := make([]byte, r.Length)
+	if !in.file.ReadAtOnce(data, int64(r.Offset)) || r.verify(data) != nil {
+		return "", false
+	}
+	return unsafe.String(unsafe.SliceData(data), len(data)), true
+}
+
 func (r Ref) within(bytes int) bool { return uint64(r.Offset)+uint64(r.Length) <= uint64(bytes) }
 
 // Read returns a verified item, and leaves it in the cache. It may wait for the store.

@@ -65,6 +65,9 @@ func (w *Writer) Set() *Set {
 // Cached is that of the present Set.
 func (w *Writer) Cached(r Ref) (item string, found bool) { return w.now.Cached(r) }
 
+// ReadAtOnce is that of the present Set.
+func (w *Writer) ReadAtOnce(r Ref) (item string, found bool) { return w.now.ReadAtOnce(r) }
+
 func (w *Writer) ownSealed() map[ID]sealed {
 	if w.shared {
 		w.now.sealed, w.shared = maps.Clone(w.now.sealed), false

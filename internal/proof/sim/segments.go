@@ -108,6 +108,15 @@ func (f segmentFile) ReadAt(into []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+// ReadAtOnce stands for the kernel's cache, which on some boots has a share of the pages.
+func (f segmentFile) ReadAtOnce(into []byte, offset int64) bool {
+	if f.store.cachedItems == 0 || f.store.random.IntN(2) == 0 {
+		return false
+	}
+	n, _ := f.ReadAt(into, offset)
+	return n == len(into)
+}
+
 func (f segmentFile) Failed(error) { f.store.found[f.id] = true }
 
 // Segments implements shard.Env.
