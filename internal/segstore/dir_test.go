@@ -187,7 +187,7 @@ func TestAScratchSpillsToAFileThatHasNoName(t *testing.T) {
 }
 
 func TestAReadAtOnceGivesTheRightItemOrNone(t *testing.T) {
-	d := NewPool(0).Dir(Config{FS: vfs.Default, Path: t.TempDir(), MakeDir: func() error { return nil }, WriteFailed: func(error) {}})
+	d := NewPool(0).Dir(Config{FS: vfs.Default, Path: t.TempDir(), MakeDir: func() error { return nil }, WriteFailed: func(error) bool { return false }})
 	defer d.Close()
 	w := segment.NewWriter(d)
 	ref := w.Put(segment.Pages, 0, "item")

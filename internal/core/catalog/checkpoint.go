@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint's root is a snapshot without its bulk. It lists only the tables that have changed since they woke, each with where its
-// runs are saved, and then where the shelves are. Unlike snapshots, the roots of equal states differ.
+// runs are saved and with the runs of its slabs, and then where the shelves are. Unlike snapshots, the roots of equal states differ.
 
 // Root returns the root of a checkpoint of the present state, all of whose items have been Put.
 // It may instead take a step towards that, and return nil.
@@ -33,6 +33,7 @@ func (c *Catalog) PrepareRoot() (done bool) {
 	c.rootSteps = min(c.rootSteps+1, workPerStep)
 	work := workPerStep + c.rootSteps*workPerStep/8
 	c.freeDiscarded(work)
+	c.noteFlushes()
 	for len(c.unsaved) > 0 && work > 0 {
 		t := c.unsaved[0]
 		if c.tables.Get(t.table) == t {
@@ -49,6 +50,14 @@ func (c *Catalog) PrepareRoot() (done bool) {
 	}
 	c.rootSteps = 0
 	return true
+}
+
+func (c *Catalog) noteFlushes() {
+	for _, id := range c.slabPool.TakeUnsaved() {
+		if t := c.tables.Get(TableID(id)); t != nil && !t.shelved {
+			c.noteUnsaved(t)
+		}
+	}
 }
 
 // RootNow is Root in one step, however long that takes.
@@ -103,6 +112,20 @@ func (t *tableState) loadStored(h *wire.TableHeader) string {
 	r := runstore.NewReader(string(h.GetStored()))
 	t.size, t.pairs = size{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()}, int64(r.Uvarint())
 	return r.Rest()
+}
+
+func (w *snapshotWriter) slabs(l *runstore.List) {
+	for packed := range l.Slabs {
+		w.string(packed)
+	}
+	w.string("")
+}
+
+func (r *snapshotReader) slabs() (packed []string) {
+	for runs := r.item(); len(runs) > 0; runs = r.item() {
+		packed = append(packed, string(runs))
+	}
+	return packed
 }
 
 func (w *snapshotWriter) shelves(s *shelves) {

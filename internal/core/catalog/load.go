@@ -109,6 +109,7 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	r.lastTable = t.table
 	if r.isRoot {
 		t.runs = runstore.OpenList(c.pager, t.loadStored(h))
+		t.runs.LoadSlabs(r.slabs())
 		c.loadMarks(t, h.GetMarks())
 	} else {
 		for data := r.item(); len(data) > 0; data = r.item() {

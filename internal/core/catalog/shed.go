@@ -96,6 +96,7 @@ func (c *Catalog) Shed() (more bool) {
 
 func (c *Catalog) endSweep() {
 	c.pager.Rotate()
+	c.noteFlushes()
 	c.shedVerdicts()
 	asleep := func(t *Table) bool { return t.asleep }
 	c.unsaved, c.stale, c.digests.changed = slices.DeleteFunc(c.unsaved, asleep), slices.DeleteFunc(c.stale, asleep), slices.DeleteFunc(c.digests.changed, asleep)
@@ -105,10 +106,11 @@ func (c *Catalog) endSweep() {
 
 // shedTable returns the work that is left.
 func (c *Catalog) shedTable(t *Table, work int) int {
+	if !t.used {
+		work = t.runs.Flush(work)
+	}
 	if c.shedding.pressed || !t.used {
 		work = c.save(t, work)
-	} else {
-		work = t.runs.Flush(work)
 	}
 	if work <= 0 {
 		return 0
@@ -123,7 +125,7 @@ func (c *Catalog) shedTable(t *Table, work int) int {
 	for s := range t.heldSpans {
 		c.pager.Try(func() { t.runs.Touch(s) })
 	}
-	return work - workPerTable - len(t.jobList)
+	return work - workPerTable - len(t.jobList) - t.runs.TouchSlabs()
 }
 
 // heldSpans yields those of the table's jobs and merges. All that it takes to end them stays in memory, so no command need ask for that.
@@ -140,9 +142,9 @@ func (t *Table) heldSpans(yield func(Span) bool) {
 	}
 }
 
-// save puts a table's changes in segments. It has finished if any of its work is left.
+// save puts a table's changes in segments, apart from its slabs. It has finished if any of its work is left.
 func (c *Catalog) save(t *Table, work int) int {
-	if !t.runs.Saved() {
+	if !t.runs.TreeSaved() {
 		c.dropImage(t)
 		work = t.runs.Save(uint64(t.table), t.NewestWins(), work)
 	}

@@ -87,3 +87,25 @@ func TestSlabsAreFlushedWhenIdleOrTooMany(t *testing.T) {
 		t.Errorf("%d idle slabs are left, or the table has changed (%v)", c.slabPool.Len(), c.Check())
 	}
 }
+
+func TestSlabsOutlastSweepsAndCheckpointsAndMayBeFlushedBetweenThem(t *testing.T) {
+	leader := runCycle(300, 24, 1)
+	r, kept := onDisk(t, New(0, 1, cycleSettings)), 0
+	for i, entry := range leader.log {
+		r.replay(entry)
+		if i%40 != 39 {
+			continue
+		}
+		r.sweep()
+		r.Checkpoint()
+		if kept += r.slabPool.Len(); i%80 == 39 {
+			for table := range r.AwakeTables {
+				table.runs.Flush(1) // As planning may, with no change to the table.
+			}
+		}
+		r.restart()
+	}
+	if kept == 0 || r.Digest() != leader.Digest() || !slices.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, leader.Catalog)) {
+		t.Errorf("%d slabs were kept, or the state is not the leader's", kept)
+	}
+}

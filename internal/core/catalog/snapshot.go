@@ -224,6 +224,7 @@ func (f *frozen) writeTables(w *snapshotWriter) {
 	if f.isRoot {
 		f.images.Scan(func(_ TableID, im *Image) bool {
 			w.message(im.storedHeader())
+			w.slabs(&im.runs)
 			return w.err == nil
 		})
 		w.shelves(f.shelves)

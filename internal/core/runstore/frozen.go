@@ -1,6 +1,8 @@
 package runstore
 
 import (
+	"slices"
+
 	"github.com/quarrystone/tamp/internal/memo"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -36,15 +38,35 @@ func (l *List) frozenWith(slabs []*Slab) List {
 	for i := range runs {
 		frozen.highestWindow = max(frozen.highestWindow, runs[i].first.Window)
 	}
+	frozen.unsettled = runs
 	var settled memo.Value[*tree]
 	frozen.settled = func() *tree {
 		return settled.Get(func() *tree {
 			own := &List{pages: pages}
-			own.insert(runs)
+			own.insert(slices.Clone(runs))
 			return &own.pages
 		})
 	}
 	return frozen
+}
+
+// Slabs yields the packed runs of each slab that a frozen list was taken with.
+func (l *List) Slabs(yield func(string) bool) {
+	for _, s := range l.unsettled {
+		if checkSum(sumRecords(s.packed), s.sum); !yield(s.packed) {
+			return
+		}
+	}
+}
+
+// LoadSlabs puts what Slabs has yielded into the tree of a list that was just opened. It waits for the disk.
+func (l *List) LoadSlabs(packed []string) {
+	runs := make([]slabRuns, len(packed))
+	for i, s := range packed {
+		runs[i] = slabRuns{First(s).Place, s, sumRecords(s)}
+		l.sum += runs[i].sum
+	}
+	l.insert(runs)
 }
 
 // tree returns the pages, for reading a list that may be frozen.

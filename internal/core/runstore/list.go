@@ -83,7 +83,8 @@ type List struct {
 
 	pages tree
 	// Set in a frozen list that was taken with slabs. See frozen.go.
-	settled func() *tree
+	settled   func() *tree
+	unsettled []slabRuns
 }
 
 // NewList returns an empty list.

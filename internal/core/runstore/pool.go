@@ -24,6 +24,13 @@ type Pool struct {
 	hand    int
 	toSweep int   // How many more slabs the sweep looks at.
 	runs    []Run // Scratch.
+	unsaved []uint64
+}
+
+// TakeUnsaved returns the tables whose trees were saved until a flush, since the last call. A flush needs no change to its table.
+func (p *Pool) TakeUnsaved() (tables []uint64) {
+	tables, p.unsaved = p.unsaved, nil
+	return tables
 }
 
 // Len returns the number of slabs in use.

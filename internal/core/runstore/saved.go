@@ -33,7 +33,10 @@ func (n *node) outline() outline {
 }
 
 // Saved reports whether all of the list is in segments.
-func (l *List) Saved() bool { return len(l.slabs.all) == 0 && (l.pages.root.saved || l.pages.empty()) }
+func (l *List) Saved() bool { return len(l.slabs.all) == 0 && l.TreeSaved() }
+
+// TreeSaved reports whether all but the slabs is.
+func (l *List) TreeSaved() bool { return l.pages.root.saved || l.pages.empty() }
 
 // Try is that of the list's pager.
 func (l *List) Try(read func()) bool { return l.pages.pager.Try(read) }
@@ -46,14 +49,14 @@ type saver struct {
 	work       int // How many more.
 }
 
-// Save puts what has changed in segments, until it has done about so much work, which counts slabs and nodes. It returns what is left of that.
+// Save puts what has changed of the tree in segments, until it has done about so much work, which counts nodes. It returns what is left of that.
 func (l *List) Save(table uint64, newestWins bool, work int) int {
-	if work = l.Flush(work); work <= 0 || l.Saved() {
+	if work <= 0 || l.TreeSaved() {
 		return work
 	}
 	s := saver{&l.pages, table, newestWins, work}
 	if s.save(&s.root, s.height) {
-		checkSum(s.root.sum, l.sum)
+		checkSum(s.root.sum, l.sum-l.slabs.sum)
 	}
 	return s.work
 }
@@ -104,8 +107,11 @@ func (s *saver) put(n *node, lane segment.Lane, item string, o outline) {
 	s.work -= 1 + len(item)/(4*MaxPageBytes)
 }
 
-// AppendRoot packs what OpenList needs of a list that is Saved, apart from its marks.
+// AppendRoot packs what OpenList needs of a list whose tree is saved. That leaves out its marks and its slabs.
 func (l *List) AppendRoot(b []byte) []byte {
+	if !l.TreeSaved() {
+		panic("runstore: the root of a tree that is not saved")
+	}
 	if l.pages.empty() {
 		return b
 	}

@@ -14,7 +14,7 @@ import (
 // So a cell's newest runs first gather in a slab: a buffer that is found by hash. Ingests append to it, planning reads
 // it, a job's inputs are a slice of it, and the job's output takes their place in a new buffer. Once a table has a few
 // such merged slabs they are flushed into the tree together. A slab is also flushed once it is idle, and by
-// a walk through the live list's pages.
+// a walk through the live list's pages. A checkpoint leaves it as it is, and has its runs in the root.
 //
 // A slab is no part of the replicated state. Replicas flush at different times, since only a leader plans,
 // so their pages differ. Nothing that is logged or stored may depend on where a page ends.
@@ -52,6 +52,7 @@ type Slab struct {
 type slabs struct {
 	pool  *Pool
 	table uint64
+	sum   uint64 // Of all their sums.
 	// How large the last slab had grown when it was merged or was found idle. The next is given that much room.
 	usualBytes int
 	all        []*Slab
@@ -95,7 +96,7 @@ func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts)
 	}
 	s.packed.Write(record)
 	hash := xxhash.Sum64(record)
-	s.sum, s.list.sum = s.sum+hash, s.list.sum+hash
+	s.sum, s.list.sum, s.list.slabs.sum = s.sum+hash, s.list.sum+hash, s.list.slabs.sum+hash
 	s.nextNumber++
 	s.used = true
 	s.counter.Pairs, s.counter.OverlaidRows = 0, 0
@@ -144,6 +145,7 @@ func (s *Slab) splice(first, last Place, packed string) {
 	gone, kept := sumRecords(rest[:len(rest)-len(tail)]), sumRecords(head)+sumRecords(tail)
 	checkSum(gone+kept, s.sum)
 	l.sum, s.sum = l.sum-gone, kept+sumRecords(packed)
+	l.slabs.sum += s.sum - gone - kept
 	l.slabs.usualBytes = len(data) + len(data)/16 // Records differ a little in size.
 
 	s.packed.Reset()
@@ -178,8 +180,16 @@ func (l *List) slabOf(cell Cell) *Slab {
 }
 
 // HasSlab reports whether a cell's next run needs no read. The page in which a slab belongs was read when that was made,
-// and a sweep flushes the slab before it lets go of the page.
+// and TouchSlabs keeps it in memory.
 func (l *List) HasSlab(cell Cell) bool { return l.slabOf(cell) != nil }
+
+// TouchSlabs tries to read all that it takes to flush the slabs, and returns their number.
+func (l *List) TouchSlabs() int {
+	for _, s := range l.slabs.all {
+		l.Try(func() { l.pages.pageFor(Place{s.cell, s.first}) })
+	}
+	return len(l.slabs.all)
+}
 
 // SlabFor returns the slab for a cell's next run. The caller must add one.
 func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Slab {
@@ -205,7 +215,7 @@ func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Sl
 // release ends a slab whose runs are in the tree, or are gone.
 func (l *List) release(s *Slab) {
 	own, last := &l.slabs, len(l.slabs.all)-1
-	own.all[last].index = s.index
+	own.all[last].index, own.sum = s.index, own.sum-s.sum
 	own.all[s.index], own.windows[s.index] = own.all[last], own.windows[last]
 	own.all, own.windows = own.all[:last], own.windows[:last]
 	if s.merged {
@@ -219,6 +229,9 @@ func (l *List) release(s *Slab) {
 func (l *List) flush(slabs ...*Slab) {
 	if len(slabs) == 0 {
 		return
+	}
+	if l.TreeSaved() && l.pages.pager.HasDisk() {
+		l.slabs.pool.unsaved = append(l.slabs.pool.unsaved, l.slabs.table)
 	}
 	l.pages.pager.Insist(func() { l.insert(appendRunsOf(make([]slabRuns, 0, len(slabs)), slabs)) })
 	for _, s := range slabs {

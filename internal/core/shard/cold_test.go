@@ -18,8 +18,8 @@ func stepOf(lease *wire.Outcome, sequence uint64, runs int) *wire.Command {
 
 // chill leaves no run in memory.
 func (l *lone) chill() {
-	l.catalog.Checkpoint()
-	for range 3 {
+	for range 4 {
+		l.catalog.Checkpoint()
 		l.catalog.ShedIdle()
 		l.sync(time.Millisecond)
 	}
