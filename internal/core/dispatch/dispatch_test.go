@@ -19,13 +19,14 @@ import (
 type rig struct {
 	testing.TB
 	*Dispatcher
-	calls       uint64
-	rewritten   uint64
-	everyStep   func() // Called by work, if it is set.
-	cuts        bool   // Its workers honour cut keys.
-	memoryBytes uint64 // What they declare.
-	disk        *segment.Memory
-	shedder     *rand.Rand
+	calls        uint64
+	rewritten    uint64
+	everyStep    func() // Called by work, if it is set.
+	cuts         bool   // Its workers honour cut keys.
+	memoryBytes  uint64 // What they declare.
+	capabilities []string
+	disk         *segment.Memory
+	shedder      *rand.Rand
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
@@ -87,7 +88,7 @@ func (r *rig) ingest(table string, window int64, sizes ...uint64) {
 
 func (r *rig) plan(worker string) *wire.Grant {
 	r.calls++
-	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}, Worker: worker, HonoursCuts: r.cuts, MemoryBytes: r.memoryBytes}}
+	claim := &wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: append([]string{"f"}, r.capabilities...), Worker: worker, HonoursCuts: r.cuts, MemoryBytes: r.memoryBytes}}
 	defer r.forbidStalls()()
 	r.shedAtRandom(3)
 	r.endReads()

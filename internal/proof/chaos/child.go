@@ -172,10 +172,14 @@ func rotated(addresses []string, by int) []string {
 	return slices.Concat(addresses[by:], addresses[:by])
 }
 
-// A cutter is a merger that says it honours cut keys, as format.Merger does.
-type cutter struct{ worker.Merger }
+// A cutter is a merger that says it honours cut keys and deletes rows, as format.Merger does.
+type cutter struct {
+	worker.Merger
+	capabilities []string
+}
 
-func (cutter) HonoursCuts() {}
+func (cutter) HonoursCuts()             {}
+func (c cutter) Capabilities() []string { return c.capabilities }
 
 // merger returns a format's merger. That of the first worker does not say that it honours cuts, like an older build's.
 func (c *child) merger(f format.Format) worker.Merger {
@@ -183,7 +187,11 @@ func (c *child) merger(f format.Format) worker.Merger {
 	if c.Index == 0 {
 		return plain
 	}
-	return cutter{plain}
+	return c.cutter(plain)
+}
+
+func (c *child) cutter(plain worker.Merger) cutter {
+	return cutter{plain, []string{c.Plan.Name + "+delete", c.Plan.parquetName() + "+delete"}}
 }
 
 // merge spends part of its time before it reads and the rest after it uploads, so that a zombie can be caught at either.

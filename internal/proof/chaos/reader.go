@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -213,7 +214,7 @@ func (r reader) readFile(ctx context.Context, spec *tampv1.TableSpec, file *tamp
 }
 
 func decode(spec *tampv1.TableSpec, data []byte) (rows []*check.Row, err error) {
-	if isOf(spec.GetName(), parquetTable) {
+	if strings.HasSuffix(spec.GetFormat(), parquetTable) {
 		return decodeParquet(data)
 	}
 	if isOf(spec.GetName(), linesTable) {

@@ -26,6 +26,8 @@ const (
 	curatedTable  = "curated"
 	droppedTable  = "dropped"
 	parquetTable  = "parquet"
+	// Workers delete ranges of its keys.
+	erasedTable = "erased"
 	// A program merges it.
 	linesTable = "lines"
 	// Its files are too large for one request to the store.
@@ -65,6 +67,8 @@ type sideTable struct {
 	originals map[string][]byte
 	// cells holds the runs that were written to each window of the rotten table.
 	cells [][]*tampv1.Run
+	// deletions holds, by request, those that were not yet seen to end.
+	deletions map[uint64]*check.RowDeletion
 	// retainedUntil is the last second, in Unix time, whose cutoff the history allows.
 	retainedUntil int64
 }
@@ -101,6 +105,14 @@ func (r *run) planSideTables() {
 	}
 	for i := range failingTables {
 		add(fmt.Sprint(failingTable, i), 5*often, (*sideTable).writeSmall)
+	}
+	for i := range 2 {
+		erased := add(fmt.Sprint(erasedTable, i), often, (*sideTable).writeAndErase)
+		erased.deletions, erased.finish = map[uint64]*check.RowDeletion{}, (*sideTable).finishDeletions
+		if rule := tampv1.MergeRule_MERGE_RULE_APPEND_ONLY; i == 1 {
+			erased.spec.Format, erased.spec.MergeRule, erased.spec.FormatOptions = r.plan.parquetName(), rule, parquetOptions(rule)
+			erased.spec.Policy.TargetFileBytes = 32 << 10
+		}
 	}
 }
 

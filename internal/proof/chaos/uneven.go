@@ -52,7 +52,7 @@ func (c *child) uneven(merger worker.Merger) worker.Merger {
 		return merger.Merge(ctx, task)
 	})
 	if _, cuts := merger.(cutter); cuts {
-		return cutter{plain}
+		return c.cutter(plain)
 	}
 	return plain
 }

@@ -92,3 +92,24 @@ func (l *lease) endedByDeletionFrom() time.Duration {
 	}
 	return from
 }
+
+// checkReadAfterDeletions follows a replacement of cells, whose writer could have copied any row that it read.
+func (p *replay) checkReadAfterDeletions(l *lease) {
+	s := l.result.swap
+	for _, d := range p.table.deletions {
+		hadRows := func(r *read) bool {
+			return r.version == s.version && r.received < d.sent && slices.ContainsFunc(r.runs, func(shown shownRun) bool {
+				return coversCell(s.cells, *shown.cell) && d.matchesAny(shown)
+			})
+		}
+		if d.acknowledged < s.sent && d.done.answered() && slices.ContainsFunc(p.table.reads, hadRows) {
+			p.violate(3, "deleted rows replaced", by(l.result.first, d.done), "%v replaced cells of %v that were read before a deletion", l.token, p.table)
+		}
+	}
+}
+
+func (d *deletion) matchesAny(shown shownRun) bool {
+	return slices.ContainsFunc(shown.files, func(f *file) bool {
+		return f.object.contents != nil && slices.ContainsFunc(f.object.contents.rows, func(r row) bool { return d.matches(shown.cell, r) })
+	})
+}

@@ -113,6 +113,7 @@ func (p *replay) dropSwapped(l *lease) {
 	}
 	l.swapped = true
 	p.verified("replacements of cells")
+	p.checkReadAfterDeletions(l)
 	if s.table != p.table || s.foreign {
 		p.violate(3, "stale replacement", by(l.result.first), "%v replaced cells of %v that were read elsewhere", l.token, p.table)
 	}

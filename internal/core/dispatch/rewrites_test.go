@@ -1,0 +1,135 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func deletingEngine(e *engine) *engine {
+	e.capabilities = []string{"f+delete"}
+	return e
+}
+
+func (e *engine) deleteKeys(first, last int) {
+	maps.DeleteFunc(e.model, func(key int, _ []int) bool { return first <= key && key <= last })
+	seen := e.table().Info()
+	e.apply(&wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
+		Table: seen.Id, LastDeletion: seen.LastDeletion, Deletion: &tampv1.Deletion{Request: seen.LastDeletion + 1, Cells: &tampv1.Cells{}},
+		Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: keyOf(first), MaxKey: keyOf(last)}}},
+	}}})
+}
+
+// chore goes once round the table, as the leader's does, in the smallest steps.
+func (e *engine) chore() {
+	var survey catalog.Survey
+	for more := true; more; {
+		_, more = survey.Step(e.table().Image(), 1)
+	}
+	if progress := survey.Progress(); progress != nil {
+		e.apply(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: progress}})
+	}
+	var walk catalog.Walk
+	for more := true; more; {
+		req := &wire.StartRewrites{Table: uint64(e.table().ID())}
+		req.Starts, _, more = e.table().Image().PlanDeletions(&walk, 1, 1)
+		e.apply(&wire.Command{Op: &wire.Command_StartRewrites{StartRewrites: req}})
+	}
+}
+
+// deleteFrom takes a job's deletes out of its merged rows. Each ingest is one run, so a row's value is its first position.
+func deleteFrom(rows []row, job *tampv1.Job, drops *tampv1.Drops) []row {
+	kept := slices.DeleteFunc(slices.Clone(rows), func(r row) bool {
+		return slices.ContainsFunc(job.GetRewrite().GetDeletes(), func(f *tampv1.RowFilter) bool {
+			return uint64(r.value) <= f.GetThrough() && f.HasKeysBetween(string(keyOf(r.key)), string(keyOf(r.key)))
+		})
+	})
+	drops.Deleted = uint64(len(rows) - len(kept))
+	return kept
+}
+
+func (e *engine) mustFinishDeletionsIn(laps int) {
+	e.Helper()
+	for range laps {
+		e.chore()
+		e.finishAll()
+	}
+	if err := e.check(); err != nil || e.table().Info().OpenDeletions > 0 {
+		e.Fatalf("%d deletions are open: %v", e.table().Info().OpenDeletions, err)
+	}
+}
+
+func TestBothSidesOfAFenceMergeWhileItsDeletionHasNoWorker(t *testing.T) {
+	e := newEngine(newRig(t, &tampv1.Policy{FanIn: 4}, "t"))
+	for i := range 64 {
+		if e.put([]int{1, 2, 100 + i}, false); i == 17 {
+			e.deleteKeys(2, 200)
+		}
+	}
+	e.finishAll()
+	if e.runs() > 6 {
+		t.Fatalf("%d runs are left", e.runs())
+	}
+	e.chore()
+	if job := e.start(); job != nil {
+		t.Fatalf("a worker that cannot delete got %v", job)
+	}
+	if offers, _ := e.Offers(); len(offers) != 1 || offers[0].Format != "f+delete" {
+		t.Fatalf("the offers are %v", offers)
+	}
+	e.explains("Open deletions of rows: 1", `declares "f+delete"`, "It is merging")
+	deletingEngine(e).mustFinishDeletionsIn(2)
+}
+
+func TestDeletionsThatWaitShareOneRewriteOfJustTheirFiles(t *testing.T) {
+	e := deletingEngine(smallEngine(t))
+	e.put(keysFrom(0, 20*fileRows, 1), false)
+	for key := range fileRows - 1 {
+		e.deleteKeys(key, key)
+		e.chore()
+	}
+	e.mustFinishDeletionsIn(2)
+	if e.rewritten != rowBytes {
+		t.Errorf("%d bytes were written, for one row that stays", e.rewritten)
+	}
+}
+
+func TestADeletionCutsALargeCellIntoJobs(t *testing.T) {
+	e := deletingEngine(smallEngine(t))
+	e.put(keysFrom(0, 20*fullRows, 2), false)
+	e.put(keysFrom(1, 2*fullRows, 20), false)
+	e.deleteKeys(5*fullRows, 25*fullRows)
+	e.mustFinishDeletionsIn(2)
+	if e.largestJob > 2*fullRows*rowBytes {
+		t.Errorf("a job had %d bytes", e.largestJob)
+	}
+}
+
+func TestDeletionsGetThroughADeepCellThatNoPlannerMerges(t *testing.T) {
+	e := deletingEngine(newEngine(newRig(t, &tampv1.Policy{OwnPlanner: new(true)}, "t")))
+	for i := range 1000 {
+		if e.put([]int{i % 7, 10 + i}, false); i > 850 && i%2 == 0 {
+			e.deleteKeys(i%5, i)
+		}
+	}
+	e.mustFinishDeletionsIn(6)
+}
+
+func TestEachDeletionTriesAQuarantinedRunOnce(t *testing.T) {
+	e := deletingEngine(newEngine(newRig(t, &tampv1.Policy{FanIn: 2}, "t")))
+	e.put([]int{1, 2}, false)
+	e.put([]int{8, 9}, false)
+	e.quarantineInput(0)
+	e.deleteKeys(1, 1)
+	e.chore()
+	e.quarantineInput(0)
+	if e.chore(); e.finishAll() > 0 || e.table().Info().OpenDeletions != 1 {
+		t.Fatal("the deletion did not wait for its file")
+	}
+	e.deleteKeys(9, 9)
+	e.mustFinishDeletionsIn(2)
+}
