@@ -26,7 +26,7 @@ func TestALeaderThatWasReplacedWhileItReadTheStoreClaimsAboveItsSuccessor(t *tes
 		holding, answer := context.WithCancel(c.T.Context())
 		defer answer()
 		c.Store.After(func(r onebox.Request) error {
-			if strings.Contains(r.Path, "/left/") && !held.Swap(true) {
+			if strings.Contains(r.Path, "/left/0/") && !held.Swap(true) {
 				<-holding.Done()
 			}
 			return nil
@@ -46,4 +46,37 @@ func TestALeaderThatWasReplacedWhileItReadTheStoreClaimsAboveItsSuccessor(t *tes
 		}
 		wantRestorable(c, files...)
 	})
+}
+
+// The copy has the output, so the shard claims a turn there, but its head still has the inputs as live files.
+func TestACondemnationThatARollbackTookIsNotConfirmedByANewClaim(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		time.Sleep(10 * time.Second) // The first backup has none of these files.
+		inputs := c.Ingest(2)
+		time.Sleep(10 * time.Second)
+		output := c.Merge()
+		earlier := c.Store.Copy()
+		c.Store.After(func(r onebox.Request) error {
+			if r.Path == output {
+				c.Store.After(nil)
+				c.Store.Before(onlyClaims)
+				c.Store.Mount(earlier)
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		time.Sleep(2 * aWhile)
+		wantRestorable(c, inputs...)
+		c.WantFiles(kept, inputs...)
+		c.Store.Before(nil)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, inputs...)
+	})
+}
+
+func onlyClaims(r onebox.Request) error {
+	if strings.HasSuffix(r.Path, "-00000000") {
+		return nil
+	}
+	return noWrites(r)
 }
