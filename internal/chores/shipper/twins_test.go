@@ -10,9 +10,11 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -227,12 +229,7 @@ func TestACopyThatStartsWhileTheStoreIsDownStillLetsItsOriginalGoFirst(t *testin
 		time.Sleep(10 * time.Second)
 		copied := c.Image().Start(c.T).Table("t")
 		time.Sleep(aWhile)
-		c.Store.Before(func(r onebox.Request) error {
-			if r.Verb == "PUT" && !strings.HasSuffix(r.Path, "-00000000") {
-				return onebox.ErrDown
-			}
-			return nil
-		})
+		c.Store.Before(onlyClaims)
 		time.Sleep(4 * time.Second)
 		if claims := slices.DeleteFunc(c.Store.Paths("tamp/chain/"), func(path string) bool { return !strings.HasSuffix(path, "-00000000") }); len(claims) > 1 {
 			t.Errorf("the copy has claimed: %v", claims)
@@ -386,5 +383,25 @@ func TestAnImageFromTheMiddleOfATakeoverDoesNotTakeItsRunningOriginalsStore(t *t
 		wantPhase(c, chainstate.Open)
 		wantPhase(twin, chainstate.Lost)
 		wantRestorable(c, files...)
+	})
+}
+
+// A writer took its block of tokens to an image, and used one for a table that only the image has made.
+func TestAnUploadForATableOfAnImageIsCountedAndRemovedWithTheEarlierOnes(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		lease := c.Do(c.BeginIngest())
+		lease.TableId += 10 * rules.MaxShards
+		upload := c.Upload(lease, 1)
+		c.Do(upload.Release)
+		time.Sleep(aWhile)
+		c.WantFiles(kept, upload.Path)
+		salvager := salvage.Salvager{Env: chores.Machine{}, Shards: 1, Cluster: c}
+		if counted, err := salvager.EarlierUploads(c.T.Context(), false); counted.GetObjects() != 1 {
+			c.T.Fatalf("the count is %v, %v", counted, err)
+		}
+		if _, err := salvager.EarlierUploads(c.T.Context(), true); err != nil {
+			c.T.Fatal(err)
+		}
+		c.WantFiles(deleted, upload.Path)
 	})
 }

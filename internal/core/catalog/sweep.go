@@ -14,6 +14,7 @@ type Sweep struct {
 	root        string
 	incarnation uint32
 	issued      issuedTokens
+	lastTable   TableID
 	open        openTokens
 	images      map[TableID]*Image
 	claims      map[TableID]*wire.OldClaim
@@ -24,7 +25,7 @@ type Sweep struct {
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
-		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(),
+		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(), lastTable: c.LastTable(),
 		open: c.openTokens(), images: map[TableID]*Image{}, claims: map[TableID]*wire.OldClaim{},
 	}
 	for _, id := range tables {
@@ -34,6 +35,9 @@ func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	}
 	return s
 }
+
+// LastTable returns the id of the last table that the shard has made.
+func (c *Catalog) LastTable() TableID { return c.tableID(c.lastTable) }
 
 // TakeSuspects returns the tables in which a lease has closed without committing since the last
 // call. It is a hint for where to sweep first, and no part of the replicated state.
@@ -54,7 +58,8 @@ func (s *Sweep) Closed(path string) bool {
 
 func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
 	n, ok := rules.ParsePath(s.root, path)
-	issued := n.Incarnation == s.incarnation && s.issued.has(n.Counter)
+	// A block's token may have gone to a table that only another copy of the cluster has made.
+	issued := n.Incarnation == s.incarnation && s.issued.has(n.Counter) && n.Table <= s.lastTable
 	return n, ok && issued != s.earlier && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
 }
 
