@@ -145,9 +145,13 @@ func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*c
 		return nil, nil, err
 	}
 	var described *tampv1.File
-	in, admitted, err := openNew(context.Background(), file, size)
+	var admitted *columns.Schema
+	in, own, err := openNew(context.Background(), file, size)
 	if err == nil {
-		admitted, err = c.table.Admit(admitted, columns.Stored)
+		admitted, err = c.table.Admit(own, columns.Stored)
+	}
+	if err == nil {
+		err = checkPublished(table, admitted.Numbered(), own)
 	}
 	if err == nil {
 		described, err = read(c, in)

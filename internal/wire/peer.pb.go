@@ -534,6 +534,7 @@ type Outcome struct {
 	Verdict      *v1.Verdict    `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Refusal      *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Table        *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
+	Edition      *v1.Edition    `protobuf:"bytes,450,opt,name=edition,proto3" json:"edition,omitempty"`
 	Credential   *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
 	Cluster      *ClusterRecord `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Placement    *v1.Placement  `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
@@ -642,6 +643,13 @@ func (x *Outcome) GetRefusal() *v1.Refusal {
 func (x *Outcome) GetTable() *v1.Table {
 	if x != nil {
 		return x.Table
+	}
+	return nil
+}
+
+func (x *Outcome) GetEdition() *v1.Edition {
+	if x != nil {
+		return x.Edition
 	}
 	return nil
 }
@@ -762,7 +770,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -808,7 +816,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
 	"\tusual_job\x18\t \x01(\x03R\busualJob\x12,\n" +
 	"\x12needs_memory_bytes\x18\n" +
-	" \x01(\x04R\x10needsMemoryBytes\"\xa3\a\n" +
+	" \x01(\x04R\x10needsMemoryBytes\"\xd0\a\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -817,7 +825,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12*\n" +
 	"\averdict\x18\x06 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
 	"\arefusal\x18\a \x01(\v2\x10.tamp.v1.RefusalR\arefusal\x12$\n" +
-	"\x05table\x18\b \x01(\v2\x0e.tamp.v1.TableR\x05table\x123\n" +
+	"\x05table\x18\b \x01(\v2\x0e.tamp.v1.TableR\x05table\x12+\n" +
+	"\aedition\x18\xc2\x03 \x01(\v2\x10.tamp.v1.EditionR\aedition\x123\n" +
 	"\n" +
 	"credential\x18( \x01(\v2\x13.tamp.v1.CredentialR\n" +
 	"credential\x122\n" +
@@ -865,15 +874,16 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*v1.Verdict)(nil),    // 8: tamp.v1.Verdict
 	(*v1.Refusal)(nil),    // 9: tamp.v1.Refusal
 	(*v1.Table)(nil),      // 10: tamp.v1.Table
-	(*v1.Credential)(nil), // 11: tamp.v1.Credential
-	(*ClusterRecord)(nil), // 12: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),  // 13: tamp.v1.Placement
-	(*v1.Deletion)(nil),   // 14: tamp.v1.Deletion
-	(*BackupHold)(nil),    // 15: tamp.wire.BackupHold
-	(*Chain)(nil),         // 16: tamp.wire.Chain
-	(*Recovery)(nil),      // 17: tamp.wire.Recovery
-	(*SalvageAnswer)(nil), // 18: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),       // 19: tamp.wire.Earlier
+	(*v1.Edition)(nil),    // 11: tamp.v1.Edition
+	(*v1.Credential)(nil), // 12: tamp.v1.Credential
+	(*ClusterRecord)(nil), // 13: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),  // 14: tamp.v1.Placement
+	(*v1.Deletion)(nil),   // 15: tamp.v1.Deletion
+	(*BackupHold)(nil),    // 16: tamp.wire.BackupHold
+	(*Chain)(nil),         // 17: tamp.wire.Chain
+	(*Recovery)(nil),      // 18: tamp.wire.Recovery
+	(*SalvageAnswer)(nil), // 19: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),       // 20: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -885,21 +895,22 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	8,  // 6: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
 	9,  // 7: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
 	10, // 8: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	11, // 9: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	12, // 10: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
-	13, // 11: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
-	14, // 12: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
-	15, // 13: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	15, // 14: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
-	16, // 15: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	17, // 16: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	18, // 17: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
-	19, // 18: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 9: tamp.wire.Outcome.edition:type_name -> tamp.v1.Edition
+	12, // 10: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	13, // 11: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
+	14, // 12: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
+	15, // 13: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
+	16, // 14: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	16, // 15: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	17, // 16: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	18, // 17: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	19, // 18: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	20, // 19: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

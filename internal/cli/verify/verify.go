@@ -216,7 +216,7 @@ func folderOf(p string) string {
 
 func (v *verifier) restOfRoot(ctx context.Context) error {
 	// Earlier releases wrote all but the first.
-	for _, folder := range []string{"chain", "backups", "stamps", "exports", "revocations", "lineages"} {
+	for _, folder := range []string{"chain", rules.EditionsFolder, "backups", "stamps", "exports", "revocations", "lineages"} {
 		v.searched[v.Root+"/"+folder+"/"] = true
 	}
 	return v.search(ctx, "", v.Root+"/", func(e s3store.Entry) (known bool, skipTo string) {

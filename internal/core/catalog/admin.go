@@ -76,6 +76,9 @@ func overlay[M any, P interface {
 
 func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
+	if spec.Iceberg != nil {
+		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs}, spec.Iceberg)
+	}
 	t := c.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.spec, overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})):

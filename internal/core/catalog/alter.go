@@ -36,6 +36,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	}
 	fingerprint := fingerprintOf(req)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
+	spec.Iceberg = t.published(req.GetIceberg())
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}

@@ -202,7 +202,7 @@ func (c *Catalog) HasDeadline() bool {
 	tokensExpire := c.OpenLeases() > 0 || c.blocks.unspent > 0
 	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
 	verdictsWait := len(c.verdicts.full) > restingVerdictPages
-	return tokensExpire || garbageWaits || verdictsWait || c.spent.Len() > 0
+	return tokensExpire || garbageWaits || verdictsWait || c.spent.Len() > 0 || c.EditionClock() < c.LastEdition()
 }
 
 // Incarnation returns the current incarnation.

@@ -67,14 +67,15 @@ func (c *Catalog) garbageOf(t *Table) *Garbage {
 	return &Garbage{image: t.imageWith(t.runs.FrozenOutputs()), incarnation: c.Incarnation(), due: c.dueOf(t), deletable: c.deletableThrough(t), claim: c.oldClaimOn(t.table)}
 }
 
-// dueness says which of a table's removals have waited out the delete delay and every pin.
+// dueness says which of a table's removals have waited out the delete delay, every pin and every edition.
 type dueness struct {
 	beforeMs  int64
 	oldestPin uint64
 }
 
 func (c *Catalog) dueOf(t *Table) dueness {
-	due := dueness{c.dueBeforeMs(), c.oldestReprieve(t)}
+	keptSinceMs, _ := c.editionsOf(t.table)
+	due := dueness{min(c.dueBeforeMs(), keptSinceMs-1), c.oldestReprieve(t)}
 	if pin, ok := t.pins.Min(); ok {
 		due.oldestPin = min(due.oldestPin, pin)
 	}
@@ -117,6 +118,9 @@ func (c *Catalog) dueTables(yield func(*Table) bool) {
 		if head.timeMs > c.dueBeforeMs() {
 			return false
 		}
+		if c.waitingSince(head) > c.dueBeforeMs() {
+			return true
+		}
 		t := c.table(TableID(head.id))
 		if t.garbageBlocked() {
 			blocked = append(blocked, head)
@@ -150,9 +154,13 @@ func (c *Catalog) unblockGarbage(t *Table) {
 // garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
 func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 	for _, heads := range []*btree.BTreeG[timed]{c.dueGarbage, c.blockedGarbage} {
-		if oldest, ok := heads.Min(); ok && oldest.timeMs <= c.dueBeforeMs() {
-			overdue = max(overdue, 1, uint64(c.dueBeforeMs()-oldest.timeMs))
-		}
+		heads.Scan(func(head timed) bool {
+			sinceMs := c.waitingSince(head)
+			if sinceMs <= c.dueBeforeMs() {
+				overdue = max(overdue, 1, uint64(c.dueBeforeMs()-sinceMs))
+			}
+			return sinceMs != head.timeMs
+		})
 	}
 	return overdue
 }
@@ -161,7 +169,7 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 func (c *Catalog) OldestDue() (removedMs, dueBeforeMs int64, found bool) {
 	for t := range c.dueTables {
 		head, _ := t.garbageHead()
-		return head.timeMs, c.dueBeforeMs(), true
+		return c.waitingSince(head), c.dueBeforeMs(), true
 	}
 	return 0, c.dueBeforeMs(), false
 }

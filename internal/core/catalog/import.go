@@ -91,6 +91,10 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if reason := cmp.Or(t.expired(run.LastWindow()), t.impossibleWindow(run.GetWindow()), unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
+		if !outcome.Present[i] && t.spec.GetIceberg() != nil {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				`table %q is published, and engines may misread imported files: import into one that is not, and then run "tamp table alter --iceberg"`, req.GetTable())
+		}
 		if !outcome.Present[i] && t.exported {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}

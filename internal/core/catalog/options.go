@@ -15,9 +15,9 @@ import (
 const parquetFormat = "parquet"
 
 // needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged, or merge wrongly.
-// Tied cells need writers and workers that know of them.
+// Tied cells need writers and workers that know of them. Those also write the table's field ids, which a published one needs.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
-	if tiesOf(spec) != (ties{}) {
+	if tiesOf(spec) != (ties{}) || spec.GetIceberg() != nil && spec.GetFormat() == parquetFormat {
 		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells"}
 	}
 	if mergesConvert(spec) {

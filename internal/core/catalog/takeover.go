@@ -107,6 +107,7 @@ func (c *Catalog) inherit(local *Catalog) {
 	placement.set(c, placement.get(local))
 	c.starts, c.divergence = local.starts, local.divergence
 	c.cluster.Level = max(c.cluster.Level, local.cluster.Level)
+	c.inheritEditions(local)
 	c.timeMs, c.ageMs = max(c.timeMs, local.timeMs), max(c.ageMs, local.ageMs)
 	c.epoch = max(c.epoch, local.epoch) + 1
 	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1

@@ -18,7 +18,7 @@ func CheckSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
 	}
 	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
-		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()),
+		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()), checkIceberg(spec.GetIceberg()),
 		checkText("the restoring producer", spec.GetRestoring(), maxLabelBytes))
 }
 
@@ -57,7 +57,7 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 		return errors.New("the retention has a cutoff and no length")
 	}
 	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
-		CheckSchemaSize(req),
+		CheckSchemaSize(req), checkIceberg(req.GetIceberg()),
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
 		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),

@@ -24,6 +24,9 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 			return nil, err
 		}
 	}
+	if err := checkPublished(req.Spec); err != nil {
+		return nil, err
+	}
 	// The door may send a command more than once, so every one names the drop that it follows.
 	for droppedID := req.GetDroppedId(); ; {
 		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID), ImportName: req.ImportName}

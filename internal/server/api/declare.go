@@ -27,7 +27,7 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, statusOfRefusal(denial)
 	}
 	// The limits come before anything is parsed.
-	if _, err := s.route(cmd); err != nil || req.FormatOptions == "" {
+	if _, err := s.route(cmd); err != nil || req.FormatOptions == "" && req.Iceberg == nil {
 		return cmd, err
 	}
 	resp, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
@@ -40,14 +40,18 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
 	}
 	var change columns.Change
-	if table.GetSpec().GetFormat() == parquetFormat {
+	if table.GetSpec().GetFormat() == parquetFormat && req.FormatOptions != "" {
 		// The catalog answers a request that is not current, and does not carry it out.
 		if change, err = columns.Alter(table.GetSpec(), req.FormatOptions); err != nil && isCurrent {
 			return nil, badRequest(fmt.Errorf("table %q cannot take the options: %w", req.Table, err))
 		}
-		if req.FormatOptions, req.Schema = change.FormatOptions, change.Schema; req.Id == 0 {
-			req.Id, req.Revision = table.GetId(), table.GetRevision()
-		}
+		req.FormatOptions, req.Schema = change.FormatOptions, change.Schema
+	}
+	if req.Id == 0 && (change.FormatOptions != "" || req.Iceberg != nil) {
+		req.Id, req.Revision = table.GetId(), table.GetRevision()
+	}
+	if err := checkPublishedChange(table.GetSpec(), req); err != nil && isCurrent {
+		return nil, err
 	}
 	if change.Extends {
 		cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}

@@ -263,7 +263,9 @@ type TableSpec struct {
 	Schema string `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`
 	// Set while the table is being filled from a backup: the name of the producer that fills it. No other may write,
 	// and listings are refused, so that a part cannot be taken for the whole.
-	Restoring     string `protobuf:"bytes,120,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring string `protobuf:"bytes,120,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Set if the table is published to Iceberg engines.
+	Iceberg       *Iceberg `protobuf:"bytes,450,opt,name=iceberg,proto3" json:"iceberg,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *TableSpec) GetRestoring() string {
 		return x.Restoring
 	}
 	return ""
+}
+
+func (x *TableSpec) GetIceberg() *Iceberg {
+	if x != nil {
+		return x.Iceberg
+	}
+	return nil
 }
 
 type Table struct {
@@ -1369,7 +1378,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x1bproto/tamp/v1/iceberg.proto\"\xcb\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1382,7 +1391,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\xf0\x01\n" +
+	"\f_own_planner\"\x9d\x02\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
@@ -1391,7 +1400,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12%\n" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
-	"\trestoring\x18x \x01(\tR\trestoring\"\x8a\t\n" +
+	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
+	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\"\x8a\t\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1539,23 +1549,25 @@ var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(*Sketch)(nil),     // 10: tamp.v1.Sketch
 	(*CellSketch)(nil), // 11: tamp.v1.CellSketch
 	(*RunSketch)(nil),  // 12: tamp.v1.RunSketch
-	(*Joining)(nil),    // 13: tamp.v1.Joining
+	(*Iceberg)(nil),    // 13: tamp.v1.Iceberg
+	(*Joining)(nil),    // 14: tamp.v1.Joining
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
 	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
-	3,  // 2: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	5,  // 3: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	13, // 4: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
-	8,  // 5: tamp.v1.Run.files:type_name -> tamp.v1.File
-	11, // 6: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	12, // 7: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
-	1,  // 8: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 2: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
+	3,  // 3: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
+	5,  // 4: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	14, // 5: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
+	8,  // 6: tamp.v1.Run.files:type_name -> tamp.v1.File
+	11, // 7: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	12, // 8: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	1,  // 9: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -1564,6 +1576,7 @@ func file_proto_tamp_v1_table_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_join_proto_init()
+	file_proto_tamp_v1_iceberg_proto_init()
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[6].OneofWrappers = []any{}

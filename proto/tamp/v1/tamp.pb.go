@@ -1169,7 +1169,8 @@ type AlterTableRequest struct {
 	// Set by Tamp, with the format_options of a Parquet table.
 	Schema string `protobuf:"bytes,260,opt,name=schema,proto3" json:"schema,omitempty"`
 	// With format_options that tie the cells of a table that has files: its version, whose files the caller has checked.
-	CheckedVersion *uint64 `protobuf:"varint,261,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"`
+	CheckedVersion *uint64        `protobuf:"varint,261,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"`
+	Iceberg        *IcebergChange `protobuf:"bytes,450,opt,name=iceberg,proto3" json:"iceberg,omitempty"`
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
@@ -1278,6 +1279,13 @@ func (x *AlterTableRequest) GetCheckedVersion() uint64 {
 		return *x.CheckedVersion
 	}
 	return 0
+}
+
+func (x *AlterTableRequest) GetIceberg() *IcebergChange {
+	if x != nil {
+		return x.Iceberg
+	}
+	return nil
 }
 
 func (x *AlterTableRequest) GetRetention() *Retention {
@@ -2449,7 +2457,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2545,7 +2553,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xa9\x05\n" +
+	"\v_dropped_id\"\xdc\x05\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2555,7 +2563,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12%\n" +
 	"\x0eformat_options\x18\a \x01(\tR\rformatOptions\x12\x17\n" +
 	"\x06schema\x18\x84\x02 \x01(\tR\x06schema\x12-\n" +
-	"\x0fchecked_version\x18\x85\x02 \x01(\x04H\x02R\x0echeckedVersion\x88\x01\x01\x120\n" +
+	"\x0fchecked_version\x18\x85\x02 \x01(\x04H\x02R\x0echeckedVersion\x88\x01\x01\x121\n" +
+	"\aiceberg\x18\xc2\x03 \x01(\v2\x16.tamp.v1.IcebergChangeR\aiceberg\x120\n" +
 	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
 	"\x06remove\x18\n" +
@@ -2644,7 +2653,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xbb\x19\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xfb\x19\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2655,7 +2664,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\aRelease\x12\x17.tamp.v1.ReleaseRequest\x1a\x10.tamp.v1.Verdict\x126\n" +
 	"\x05Batch\x12\x15.tamp.v1.BatchRequest\x1a\x16.tamp.v1.BatchResponse\x12O\n" +
 	"\fCheckOutputs\x12\x1c.tamp.v1.CheckOutputsRequest\x1a\x1d.tamp.v1.CheckOutputsResponse(\x010\x01\x12:\n" +
-	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12?\n" +
+	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12>\n" +
+	"\fBeginEdition\x12\x1c.tamp.v1.BeginEditionRequest\x1a\x10.tamp.v1.Edition\x12?\n" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
 	"\n" +
@@ -2774,61 +2784,64 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Sketch)(nil),                  // 50: tamp.v1.Sketch
 	(*TableSpec)(nil),               // 51: tamp.v1.TableSpec
 	(*Policy)(nil),                  // 52: tamp.v1.Policy
-	(*Retention)(nil),               // 53: tamp.v1.Retention
-	(*Cells)(nil),                   // 54: tamp.v1.Cells
-	(*Joining)(nil),                 // 55: tamp.v1.Joining
-	(*Job)(nil),                     // 56: tamp.v1.Job
-	(*Genesis)(nil),                 // 57: tamp.v1.Genesis
-	(*Settings)(nil),                // 58: tamp.v1.Settings
-	(*CheckOutputsRequest)(nil),     // 59: tamp.v1.CheckOutputsRequest
-	(*GetSchemaRequest)(nil),        // 60: tamp.v1.GetSchemaRequest
-	(*PruneFilesRequest)(nil),       // 61: tamp.v1.PruneFilesRequest
-	(*DeclareSchemaRequest)(nil),    // 62: tamp.v1.DeclareSchemaRequest
-	(*DeleteRowsRequest)(nil),       // 63: tamp.v1.DeleteRowsRequest
-	(*ListDeletionsRequest)(nil),    // 64: tamp.v1.ListDeletionsRequest
-	(*CancelDeletionRequest)(nil),   // 65: tamp.v1.CancelDeletionRequest
-	(*ImportRequest)(nil),           // 66: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 67: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 68: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 69: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 70: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 71: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 72: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 73: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 74: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 75: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 76: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 77: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 78: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 79: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 80: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 81: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 82: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 83: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 84: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 85: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 86: tamp.v1.CheckOutputsResponse
-	(*TableSchema)(nil),             // 87: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 88: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 89: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 90: tamp.v1.DeletionList
-	(*ImportResponse)(nil),          // 91: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 92: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 93: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 94: tamp.v1.Credential
-	(*CredentialList)(nil),          // 95: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 96: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 97: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 98: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 99: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 100: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 101: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 102: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 103: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 104: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 105: tamp.v1.Placement
-	(*AddressList)(nil),             // 106: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 107: tamp.v1.ClusterStatus
+	(*IcebergChange)(nil),           // 53: tamp.v1.IcebergChange
+	(*Retention)(nil),               // 54: tamp.v1.Retention
+	(*Cells)(nil),                   // 55: tamp.v1.Cells
+	(*Joining)(nil),                 // 56: tamp.v1.Joining
+	(*Job)(nil),                     // 57: tamp.v1.Job
+	(*Genesis)(nil),                 // 58: tamp.v1.Genesis
+	(*Settings)(nil),                // 59: tamp.v1.Settings
+	(*CheckOutputsRequest)(nil),     // 60: tamp.v1.CheckOutputsRequest
+	(*BeginEditionRequest)(nil),     // 61: tamp.v1.BeginEditionRequest
+	(*GetSchemaRequest)(nil),        // 62: tamp.v1.GetSchemaRequest
+	(*PruneFilesRequest)(nil),       // 63: tamp.v1.PruneFilesRequest
+	(*DeclareSchemaRequest)(nil),    // 64: tamp.v1.DeclareSchemaRequest
+	(*DeleteRowsRequest)(nil),       // 65: tamp.v1.DeleteRowsRequest
+	(*ListDeletionsRequest)(nil),    // 66: tamp.v1.ListDeletionsRequest
+	(*CancelDeletionRequest)(nil),   // 67: tamp.v1.CancelDeletionRequest
+	(*ImportRequest)(nil),           // 68: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 69: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 70: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 71: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 72: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 73: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 74: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 75: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 76: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 77: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 78: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 79: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 80: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 81: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 82: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 83: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 84: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 85: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 86: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 87: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 88: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 89: tamp.v1.Edition
+	(*TableSchema)(nil),             // 90: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 91: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 92: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 93: tamp.v1.DeletionList
+	(*ImportResponse)(nil),          // 94: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 95: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 96: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 97: tamp.v1.Credential
+	(*CredentialList)(nil),          // 98: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 99: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 100: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 101: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 102: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 103: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 104: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 105: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 106: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 107: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 108: tamp.v1.Placement
+	(*AddressList)(nil),             // 109: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 110: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2857,125 +2870,128 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	50,  // 23: tamp.v1.GetTableResponse.sketch:type_name -> tamp.v1.Sketch
 	51,  // 24: tamp.v1.CreateTableRequest.spec:type_name -> tamp.v1.TableSpec
 	52,  // 25: tamp.v1.AlterTableRequest.policy:type_name -> tamp.v1.Policy
-	53,  // 26: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
-	54,  // 27: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
-	14,  // 28: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
-	54,  // 29: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
-	55,  // 30: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
-	54,  // 31: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	45,  // 32: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	56,  // 33: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,   // 34: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	19,  // 35: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	57,  // 36: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	58,  // 37: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,   // 38: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	33,  // 39: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	34,  // 40: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	35,  // 41: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	36,  // 42: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	37,  // 43: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	38,  // 44: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,   // 45: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	59,  // 46: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
-	7,   // 47: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	10,  // 48: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12,  // 49: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13,  // 50: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	60,  // 51: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	61,  // 52: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
-	62,  // 53: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	63,  // 54: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
-	64,  // 55: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
-	65,  // 56: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
-	15,  // 57: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16,  // 58: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18,  // 59: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21,  // 60: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24,  // 61: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22,  // 62: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	66,  // 63: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	67,  // 64: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	68,  // 65: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	69,  // 66: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	70,  // 67: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	71,  // 68: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	72,  // 69: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	73,  // 70: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	74,  // 71: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	75,  // 72: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	76,  // 73: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26,  // 74: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29,  // 75: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27,  // 76: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30,  // 77: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	77,  // 78: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	78,  // 79: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	79,  // 80: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	80,  // 81: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	81,  // 82: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	82,  // 83: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	83,  // 84: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	84,  // 85: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	85,  // 86: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31,  // 87: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32,  // 88: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 89: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41,  // 90: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41,  // 91: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41,  // 92: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42,  // 93: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42,  // 94: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42,  // 95: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 96: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	86,  // 97: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 98: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	11,  // 99: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	45,  // 100: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	45,  // 101: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	87,  // 102: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	88,  // 103: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	87,  // 104: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	89,  // 105: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	90,  // 106: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	89,  // 107: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	45,  // 108: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17,  // 109: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20,  // 110: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	45,  // 111: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25,  // 112: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23,  // 113: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	91,  // 114: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	92,  // 115: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	45,  // 116: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	93,  // 117: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	94,  // 118: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	94,  // 119: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	95,  // 120: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	96,  // 121: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	97,  // 122: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	96,  // 123: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	96,  // 124: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	98,  // 125: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	58,  // 126: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28,  // 127: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	98,  // 128: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	99,  // 129: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	100, // 130: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	101, // 131: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	102, // 132: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	103, // 133: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	104, // 134: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	105, // 135: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	105, // 136: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	106, // 137: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	98,  // 138: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	107, // 139: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	89,  // [89:140] is the sub-list for method output_type
-	38,  // [38:89] is the sub-list for method input_type
-	38,  // [38:38] is the sub-list for extension type_name
-	38,  // [38:38] is the sub-list for extension extendee
-	0,   // [0:38] is the sub-list for field type_name
+	53,  // 26: tamp.v1.AlterTableRequest.iceberg:type_name -> tamp.v1.IcebergChange
+	54,  // 27: tamp.v1.AlterTableRequest.retention:type_name -> tamp.v1.Retention
+	55,  // 28: tamp.v1.AlterTableRequest.drop:type_name -> tamp.v1.Cells
+	14,  // 29: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
+	55,  // 30: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
+	56,  // 31: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
+	55,  // 32: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	45,  // 33: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	57,  // 34: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,   // 35: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19,  // 36: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	58,  // 37: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	59,  // 38: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,   // 39: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	33,  // 40: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34,  // 41: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35,  // 42: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36,  // 43: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37,  // 44: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	38,  // 45: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,   // 46: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	60,  // 47: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,   // 48: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	61,  // 49: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
+	10,  // 50: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12,  // 51: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13,  // 52: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	62,  // 53: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	63,  // 54: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	64,  // 55: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	65,  // 56: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	66,  // 57: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	67,  // 58: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	15,  // 59: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16,  // 60: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18,  // 61: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21,  // 62: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24,  // 63: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22,  // 64: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	68,  // 65: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	69,  // 66: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	70,  // 67: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	71,  // 68: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	72,  // 69: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	73,  // 70: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	74,  // 71: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	75,  // 72: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	76,  // 73: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	77,  // 74: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	78,  // 75: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 76: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 77: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 78: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 79: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	79,  // 80: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	80,  // 81: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	81,  // 82: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	82,  // 83: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	83,  // 84: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	84,  // 85: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	85,  // 86: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	86,  // 87: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	87,  // 88: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 89: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 90: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 91: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 92: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 93: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 94: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 95: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 96: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 97: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 98: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	88,  // 99: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 100: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	89,  // 101: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	11,  // 102: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 103: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 104: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	90,  // 105: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	91,  // 106: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	90,  // 107: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	92,  // 108: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	93,  // 109: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	92,  // 110: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	45,  // 111: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 112: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 113: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 114: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 115: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23,  // 116: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	94,  // 117: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	95,  // 118: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 119: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	96,  // 120: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	97,  // 121: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	97,  // 122: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	98,  // 123: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	99,  // 124: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	100, // 125: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	99,  // 126: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	99,  // 127: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	101, // 128: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	59,  // 129: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 130: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	101, // 131: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	102, // 132: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	103, // 133: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	104, // 134: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	105, // 135: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	106, // 136: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	107, // 137: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	108, // 138: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	108, // 139: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	109, // 140: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	101, // 141: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	110, // 142: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	91,  // [91:143] is the sub-list for method output_type
+	39,  // [39:91] is the sub-list for method input_type
+	39,  // [39:39] is the sub-list for extension type_name
+	39,  // [39:39] is the sub-list for extension extendee
+	0,   // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -2991,6 +3007,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_deletion_proto_init()
 	file_proto_tamp_v1_join_proto_init()
+	file_proto_tamp_v1_iceberg_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_predicate_proto_init()

@@ -29,6 +29,7 @@ const (
 	Tamp_Batch_FullMethodName               = "/tamp.v1.Tamp/Batch"
 	Tamp_CheckOutputs_FullMethodName        = "/tamp.v1.Tamp/CheckOutputs"
 	Tamp_ListFiles_FullMethodName           = "/tamp.v1.Tamp/ListFiles"
+	Tamp_BeginEdition_FullMethodName        = "/tamp.v1.Tamp/BeginEdition"
 	Tamp_GetTable_FullMethodName            = "/tamp.v1.Tamp/GetTable"
 	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
 	Tamp_AlterTable_FullMethodName          = "/tamp.v1.Tamp/AlterTable"
@@ -95,6 +96,8 @@ type TampClient interface {
 	CheckOutputs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CheckOutputsRequest, CheckOutputsResponse], error)
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(ctx context.Context, in *ListFilesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Listing], error)
+	// For an Iceberg catalog. It needs the store.
+	BeginEdition(ctx context.Context, in *BeginEditionRequest, opts ...grpc.CallOption) (*Edition, error)
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*Table, error)
@@ -290,6 +293,16 @@ func (c *tampClient) ListFiles(ctx context.Context, in *ListFilesRequest, opts .
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListFilesClient = grpc.ServerStreamingClient[Listing]
+
+func (c *tampClient) BeginEdition(ctx context.Context, in *BeginEditionRequest, opts ...grpc.CallOption) (*Edition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Edition)
+	err := c.cc.Invoke(ctx, Tamp_BeginEdition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *tampClient) GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -742,6 +755,8 @@ type TampServer interface {
 	CheckOutputs(grpc.BidiStreamingServer[CheckOutputsRequest, CheckOutputsResponse]) error
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error
+	// For an Iceberg catalog. It needs the store.
+	BeginEdition(context.Context, *BeginEditionRequest) (*Edition, error)
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(context.Context, *CreateTableRequest) (*Table, error)
@@ -852,6 +867,9 @@ func (UnimplementedTampServer) CheckOutputs(grpc.BidiStreamingServer[CheckOutput
 }
 func (UnimplementedTampServer) ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error {
 	return status.Error(codes.Unimplemented, "method ListFiles not implemented")
+}
+func (UnimplementedTampServer) BeginEdition(context.Context, *BeginEditionRequest) (*Edition, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginEdition not implemented")
 }
 func (UnimplementedTampServer) GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTable not implemented")
@@ -1147,6 +1165,24 @@ func _Tamp_ListFiles_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListFilesServer = grpc.ServerStreamingServer[Listing]
+
+func _Tamp_BeginEdition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginEditionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).BeginEdition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_BeginEdition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).BeginEdition(ctx, req.(*BeginEditionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Tamp_GetTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetTableRequest)
@@ -1906,6 +1942,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Batch",
 			Handler:    _Tamp_Batch_Handler,
+		},
+		{
+			MethodName: "BeginEdition",
+			Handler:    _Tamp_BeginEdition_Handler,
 		},
 		{
 			MethodName: "GetTable",

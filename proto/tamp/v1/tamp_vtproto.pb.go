@@ -1121,6 +1121,18 @@ func (m *AlterTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Iceberg != nil {
+		size, err := m.Iceberg.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Joining != nil {
 		size, err := m.Joining.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2825,6 +2837,10 @@ func (m *AlterTableRequest) SizeVT() (n int) {
 	}
 	if m.Joining != nil {
 		l = m.Joining.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Iceberg != nil {
+		l = m.Iceberg.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6203,6 +6219,42 @@ func (m *AlterTableRequest) UnmarshalVT(dAtA []byte) error {
 				m.Joining = &Joining{}
 			}
 			if err := m.Joining.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 450:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Iceberg", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Iceberg == nil {
+				m.Iceberg = &IcebergChange{}
+			}
+			if err := m.Iceberg.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

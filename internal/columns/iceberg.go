@@ -1,0 +1,120 @@
+package columns
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// A table that is published to Iceberg's engines has only types which they all read as Tamp does.
+
+// icebergLeaves gives Iceberg's name for each such type that has no length or precision.
+var icebergLeaves = map[string]string{
+	"BOOLEAN": "boolean", "FLOAT": "float", "DOUBLE": "double", "INT64": "long",
+	"INT32": "int", "INT32/INT8": "int", "INT32/INT16": "int", "INT32/UINT8": "int", "INT32/UINT16": "int",
+	"INT32/DATE": "date", "INT64/TIME(MICROS)": "time", "INT64/TIMESTAMP(MICROS)": "timestamp", "INT64/TIMESTAMP(MICROS,UTC)": "timestamptz",
+	"BYTE_ARRAY": "binary", "BYTE_ARRAY/STRING": "string", "FIXED(16)/UUID": "uuid",
+}
+
+// Iceberg returns Iceberg's name for a type, or "" if some engine would misread it.
+func (t Type) Iceberg() string {
+	switch precision, scale := t.Decimal(); {
+	case precision > 0 && !t.isLongDecimal() && t.Physical != "BYTE_ARRAY":
+		return fmt.Sprintf("decimal(%d, %d)", precision, scale)
+	case t.Physical == "FIXED" && t.Logical == "":
+		return fmt.Sprintf("fixed[%d]", t.Length)
+	}
+	return icebergLeaves[t.String()]
+}
+
+// CheckIceberg names a column that some engine would misread, and what to do about it.
+func (s *Schema) CheckIceberg() (err error) {
+	for _, c := range s.Columns {
+		c.Walk(func(path string, f *Field) {
+			if cause, cure := f.icebergFault(); cause != "" && err == nil {
+				err = fmt.Errorf("column %q %s, which some Iceberg engines misread or cannot read; %s", path, cause, cure)
+			}
+		})
+	}
+	return err
+}
+
+func (f *Field) icebergFault() (cause, cure string) {
+	mark := joinMarks(f.mark, f.meaning())
+	switch {
+	case mark != "":
+		return fmt.Sprintf("has the mark %q", shorten(mark)), "cast it to the plain type that stores it"
+	case f.Size > 0:
+		return "is a list of fixed size", "cast it to a list"
+	case f.Kind == Struct && f.Type.Logical != "":
+		return "is " + strings.ToLower(f.Type.Logical), "store it as JSON in a string"
+	case f.Date64:
+		return "is date64", "cast it to date32"
+	case f.Untyped():
+		return "has only nulls and no type", "give it its type, or leave it out"
+	case f.Kind == Leaf && f.Type.Iceberg() == "":
+		return "is " + f.ArrowName(), "cast it to " + f.icebergCure()
+	}
+	return "", ""
+}
+
+func (f *Field) icebergCure() string {
+	kind, zone := f.clock()
+	switch {
+	case kind == "TIMESTAMP" && zone != "":
+		return "timestamp[us, tz=UTC]"
+	case kind == "TIMESTAMP":
+		return "timestamp[us]"
+	case kind == "TIME":
+		return "time64[us]"
+	case f.Type.Logical == "UINT64":
+		return "int64 or decimal128(20, 0)"
+	case f.Type.Logical == "DECIMAL":
+		return "decimal128"
+	case f.Type.IsInteger():
+		return "int64"
+	case f.Type.FloatBits() > 0:
+		return "float32"
+	case f.Type.Logical == "JSON", f.Type.Logical == "ENUM":
+		return "string"
+	}
+	return "binary"
+}
+
+// IcebergReads fails unless engines that know this schema read a file that has the other one rightly, or all the files of a table that had it.
+func (s *Schema) IcebergReads(stored *Schema) error {
+	live, dropped, taken := byName(s.Columns), setOf(s.Dropped), s.paths()
+	for _, c := range stored.Columns {
+		var err error
+		switch {
+		case !dropped[c.Name]:
+			err = live[c.Name].icebergReads(c, c.Name)
+		case c.has(func(f *Field) bool { return f.ID == NoID || taken[f.ID] != "" }):
+			err = fmt.Errorf("the dropped column %q has no field id of its own", c.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if stored.HasOlderLists {
+		return errors.New("it has a list in one of Parquet's older layouts")
+	}
+	return stored.CheckIceberg()
+}
+
+func (f *Field) icebergReads(stored *Field, path string) error {
+	if f == nil || f.ID != stored.ID {
+		return fmt.Errorf("column %q would lack its field id", path)
+	}
+	wider, widens := widerNumber(f.Type, stored.Type)
+	if f.Kind != stored.Kind || stored.Nullable && !f.Nullable || f.Type != stored.Type && (!widens || wider != f.Type) {
+		return fmt.Errorf("column %q is stored as %s, which engines cannot read as %s", path, stored.Text(), f.Text())
+	}
+	parts := byName(f.Fields)
+	for _, part := range stored.Fields {
+		if err := parts[part.Name].icebergReads(part, path+"."+part.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

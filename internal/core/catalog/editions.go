@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An engine that loads a published table renews nothing, and the process that answered it may die. So that process first
+// takes an edition, which keeps the table's garbage as a pin would, until a time that is fixed at the grant. The door
+// answers only once the grant is settled, so every later history keeps it too.
+//
+// The edition's number is that time. It names the folder of its manifests, which the collector deletes once the clock has passed it.
+
+const (
+	defaultKeepMs = 3_600_000
+	// A shard has at most this many holds. A table that is read all the time has about 14.
+	maxEditionHolds = 1 << 17
+	// A table's last hold is remembered for so long after its end, to tell when its garbage fell due.
+	endedHoldMemoryMs = 3_600_000
+)
+
+var editions = registerRecord("editions", func(_ *Catalog, all *wire.Editions) error {
+	if !slices.IsSortedFunc(all.Holds, func(a, b *wire.EditionHold) int {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), min(cmp.Compare(a.SinceMs, b.SinceMs), cmp.Compare(a.UntilMs, b.UntilMs)))
+	}) {
+		return errors.New("the holds are out of order")
+	}
+	return nil
+})
+
+func init() {
+	register[*wire.Command_BeginEdition]((*wire.Command).GetBeginEdition, command[*tampv1.BeginEditionRequest]{
+		gate:  (*Catalog).RefuseRead,
+		check: rules.CheckNamed[*tampv1.BeginEditionRequest], table: (*tampv1.BeginEditionRequest).GetTable, apply: (*Catalog).beginEdition,
+	})
+}
+
+// EditionClock returns the time by which editions end. It never runs faster than real time, and those up to this number have ended.
+func (c *Catalog) EditionClock() int64 { return c.timeMs - editions.get(c).GetSkippedMs() }
+
+// LastEdition returns the highest number that an edition of the shard has had, or 0.
+func (c *Catalog) LastEdition() int64 { return editions.get(c).GetLastUntilMs() }
+
+// EditionPrefixes returns the start of the paths of the editions of each of the shard's incarnations.
+func (c *Catalog) EditionPrefixes() (prefixes []string) {
+	for _, incarnation := range c.Incarnations() {
+		prefixes = append(prefixes, rules.EditionsPrefix(c.Settings().GetRoot(), incarnation))
+	}
+	return prefixes
+}
+
+func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
+	t := c.Table(req.GetTable())
+	if t == nil {
+		return noTable(req.GetTable())
+	}
+	if reason := Unpublished(t.spec); reason != "" {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
+	}
+	keepMs := t.spec.GetIceberg().GetKeepMs()
+	useMs := keepMs / 2
+	hold := &wire.EditionHold{Table: uint64(t.table), SinceMs: c.timeMs, UntilMs: c.EditionClock() + MaxClockLeadMs + int64(useMs+keepMs)}
+	holds := c.holdsWorthKeeping()
+	end := firstHoldOf(holds, t.table+1)
+	start := end
+	if end > 0 && holds[end-1].Table == hold.Table {
+		last := holds[end-1]
+		hold.UntilMs = max(hold.UntilMs, last.UntilMs+1)
+		if c.timeMs-last.SinceMs < int64(useMs/4) || hold.UntilMs == last.UntilMs+1 {
+			start, hold.SinceMs = end-1, last.SinceMs
+		}
+	}
+	if start == end && len(holds) >= maxEditionHolds {
+		return wire.Throttle(rules.MaxWaitMs, "engines are reading too many of the shard's tables: it keeps files for %d editions, which is the limit", len(holds))
+	}
+	editions.set(c, &wire.Editions{
+		Holds: slices.Replace(holds, start, end, hold), SkippedMs: editions.get(c).GetSkippedMs(), LastUntilMs: max(c.LastEdition(), hold.UntilMs),
+	})
+	name := rules.EditionName{Incarnation: c.Incarnation(), Number: uint64(hold.UntilMs), Table: t.table}
+	return &wire.Outcome{Edition: &tampv1.Edition{
+		TableId: hold.Table, Incarnation: name.Incarnation, Number: name.Number, Folder: name.Folder(c.Settings().GetRoot()), UseMs: useMs, KeepMs: keepMs,
+	}}
+}
+
+// holdsWorthKeeping returns a new list of those in force, and of each table's last that ended lately.
+func (c *Catalog) holdsWorthKeeping() []*wire.EditionHold {
+	all, now := editions.get(c).GetHolds(), c.EditionClock()
+	kept := make([]*wire.EditionHold, 0, len(all)+1)
+	for i, h := range all {
+		followed := i+1 < len(all) && all[i+1].Table == h.Table && all[i+1].UntilMs <= now
+		if !followed && h.UntilMs > now-endedHoldMemoryMs {
+			kept = append(kept, h)
+		}
+	}
+	return kept
+}
+
+func firstHoldOf(holds []*wire.EditionHold, table TableID) int {
+	i, _ := slices.BinarySearchFunc(holds, table, func(h *wire.EditionHold, table TableID) int { return cmp.Compare(TableID(h.Table), table) })
+	return i
+}
+
+// editionsOf returns the shard time from which editions keep a table's garbage, or math.MaxInt64, and any hold that ended before.
+func (c *Catalog) editionsOf(table TableID) (sinceMs int64, ended *wire.EditionHold) {
+	holds := editions.get(c).GetHolds()
+	for i := firstHoldOf(holds, table); i < len(holds) && TableID(holds[i].Table) == table; i++ {
+		if holds[i].UntilMs > c.EditionClock() {
+			return holds[i].SinceMs, ended
+		}
+		ended = holds[i]
+	}
+	return math.MaxInt64, ended
+}
+
+// waitingSince returns the time of removal that a table's oldest garbage counts as having. What editions keep is not due,
+// and falls due when they end, so that the collector does not seem to be hours behind.
+func (c *Catalog) waitingSince(head timed) int64 {
+	sinceMs, ended := c.editionsOf(TableID(head.id))
+	switch {
+	case head.timeMs >= sinceMs:
+		return math.MaxInt64
+	case ended != nil && head.timeMs >= ended.SinceMs:
+		return max(head.timeMs, c.dueBeforeMs()-(c.EditionClock()-ended.UntilMs))
+	}
+	return head.timeMs
+}
+
+// inheritEditions precedes the jump to the local shard's time, in a state that is being adopted.
+func (c *Catalog) inheritEditions(local *Catalog) {
+	if editions.get(c) != nil || editions.get(local) != nil {
+		next := clone(editions.get(c))
+		next.SkippedMs += max(0, local.timeMs-c.timeMs)
+		next.LastUntilMs = max(next.LastUntilMs, local.LastEdition())
+		editions.set(c, next)
+	}
+}
