@@ -61,6 +61,7 @@ type secureCmd struct {
 	Dir            string   `arg:"" help:"The folder to fill. Keep it safe, and off the coordinators."`
 	Hosts          []string `commandLineOnly:"" placeholder:"HOST" help:"Every name and IP address by which clients reach the coordinators."`
 	StoreHosts     []string `commandLineOnly:"" placeholder:"HOST" help:"The same for \"tamp store\", if you use it."`
+	IcebergHosts   []string `commandLineOnly:"" placeholder:"HOST" help:"The same for \"tamp iceberg\"."`
 	OwnCertificate bool     `commandLineOnly:"" help:"In place of --hosts: you will supply each coordinator's tls.crt and tls.key."`
 }
 
@@ -76,6 +77,9 @@ func (c *secureCmd) Run(out *console) error {
 	if err := folder.Generate(c.Hosts, c.StoreHosts); err != nil {
 		return err
 	}
+	if err := folder.IssueIceberg(c.IcebergHosts); err != nil {
+		return err
+	}
 	g := newGrid(out.stdout)
 	g.row(folder.Node(), "Copy to each coordinator, for \"tamp server --secrets\".")
 	if c.OwnCertificate {
@@ -84,7 +88,10 @@ func (c *secureCmd) Run(out *console) error {
 	if len(c.StoreHosts) > 0 {
 		g.row(folder.Store(), "Copy to the store, for \"tamp store --secrets\".")
 	}
-	if len(c.Hosts)+len(c.StoreHosts) > 0 {
+	if len(c.IcebergHosts) > 0 {
+		g.row(folder.Iceberg(), "Copy to each Iceberg catalog, for \"tamp iceberg --secrets\".")
+	}
+	if len(c.Hosts)+len(c.StoreHosts)+len(c.IcebergHosts) > 0 {
 		g.row(folder.CA(), "Give to every client, for --ca. It is no secret.")
 	}
 	g.row(folder.Root(), "Your --credential for \"tamp init\", \"tamp credential create\" and outages.")

@@ -54,6 +54,7 @@ type commands struct {
 	Server  serverCmd  `cmd:"" group:"Deploy" help:"Run a coordinator."`
 	Init    initCmd    `cmd:"" group:"Deploy" help:"Make a cluster of empty coordinators."`
 	Worker  workerCmd  `cmd:"" group:"Deploy" help:"Run a worker, which merges files."`
+	Iceberg icebergCmd `cmd:"" group:"Deploy" help:"Serve tables to SQL engines, as an Iceberg REST catalog."`
 	Store   storeCmd   `cmd:"" group:"Deploy" help:"Serve a local folder as an S3 object store."`
 	Version versionCmd `cmd:"" group:"Deploy" help:"Print the version."`
 }

@@ -80,6 +80,7 @@ type tableCreateCmd struct {
 	NewestWins    bool   `xor:"rule" help:"Keep only the newest row of each key. That is the default for all formats but Parquet, whose key is its sort columns."`
 	VersionColumn string `placeholder:"NAME" help:"With --newest-wins, in Parquet: keep the row that is highest in this column of integers or times."`
 	tieFlags
+	icebergFlags
 	policyFlags
 	connectFlags
 	jsonFlag
@@ -93,6 +94,11 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	spec, err := c.tied(spec)
 	if err != nil {
 		return err
+	}
+	if published, err := c.change(); err != nil {
+		return err
+	} else if published != nil {
+		spec.Iceberg = &tampv1.Iceberg{KeepMs: published.KeepMs, Tags: published.Tags}
 	}
 	f, notBuiltIn := formatOf(spec)
 	if notBuiltIn == nil {
@@ -279,6 +285,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	if policy.GetOwnPlanner() {
 		g.row("planner", "own")
 	}
+	if t.Spec.Iceberg != nil {
+		g.row("iceberg", describeIceberg(t.Spec.Iceberg))
+	}
 	if t.Borrowed {
 		g.row("imported files", "borrowed from another cluster, so never deleted here")
 	}
@@ -303,6 +312,10 @@ type tableAlterCmd struct {
 	joinFlags   `group:"Changes"`
 	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
 	Deleting    *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the deleting of its replaced files."`
+
+	icebergFlags `group:"Changes"`
+	NoIceberg    bool `commandLineOnly:"" xor:"iceberg" group:"Changes" help:"Stop publishing the table."`
+
 	connectFlags
 	jsonFlag
 }
@@ -318,11 +331,20 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 	if err := c.setJoining(request); err != nil {
 		return err
 	}
-	if proto.Size(request.Policy) == 0 && request.Joining == nil && c.Merging == nil && c.Deleting == nil {
+	published, err := c.change()
+	if request.Iceberg = published; err != nil {
+		return err
+	} else if c.NoIceberg {
+		request.Iceberg = &tampv1.IcebergChange{Off: true}
+	}
+	if proto.Size(request.Policy) == 0 && request.Joining == nil && request.Iceberg == nil && c.Merging == nil && c.Deleting == nil {
 		return usagef(`nothing to change; give a flag, such as --fan-in 4 or --merging paused. See "tamp table alter --help".`)
 	}
-	return c.call(ctx, func(ctx context.Context, conn *connection) error {
-		table, err := conn.AlterTable(ctx, request)
+	return c.call(ctx, func(altering context.Context, conn *connection) error {
+		table, err := conn.AlterTable(altering, request)
+		if err == nil && c.Iceberg {
+			table, err = finishPublishing(ctx, conn, out, table)
+		}
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 
 type upCmd struct {
 	Data      string `default:"tamp-data" help:"The folder for data and logs. Starting again on it brings the same cluster back."`
-	FirstPort uint16 `default:"${firstPort}" help:"The first coordinator's port. The other two and the store take the next three."`
+	FirstPort uint16 `default:"${firstPort}" help:"The first coordinator's port. The other two, the store and the Iceberg catalog take the next four."`
 	Workers   uint   `default:"2" help:"Worker processes."`
 }
 
@@ -44,6 +44,10 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	catalog, err := cluster.AddIceberg(ctx)
+	if err != nil {
+		return err
+	}
 	keysPath := filepath.Join(cluster.Dir, keysFile)
 	if withdraw, err := shareKeys(cluster.Genesis, keysPath); err != nil {
 		fmt.Fprintf(out.stderr, "tamp: other terminals will need \". %s\" before put and scan: %s\n", printable(keysPath), printable(err.Error()))
@@ -56,6 +60,7 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 	g.row("Coordinators", addresses)
 	g.row("Dashboard", "http://"+cluster.Addresses()[0]+"/")
 	g.row("Store", cluster.Settings.Store.Endpoint+" (keys in "+keysPath+")")
+	g.row("Iceberg", "http://"+catalog.Address)
 	g.row("Workers", c.Workers)
 	g.row("Logs", filepath.Join(cluster.Dir, "logs"))
 	if err := g.flush(); err != nil {
@@ -78,10 +83,10 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 
 // checkPorts gives a clearer message than a child's failure would, before anything is written.
 func (c *upCmd) checkPorts() error {
-	if c.FirstPort == 0 || int(c.FirstPort)+upNodes > 65535 {
-		return usagef("--first-port must be between 1 and %d", 65535-upNodes)
+	if c.FirstPort == 0 || int(c.FirstPort)+upNodes >= 65535 {
+		return usagef("--first-port must be between 1 and %d", 65534-upNodes)
 	}
-	for i := range upNodes + 1 {
+	for i := range upNodes + 2 {
 		listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(int(c.FirstPort)+i)))
 		if err != nil {
 			return fmt.Errorf("%w\nIf \"tamp up\" is already running, use that cluster. For a second one, give --first-port and --data", err)

@@ -10,9 +10,8 @@ import (
 
 // icebergLeaves gives Iceberg's name for each such type that has no length or precision.
 var icebergLeaves = map[string]string{
-	"BOOLEAN": "boolean", "FLOAT": "float", "DOUBLE": "double", "INT64": "long",
-	"INT32": "int", "INT32/INT8": "int", "INT32/INT16": "int", "INT32/UINT8": "int", "INT32/UINT16": "int",
-	"INT32/DATE": "date", "INT64/TIME(MICROS)": "time", "INT64/TIMESTAMP(MICROS)": "timestamp", "INT64/TIMESTAMP(MICROS,UTC)": "timestamptz",
+	"BOOLEAN": "boolean", "FLOAT": "float", "DOUBLE": "double", "INT32": "int", "INT64": "long",
+	"INT32/DATE": "date", "INT64/TIMESTAMP(MICROS)": "timestamp", "INT64/TIMESTAMP(MICROS,UTC)": "timestamptz",
 	"BYTE_ARRAY": "binary", "BYTE_ARRAY/STRING": "string", "FIXED(16)/UUID": "uuid",
 }
 
@@ -48,6 +47,8 @@ func (f *Field) icebergFault() (cause, cure string) {
 		return "is a list of fixed size", "cast it to a list"
 	case f.Kind == Struct && f.Type.Logical != "":
 		return "is " + strings.ToLower(f.Type.Logical), "store it as JSON in a string"
+	case f.Dictionary:
+		return "has categories", "cast it to the type of their values"
 	case f.Date64:
 		return "is date64", "cast it to date32"
 	case f.Untyped():
@@ -66,11 +67,13 @@ func (f *Field) icebergCure() string {
 	case kind == "TIMESTAMP":
 		return "timestamp[us]"
 	case kind == "TIME":
-		return "time64[us]"
+		return "string, or an integer"
 	case f.Type.Logical == "UINT64":
 		return "int64 or decimal128(20, 0)"
 	case f.Type.Logical == "DECIMAL":
 		return "decimal128"
+	case f.Type.Physical == "INT32" && f.Type.Logical != "UINT32":
+		return "int32"
 	case f.Type.IsInteger():
 		return "int64"
 	case f.Type.FloatBits() > 0:
@@ -79,6 +82,17 @@ func (f *Field) icebergCure() string {
 		return "string"
 	}
 	return "binary"
+}
+
+// CheckIcebergAfter is CheckIceberg for a published table that had another schema.
+func (s *Schema) CheckIcebergAfter(before *Schema) error {
+	if err := s.CheckIceberg(); err != nil {
+		return err
+	}
+	if err := s.IcebergReads(before); err != nil {
+		return fmt.Errorf(`%w; keep the column as it is, or change it between "tamp table alter --no-iceberg" and "--iceberg", which rewrites its files`, err)
+	}
+	return nil
 }
 
 // IcebergReads fails unless engines that know this schema read a file that has the other one rightly, or all the files of a table that had it.
@@ -106,9 +120,9 @@ func (f *Field) icebergReads(stored *Field, path string) error {
 	if f == nil || f.ID != stored.ID {
 		return fmt.Errorf("column %q would lack its field id", path)
 	}
-	wider, widens := widerNumber(f.Type, stored.Type)
-	if f.Kind != stored.Kind || stored.Nullable && !f.Nullable || f.Type != stored.Type && (!widens || wider != f.Type) {
-		return fmt.Errorf("column %q is stored as %s, which engines cannot read as %s", path, stored.Text(), f.Text())
+	// Iceberg lets a column widen, but each engine fails on some of the narrower files.
+	if f.Kind != stored.Kind || stored.Nullable && !f.Nullable || f.Type != stored.Type {
+		return fmt.Errorf("column %q is stored as %s, which some Iceberg engines cannot read as %s", path, stored.Text(), f.Text())
 	}
 	parts := byName(f.Fields)
 	for _, part := range stored.Fields {
@@ -117,4 +131,12 @@ func (f *Field) icebergReads(stored *Field, path string) error {
 		}
 	}
 	return nil
+}
+
+// KeyLayout returns a letter for each sort column, which says how a key holds it.
+func (s *Schema) KeyLayout() (letters string) {
+	for _, name := range s.SortBy {
+		letters += string(s.Column(name).keyLayout())
+	}
+	return letters
 }

@@ -70,3 +70,19 @@ workers:
   tolerations: []
   args: []
   env: []
+
+# The Iceberg REST catalog, at https://RELEASE-iceberg:7404.
+iceberg:
+  replicas: 0
+  # More names by which engines reach it.
+  hosts: []
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+    limits: {memory: 2Gi}
+  storeSecret: ""
+  serviceAccountAnnotations: {}
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  args: []
+  env: []

@@ -58,7 +58,9 @@ func (w *Writer) TableOfBackup(table *tampv1.Table, sequences []*tampv1.Sequence
 }
 
 func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *bool, pause bool) error {
-	name, err := table.GetSpec().GetName(), w.write(&Line{Spec: table.GetSpec(), Borrowed: lent})
+	spec := proto.CloneOf(table.GetSpec())
+	spec.Iceberg = nil // A published table takes no import.
+	name, err := spec.GetName(), w.write(&Line{Spec: spec, Borrowed: lent})
 	if r := proto.CloneOf(table.GetRetention()); r != nil {
 		r.Paused = r.Paused || pause
 		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})

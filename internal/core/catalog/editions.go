@@ -19,6 +19,8 @@ import (
 
 const (
 	defaultKeepMs = 3_600_000
+	// An entry's time may be behind by the clock's lead, and each jump of a leader's monotonic clock may add as much.
+	editionSlackMs = 5 * MaxClockLeadMs
 	// A shard has at most this many holds. A table that is read all the time has about 14.
 	maxEditionHolds = 1 << 17
 	// A table's last hold is remembered for so long after its end, to tell when its garbage fell due.
@@ -65,7 +67,7 @@ func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
 	}
 	keepMs := t.spec.GetIceberg().GetKeepMs()
 	useMs := keepMs / 2
-	hold := &wire.EditionHold{Table: uint64(t.table), SinceMs: c.timeMs, UntilMs: c.EditionClock() + MaxClockLeadMs + int64(useMs+keepMs)}
+	hold := &wire.EditionHold{Table: uint64(t.table), SinceMs: c.timeMs, UntilMs: c.EditionClock() + editionSlackMs + int64(useMs+keepMs)}
 	holds := c.holdsWorthKeeping()
 	end := firstHoldOf(holds, t.table+1)
 	start := end

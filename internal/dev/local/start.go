@@ -99,17 +99,22 @@ func (c *Cluster) layOut() (err error) {
 	return nil
 }
 
-func (c *Cluster) addListener(name string, index int, args []string) (*Process, error) {
+func (c *Cluster) holdPort(index int) (address string, _ error) {
 	number := 0
 	if c.config.FirstPort != 0 {
 		number = c.config.FirstPort + index
 	}
 	address, socket, err := port.Hold(number)
-	if err != nil {
-		return nil, err
-	}
 	if socket != nil {
 		c.held = append(c.held, socket)
+	}
+	return address, err
+}
+
+func (c *Cluster) addListener(name string, index int, args []string) (*Process, error) {
+	address, err := c.holdPort(index)
+	if err != nil {
+		return nil, err
 	}
 	dataDir := filepath.Join(c.Dir, name)
 	p := c.add(name, append(args, "--data", dataDir, "--listen", address))

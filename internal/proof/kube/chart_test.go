@@ -133,11 +133,13 @@ func TestTheChartThroughAClustersLife(t *testing.T) {
 	load := r.startLoad()
 
 	t.Log("An upgrade renews the certificate and the workers' credential, and restarts no coordinator.")
-	r.helm("upgrade", "--wait", "--wait-for-jobs", "--set=keys.workerCredential=second")
+	r.helm("upgrade", "--wait", "--wait-for-jobs", "--set=keys.workerCredential=second,iceberg.replicas=1,iceberg.storeSecret=store")
 	eventually(t, "the new certificate", func() bool { return r.logged("tamp-?", "loaded new secrets") == 3 })
 	if starts := r.logged("tamp-?", `"listening"`); starts != 3 {
 		t.Fatalf("the coordinators have started %d times", starts)
 	}
+
+	r.awaitReady("iceberg", 1)
 
 	t.Log("Every pod is recreated.")
 	r.recreateAll()

@@ -45,6 +45,18 @@ func (f Folder) Node() string { return filepath.Join(string(f), "node") }
 // Store returns the folder for "tamp store".
 func (f Folder) Store() string { return filepath.Join(string(f), "store") }
 
+// Iceberg holds the certificate of "tamp iceberg".
+func (f Folder) Iceberg() string { return filepath.Join(string(f), "iceberg") }
+
+// IssueIceberg makes that certificate, unless there are no hosts.
+func (f Folder) IssueIceberg(hosts []string) error {
+	server, err := serverTemplate(hosts)
+	if err != nil {
+		return err
+	}
+	return f.issue(f.Iceberg(), server)
+}
+
 // Generate makes what the folder lacks and keeps what it has, except that it issues a new server
 // certificate for each list of hosts that is not empty.
 func (f Folder) Generate(nodeHosts, storeHosts []string) error {

@@ -66,8 +66,8 @@ func checkPublishedChange(before *tampv1.TableSpec, req *tampv1.AlterTableReques
 		return err
 	}
 	has, _ := columns.Load(after) // It has just been checked.
-	if err := has.IcebergReads(had); err != nil {
-		return badRequest(fmt.Errorf(`table %q is published, and %w; first run "tamp table alter --no-iceberg" on it`, req.Table, err))
+	if err := has.CheckIcebergAfter(had); err != nil {
+		return badRequest(fmt.Errorf("table %q cannot take the options: %w", req.Table, err))
 	}
 	return nil
 }

@@ -115,8 +115,8 @@ func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) 
 		return nil, err
 	}
 	after, rows, err := declared(before, req)
-	if err == nil && spec.GetIceberg() != nil {
-		err = after.CheckIceberg()
+	if err == nil && after != before && spec.GetIceberg() != nil {
+		err = after.CheckIcebergAfter(before)
 	}
 	if err != nil {
 		return &tampv1.TableSchema{Misfit: err.Error()}, nil //nolint:nilerr // A misfit is an answer.

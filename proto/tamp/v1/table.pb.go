@@ -1378,7 +1378,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x1bproto/tamp/v1/iceberg.proto\"\xcb\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1575,8 +1575,8 @@ func file_proto_tamp_v1_table_proto_init() {
 	if File_proto_tamp_v1_table_proto != nil {
 		return
 	}
-	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_iceberg_proto_init()
+	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[6].OneofWrappers = []any{}

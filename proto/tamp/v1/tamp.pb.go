@@ -2457,7 +2457,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -3006,8 +3006,8 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_deletion_proto_init()
-	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_iceberg_proto_init()
+	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_lease_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_predicate_proto_init()

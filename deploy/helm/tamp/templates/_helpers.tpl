@@ -1,4 +1,4 @@
-{{/* Templates that take a list want the top context and a component: coordinator, worker or init. */}}
+{{/* Templates that take a list want the top context and a component: coordinator, worker, iceberg or init. */}}
 
 {{- define "tamp.selector" -}}
 app.kubernetes.io/name: tamp
@@ -30,7 +30,7 @@ app.kubernetes.io/component: {{ last . }}
 
 {{- define "tamp.pod" -}}
 {{- $top := first . -}}
-{{- $own := ternary $top.Values.workers $top.Values.coordinators (eq (last .) "worker") -}}
+{{- $own := get (dict "worker" $top.Values.workers "iceberg" $top.Values.iceberg) (last .) | default $top.Values.coordinators -}}
 automountServiceAccountToken: false
 enableServiceLinks: false
 imagePullSecrets: {{ toJson $top.Values.imagePullSecrets }}

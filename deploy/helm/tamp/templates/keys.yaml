@@ -32,6 +32,13 @@
 {{- $_ := set $secrets $use (dict "credential" $text "ca.crt" (get $root "ca.crt")) }}
 {{- end }}
 
+{{- if .Values.iceberg.replicas }}
+{{- $catalog := print $name "-iceberg." $namespace }}
+{{- $names := list (print $name "-iceberg") $catalog (print $catalog ".svc") (print $catalog ".svc." .Values.clusterDomain) "localhost" }}
+{{- $own := genSignedCertWithKey "Tamp Iceberg catalog" (list "127.0.0.1") (concat $names .Values.iceberg.hosts) 825 $authority (genPrivateKey "ecdsa") }}
+{{- $_ := set $secrets "iceberg" (dict "tls.crt" (b64enc $own.Cert) "tls.key" (b64enc $own.Key) "ca.crt" (get $root "ca.crt")) }}
+{{- end }}
+
 {{- range $use, $data := $secrets }}
 ---
 apiVersion: v1

@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+type icebergFlags struct {
+	Iceberg     bool         `commandLineOnly:"" xor:"iceberg" help:"Let Iceberg's engines read this append-only Parquet table, through \"tamp iceberg\"."`
+	IcebergKeep milliseconds `placeholder:"TIME" help:"With --iceberg: how long an engine may read what it has loaded, up to a week. At first 1h."`
+	IcebergTags *uint32      `placeholder:"N" help:"With --iceberg: how many of the newest backups are tags, for time travel. At first 0."`
+}
+
+// change returns nil if no flag was given.
+func (f icebergFlags) change() (*tampv1.IcebergChange, error) {
+	switch {
+	case f.Iceberg:
+		return &tampv1.IcebergChange{KeepMs: uint64(f.IcebergKeep), Tags: f.IcebergTags}, nil
+	case f != icebergFlags{}:
+		return nil, usagef("--iceberg-keep and --iceberg-tags go with --iceberg")
+	}
+	return nil, nil
+}
+
+func describeIceberg(settings *tampv1.Iceberg) string {
+	if settings.GetUnchecked() != 0 {
+		return `not yet published; run "tamp table alter --iceberg" again`
+	}
+	return fmt.Sprintf("published; a load lasts %v; %s", milliseconds(settings.GetKeepMs()), plural(uint64(settings.GetTags()), "tag"))
+}
+
+// A publication checks the files that a table had before it was published, and has workers rewrite those that engines would misread.
+type publication struct {
+	*connection
+	out   *console
+	store worker.Store
+	table string
+
+	mu sync.Mutex
+	// misfits has every file that was checked, with nil for one that is fit.
+	misfits map[string]error
+	// rewriting has the first file of each run that was given to a job, by its position.
+	rewriting map[uint64]string
+}
+
+// So many of its jobs wait at once.
+const maxRewrites = 1000
+
+func finishPublishing(ctx context.Context, conn *connection, out *console, table *tampv1.Table) (_ *tampv1.Table, err error) {
+	if table.GetSpec().GetIceberg().GetUnchecked() == 0 {
+		return table, nil
+	}
+	store, err := openStore(conn.node)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	p := &publication{connection: conn, out: out, store: store, table: table.Spec.Name, misfits: map[string]error{}, rewriting: map[uint64]string{}}
+	for reported := 0; ; {
+		began := time.Now()
+		table, left, err := p.step(ctx)
+		if left == 0 && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) || err != nil && table == nil {
+			return table, err
+		}
+		if left > reported {
+			reported = left
+			fmt.Fprintf(out.stderr, "tamp: waiting for workers to rewrite %s with the table's field ids\n", plural(left, "run"))
+		}
+		select {
+		case <-time.After(min(max(200*time.Millisecond, time.Since(began)), 10*time.Second)):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the table is not yet published; repeat the command to go on: %w", ctx.Err())
+		}
+	}
+}
+
+// step returns how many runs are left to rewrite. If only the last change fails, it returns a table with the error.
+func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ error) {
+	asking, cancel := p.bound(ctx)
+	defer cancel()
+	snapshot, err := p.Snapshot(asking, &tampv1.ListFilesRequest{Table: p.table})
+	if err != nil {
+		return nil, 0, err
+	}
+	defer snapshot.Close()
+	unchecked := snapshot.Table.Spec.GetIceberg().GetUnchecked()
+	if unchecked == 0 {
+		return snapshot.Table, 0, nil
+	}
+	if err := p.check(ctx, snapshot); err != nil {
+		return nil, 0, err
+	}
+	unfit := slices.DeleteFunc(snapshot.Runs, func(run *tampv1.Run) bool { return p.misfitOf(run) == nil })
+	if len(unfit) > 0 {
+		if err := p.rewrite(ctx, snapshot.Table, unfit[:min(len(unfit), maxRewrites)]); err != nil {
+			return nil, 0, fmt.Errorf("the table is not yet published: %w", err)
+		}
+		return snapshot.Table, len(unfit), nil
+	}
+	altering, cancel := p.bound(ctx)
+	defer cancel()
+	request := alterationOf(snapshot.Table)
+	request.Iceberg = &tampv1.IcebergChange{Checked: unchecked}
+	table, err := p.AlterTable(altering, request)
+	return cmp.Or(table, snapshot.Table), 0, err
+}
+
+func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) error {
+	var fresh []*tampv1.File
+	for _, run := range snapshot.Runs {
+		for _, file := range run.Files {
+			if _, checked := p.misfits[file.Path]; !checked {
+				fresh = append(fresh, file)
+			}
+		}
+	}
+	task := worker.NewTask(&tampv1.Lease{Table: snapshot.Table.Spec}, p.store, nil)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for _, file := range fresh {
+		group.Go(func() error {
+			err := parquet.CheckPublished(ctx, snapshot.Table.Spec, task.ReaderAt(ctx, file), int64(file.Bytes))
+			if err != nil {
+				if err = fmt.Errorf("%q: %w", file.Path, err); !errors.Is(err, worker.ErrUnfit) {
+					return err
+				}
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.misfits[file.Path] = err
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *publication) misfitOf(run *tampv1.Run) (misfit error) {
+	for _, file := range run.Files {
+		misfit = cmp.Or(misfit, p.misfits[file.Path])
+	}
+	return misfit
+}
+
+func (p *publication) rewrite(ctx context.Context, table *tampv1.Table, runs []*tampv1.Run) error {
+	if table.MergingPaused {
+		return fmt.Errorf("its merging is paused, and workers must rewrite %w", p.misfitOf(runs[0]))
+	}
+	asking, cancel := p.bound(ctx)
+	defer cancel()
+	failing, err := p.ListJobs(asking, &tampv1.ListJobsRequest{Table: p.table, Failing: true})
+	if err != nil {
+		return err
+	}
+	for _, job := range failing.GetJobs() {
+		if job.GetState() == tampv1.JobState_JOB_STATE_QUARANTINED && p.misfits[job.GetBadPath()] != nil {
+			return fmt.Errorf(`no worker can rewrite %q (%s); see "tamp jobs --failing"`, job.GetBadPath(), job.GetLastFailure())
+		}
+	}
+	for _, run := range runs {
+		// A job's output takes its input's position.
+		if input, submitted := p.rewriting[run.Position]; submitted && input != run.Files[0].Path {
+			return fmt.Errorf("a rewrite did not mend %w; replace its cell by the same rows", p.misfitOf(run))
+		}
+		submitting, cancel := p.bound(ctx)
+		_, err := p.SubmitJob(submitting, p.table, run)
+		cancel()
+		// After a conflict some merge has the run, and that does as well.
+		if p.rewriting[run.Position] = run.Files[0].Path; err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package iceberg
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/iceberg/manifests"
+	"github.com/quarrystone/tamp/internal/iceberg/metadata"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A request is begun again this often if its table or its manifests change under it.
+	maxTries = 4
+	// A store that was rolled back or copied lacks the newest objects, so the newest is looked for this often.
+	storeCheckInterval = 10 * time.Second
+)
+
+// A view is what a load found. It is never changed.
+type view struct {
+	// It has everything that was acknowledged before it began.
+	began    time.Time
+	edition  *manifests.Edition
+	table    *tampv1.Table
+	cursor   string
+	shape    *metadata.Shape
+	bucket   manifests.Bucket
+	snapshot *manifests.Snapshot
+	// storeChecked is when the store was last known to have its manifests.
+	storeChecked time.Time
+}
+
+var dropsRows = regexp.MustCompile(`^GoIceberg/v?0\.[1-6]\.`)
+
+func (s *Server) loadTable(r *request) error {
+	if dropsRows.MatchString(r.UserAgent()) {
+		return badRequest("iceberg-go before 0.7 leaves rows out of a filtered scan unless every column has bounds, which Tamp does not keep: upgrade it")
+	}
+	asked := time.Now()
+	found, err := r.table()
+	if err != nil {
+		return err
+	}
+	answer, err := s.load(r.Context(), r.caller, found, asked)
+	if err != nil {
+		return err
+	}
+	return r.send(http.StatusOK, answer)
+}
+
+// load returns the answer to one. Callers that have waited for a turn share the work.
+func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time) (_ []byte, err error) {
+	t := s.tables.get(found)
+	if err := t.loading.take(ctx); err != nil {
+		return nil, err
+	}
+	defer t.loading.end()
+	// A large table's first load goes on even if its caller gives up, so that a retry gets somewhere.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), MaxRequestTime)
+	defer cancel()
+	for try := 1; t.view == nil || !t.view.began.After(asked); try++ {
+		next, err := s.follow(ctx, c, t, found)
+		switch {
+		case err == nil:
+			t.view = next
+		case try == maxTries:
+			return nil, err
+		case errors.Is(err, errChanged), errors.Is(err, manifests.ErrLost):
+			t.view, t.tags, found = nil, nil, cmp.Or(next.table, found)
+		case !errors.Is(err, client.ErrListingBroken):
+			return nil, err
+		}
+	}
+	tags, err := s.tagsOf(ctx, c, t)
+	if err != nil {
+		return nil, err
+	}
+	return t.answerWith(ctx, tags)
+}
+
+// follow brings the table's view up to date. Even with an error, it returns what it learnt of the table.
+func (s *Server) follow(ctx context.Context, c *caller, t *table, found *tampv1.Table) (_ *view, err error) {
+	old, next := cmp.Or(t.view, &view{}), &view{began: time.Now()}
+	if next.edition, err = t.editionFor(ctx, c, found, next.began); err != nil {
+		return next, err
+	}
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	var builder *manifests.Builder
+	var base *manifests.Snapshot
+	err = c.ListParts(ctx, &tampv1.ListFilesRequest{Table: t.name, Follow: true, Since: old.cursor}, func(part *tampv1.Listing) (err error) {
+		if builder == nil {
+			if err := s.begin(ctx, next, old, part); err != nil {
+				return err
+			}
+			if part.GetChangesOnly() {
+				base = old.snapshot
+			}
+			if builder, err = manifests.NewBuilder(ctx, next.bucket, next.edition, next.shape, next.table.GetVersion()); err != nil {
+				return err
+			}
+		}
+		return builder.Add(part)
+	})
+	if err == nil {
+		next.snapshot, err = builder.Finish(ctx, base, next.began)
+	}
+	return next, err
+}
+
+// begin fills in what the first part of a listing says. It fails if the old view's manifests are of no use.
+func (s *Server) begin(ctx context.Context, next, old *view, head *tampv1.Listing) (err error) {
+	next.table, next.cursor, next.shape, next.storeChecked = head.GetTable(), head.GetCursor(), old.shape, next.began
+	if err := checkListing(head, next.edition); err != nil {
+		return err
+	}
+	if next.bucket, err = s.bucketAt(head.GetStore()); err != nil {
+		return err
+	}
+	if !proto.Equal(next.table.GetSpec(), old.table.GetSpec()) {
+		if next.shape, err = metadata.ShapeOf(next.table.GetSpec()); err != nil {
+			return err
+		}
+	}
+	switch {
+	case old.snapshot == nil:
+	case metadata.UUID(old.table) != metadata.UUID(next.table), !old.bucket.Location.SameObjects(next.bucket.Location),
+		old.shape.Key != next.shape.Key, old.shape != next.shape && next.shape.IcebergReads(old.shape.Schema) != nil:
+		return errChanged
+	case next.began.Sub(old.storeChecked) < storeCheckInterval:
+		next.storeChecked = old.storeChecked
+	default:
+		if _, err = next.bucket.Stat(ctx, old.snapshot.ListPath); errors.Is(err, fs.ErrNotExist) {
+			return manifests.ErrLost
+		}
+	}
+	return err
+}
+
+// An answer is that to a load, and what it was made from.
+type answer struct {
+	snapshot *manifests.Snapshot
+	shape    *metadata.Shape
+	edition  *manifests.Edition
+	tags     []metadata.Snapshot
+	body     []byte
+}
+
+// answerWith also stores the metadata, since some engines read it from there.
+func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot) ([]byte, error) {
+	v, last := t.view, &t.answers[min(len(tags), 1)]
+	if last.snapshot == v.snapshot && last.shape == v.shape && last.edition == v.edition && slices.Equal(last.tags, tags) {
+		return last.body, nil
+	}
+	described := metadata.JSON(v.shape.Table(metadata.UUID(v.table), v.bucket.Address(v.edition.GetFolder()+"staging"), v.snapshot.Snapshot, tags))
+	path := v.edition.Path(metadata.UUID(v.table) + ".metadata.json")
+	if err := v.bucket.Write(ctx, path, described); err != nil {
+		return nil, err
+	}
+	body := metadata.JSON(object{"metadata-location": v.bucket.Address(path), "metadata": json.RawMessage(described), "config": storeConfig(v.bucket)})
+	*last = answer{v.snapshot, v.shape, v.edition, tags, body}
+	return body, nil
+}
+
+// storeConfig says where the store is. An engine needs keys of its own.
+func storeConfig(bucket manifests.Bucket) map[string]string {
+	region, pathStyle := bucket.Addressing()
+	return map[string]string{
+		"s3.endpoint": bucket.Location.GetEndpoint(), "s3.region": region, "client.region": region, "s3.path-style-access": strconv.FormatBool(pathStyle),
+	}
+}
