@@ -49,7 +49,12 @@ func (b *bench) startProfiles(ctx context.Context) (stop func() error, err error
 					return err
 				}
 			}
-			return nil
+			allocs, err := b.cluster.fetchProfile(ctx, address, "allocs")
+			if err != nil {
+				b.sayf("n%d gave no profile of its allocations: %v", node+1, err)
+				return nil
+			}
+			return os.WriteFile(filepath.Join(dir, fmt.Sprintf("allocs-n%d.pprof", node+1)), allocs, 0o600)
 		})
 	}
 	return func() error {
