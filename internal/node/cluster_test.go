@@ -180,9 +180,9 @@ func (c *testCluster) submitCommands(n *testNode, commands ...*wire.Command) (<-
 	c.t.Helper()
 	c.eventually("the node has a genesis", func() bool { return n.Genesis() != nil })
 	outcomes := make(chan *wire.Outcome, len(commands))
-	session, err := n.OpenSession(rand.Uint64()|1, 0, func(delivered []*wire.Outcome, _ bool) {
-		for _, o := range delivered {
-			outcomes <- o
+	session, err := n.OpenSession(rand.Uint64()|1, 0, func(delivered []wire.Reply, _ bool) {
+		for _, r := range delivered {
+			outcomes <- r.Whole()
 		}
 	})
 	must(c.t, err)

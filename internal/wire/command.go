@@ -4,7 +4,6 @@ package wire
 import (
 	fmt "fmt"
 
-	"github.com/quarrystone/tamp/internal/core/prefetch"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -51,17 +50,4 @@ func Throttle(retryAfterMs uint64, format string, args ...any) *Outcome {
 	outcome := Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, format, args...)
 	outcome.Refusal.RetryAfterMs = retryAfterMs
 	return outcome
-}
-
-// Prefetch is for each step of a loop over commands that another core has made. It fetches a later command, and the
-// result of one in between, so that the loop does not wait for each in turn.
-func Prefetch(commands []*Command, i int) {
-	const ahead = 4
-	if i+2*ahead < len(commands) {
-		prefetch.Object(commands[i+2*ahead])
-	}
-	if i+ahead < len(commands) {
-		result := commands[i+ahead].GetResult()
-		prefetch.String(result[:min(len(result), 256)])
-	}
 }

@@ -22,40 +22,36 @@ const (
 	kindBits   = 2
 )
 
-// framingBytes is at least what an entry's header takes, and what it adds to each command's Size.
+// framingBytes is at least what an entry's header takes, and what it adds to each request's Size.
 const framingBytes = 24
 
-// EntryBytes is the most that a command adds to an entry.
-func (x *Command) EntryBytes() int { return framingBytes + x.Size() }
+// EntryBytes is the most that a request adds to an entry.
+func (r Request) EntryBytes() int { return framingBytes + r.Size() }
 
 // EncodeEntry returns an entry as the log holds it.
 func EncodeEntry(entry *Entry) []byte {
-	size := framingBytes
-	for i, cmd := range entry.GetCommands() {
-		Prefetch(entry.GetCommands(), i)
-		size += cmd.EntryBytes()
-	}
-	b := binary.AppendUvarint(append(make([]byte, 0, size), BaseLevel), uint64(entry.GetTimeMs()))
-	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(entry.GetAgeMs())), uint64(entry.GetUnixMs()))
+	b := BeginEntry(entry, 0)
 	for _, cmd := range entry.GetCommands() {
-		switch op := cmd.GetOp().(type) {
-		case *Command_Result:
-			b = append(appendHead(b, kindResult, cmd.GetOwner(), len(op.Result)), op.Result...)
-		case *Command_Grant:
-			b = appendMessage(b, kindGrant, cmd.GetOwner(), op.Grant)
-		default:
-			b = appendMessage(b, kindOther, 0, cmd)
-		}
+		b = AppendStep(b, cmd.Step())
 	}
 	return b
 }
 
-// Size is within a few bytes of what a command takes in an entry, and quick to find for a result.
-func (x *Command) Size() int {
-	if result := x.GetResult(); result != "" {
-		return len(result)
+// BeginEntry encodes only an entry's times, with room for so many more bytes.
+func BeginEntry(entry *Entry, room int) []byte {
+	b := binary.AppendUvarint(append(make([]byte, 0, framingBytes+room), BaseLevel), uint64(entry.GetTimeMs()))
+	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(entry.GetAgeMs())), uint64(entry.GetUnixMs()))
+}
+
+// AppendStep adds a command to an encoded entry.
+func AppendStep(b []byte, s Step) []byte {
+	switch {
+	case s.Result != "":
+		return append(appendHead(b, kindResult, s.Owner, len(s.Result)), s.Result...)
+	case s.Grant != nil:
+		return appendMessage(b, kindGrant, s.Owner, s.Grant)
 	}
-	return x.SizeVT()
+	return appendMessage(b, kindOther, 0, s.Other)
 }
 
 func appendHead(b []byte, kind, owner uint64, size int) []byte {

@@ -30,8 +30,11 @@ type Forward struct {
 	Door uint64 `protobuf:"fixed64,2,opt,name=door,proto3" json:"door,omitempty"`
 	// The door's clock, which the leader echoes.
 	SentMs int64 `protobuf:"varint,3,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
-	// One for each command.
-	Ids      []uint64   `protobuf:"varint,4,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// One for each request.
+	Ids []uint64 `protobuf:"varint,4,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// For each id, its packed Result and that one's owner. Where that is empty or missing, the request is the next of commands. Not UTF-8.
+	Results  []string   `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
+	Owners   []uint64   `protobuf:"varint,10,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	Commands []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Rises with each Forward. The leader drops one that was overtaken or repeated.
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
@@ -101,6 +104,20 @@ func (x *Forward) GetSentMs() int64 {
 func (x *Forward) GetIds() []uint64 {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *Forward) GetResults() []string {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *Forward) GetOwners() []uint64 {
+	if x != nil {
+		return x.Owners
 	}
 	return nil
 }
@@ -261,10 +278,12 @@ type Report struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// From the latest Forward that the leader had from this node.
-	Door     uint64     `protobuf:"fixed64,3,opt,name=door,proto3" json:"door,omitempty"`
-	EchoMs   int64      `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
-	Outcomes []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Offers   []*Offer   `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
+	Door   uint64 `protobuf:"fixed64,3,opt,name=door,proto3" json:"door,omitempty"`
+	EchoMs int64  `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// Two for each result that its request has committed: the id; twice the version, plus 1 for ask_again. Those have no outcome.
+	Committed []uint64   `protobuf:"varint,11,rep,packed,name=committed,proto3" json:"committed,omitempty"`
+	Outcomes  []*Outcome `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Offers    []*Offer   `protobuf:"bytes,6,rep,name=offers,proto3" json:"offers,omitempty"`
 	// One more than in the term's last report to this node, or two more if a Forward went missing meanwhile.
 	// So a door that sees no gap knows that nothing was lost, however slow the leader is.
 	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
@@ -338,6 +357,13 @@ func (x *Report) GetEchoMs() int64 {
 		return x.EchoMs
 	}
 	return 0
+}
+
+func (x *Report) GetCommitted() []uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
 }
 
 func (x *Report) GetOutcomes() []*Outcome {
@@ -770,12 +796,15 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xc5\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xf7\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
 	"\asent_ms\x18\x03 \x01(\x03R\x06sentMs\x12\x10\n" +
-	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12.\n" +
+	"\x03ids\x18\x04 \x03(\x04R\x03ids\x12\x18\n" +
+	"\aresults\x18\t \x03(\tR\aresults\x12\x16\n" +
+	"\x06owners\x18\n" +
+	" \x03(\x04R\x06owners\x12.\n" +
 	"\bcommands\x18\x05 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reach\x18\a \x01(\rR\x05reach\x12\"\n" +
@@ -788,12 +817,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xe4\x02\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\x82\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04door\x18\x03 \x01(\x06R\x04door\x12\x17\n" +
-	"\aecho_ms\x18\x04 \x01(\x03R\x06echoMs\x12.\n" +
+	"\aecho_ms\x18\x04 \x01(\x03R\x06echoMs\x12\x1c\n" +
+	"\tcommitted\x18\v \x03(\x04R\tcommitted\x12.\n" +
 	"\boutcomes\x18\x05 \x03(\v2\x12.tamp.wire.OutcomeR\boutcomes\x12(\n" +
 	"\x06offers\x18\x06 \x03(\v2\x10.tamp.wire.OfferR\x06offers\x12\x16\n" +
 	"\x06number\x18\a \x01(\x04R\x06number\x12\x1d\n" +

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
-	"github.com/quarrystone/tamp/internal/core/prefetch"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,24 +10,34 @@ const sweepSlabsEveryMs = 5000
 
 // Apply applies an entry and returns an outcome for each command. Commands have passed CheckCommand.
 func (c *Catalog) Apply(e *wire.Entry) []*wire.Outcome {
+	commands := e.GetCommands()
+	replies, outcomes := make([]wire.Reply, len(commands)), make([]*wire.Outcome, len(commands))
+	c.ApplySteps(e, func(i int) wire.Step { return commands[i].Step() }, replies)
+	for i, reply := range replies {
+		outcomes[i] = reply.Whole()
+	}
+	return outcomes
+}
+
+// ApplySteps is Apply for an entry whose commands are given apart from it. It overwrites one reply for each.
+func (c *Catalog) ApplySteps(e *wire.Entry, stepAt func(int) wire.Step, replies []wire.Reply) {
 	c.prefetchOwn()
-	outcomes := make([]*wire.Outcome, 0, len(e.GetCommands()))
 	c.beginEntry(e.GetTimeMs(), e.GetAgeMs())
 	var b batch
-	for commands := range slices.Chunk(e.GetCommands(), batchSize) {
-		for _, cmd := range commands {
-			prefetch.Object(cmd)
-		}
-		for _, cmd := range commands {
-			b.add(cmd.Step())
+	for first := 0; first < len(replies); first += batchSize {
+		for i := first; i < min(first+batchSize, len(replies)); i++ {
+			b.add(stepAt(i))
 		}
 		steps := c.prefetch(&b)
 		for i := range steps {
-			outcomes = append(outcomes, c.applyStep(&steps[i]))
+			if outcome := c.applyStep(&steps[i]); outcome == nil && steps[i].Result != "" {
+				replies[first+i] = wire.Reply{Version: uint64(c.committedAt)}
+			} else {
+				replies[first+i] = outcome.Reply(0)
+			}
 		}
 	}
 	c.endEntry()
-	return outcomes
 }
 
 // Replay is Apply for a replica that answers nobody, and so need not make the commonest outcomes.

@@ -120,13 +120,14 @@ type Catalog struct {
 	unsaved   []*Table // They may have changed since the last checkpoint.
 	rootSteps int      // Since then.
 
-	adopting   *Catalog // The state of those pieces, once it has been opened.
-	adoptions  uint64   // See Adoptions.
-	entries    uint64   // Applied by this process.
-	followed   followed
-	observer   Observer
-	hiddenWork int  // See HiddenWork.
-	replaying  bool // Nobody reads the outcomes of the entry being applied.
+	adopting    *Catalog // The state of those pieces, once it has been opened.
+	adoptions   uint64   // See Adoptions.
+	entries     uint64   // Applied by this process.
+	followed    followed
+	observer    Observer
+	hiddenWork  int     // See HiddenWork.
+	replaying   bool    // Nobody reads the outcomes of the entry being applied.
+	committedAt Version // Of the last result that committed.
 	scratch
 	ranking *btree.BTreeG[timed] // See rankOf.
 }

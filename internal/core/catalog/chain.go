@@ -168,10 +168,10 @@ func (c *Catalog) chainStatus() *tampv1.ChainStatus {
 }
 
 // AwaitedLink returns the count of a link that must be settled before anyone hears an outcome, or 0.
-func (c *Catalog) AwaitedLink(cmd *wire.Command, outcome *wire.Outcome) uint64 {
+func (c *Catalog) AwaitedLink(r wire.Request, reply wire.Reply) uint64 {
 	if c.SequencesInDoubt() {
-		token, _ := cmd.Token()
-		kind := outcome.GetVerdict().GetKind()
+		token, _ := r.Token()
+		kind := reply.Whole().GetVerdict().GetKind()
 		committed := kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
 		duplicate := kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
@@ -179,7 +179,7 @@ func (c *Catalog) AwaitedLink(cmd *wire.Command, outcome *wire.Outcome) uint64 {
 			return c.chain.GetInherited()
 		}
 	}
-	if outcome.GetChain() != nil && cmd.GetChain().GetWant() {
+	if outcome := reply.Outcome; outcome.GetChain() != nil && r.Command.GetChain().GetWant() {
 		return outcome.GetChain().GetWanted()
 	}
 	return 0

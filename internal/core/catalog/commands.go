@@ -110,8 +110,7 @@ func CheckCommand(cmd *wire.Command) error {
 // ShardOf returns the shard to which a command goes.
 func ShardOf(cmd *wire.Command, shards uint32) uint32 {
 	if token, ok := cmd.Token(); ok {
-		// Any shard can say of a token that is not its own that it was never issued.
-		return token.Shard % shards
+		return ShardOfToken(token, shards)
 	}
 	switch k := kindOf(cmd); {
 	case k.table != nil:
@@ -123,6 +122,9 @@ func ShardOf(cmd *wire.Command, shards uint32) uint32 {
 	}
 	return ClusterShard
 }
+
+// ShardOfToken is ShardOf for a command with a token. Any shard can say of one that is not its own that it was never issued.
+func ShardOfToken(token wire.Token, shards uint32) uint32 { return token.Shard % shards }
 
 // TableNameOf returns the table that a command names, or "".
 func TableNameOf(cmd *wire.Command) string {

@@ -8,11 +8,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func init() {
-	register[*wire.Command_Result]((*wire.Command).GetResult, command[string]{work: (*Catalog).workOfResult})
-}
-
-// commit judges one result. Nothing changes unless all of it is sound.
+// commit judges one result. Nothing changes unless all of it is sound. It then returns nil, and sets committedAt.
 func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)
 	switch {
@@ -42,10 +38,8 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return fault
 	}
 	c.closeLease(l, committedVerdict(l.table.version, wholeFingerprint(result)))
-	if c.replaying {
-		return nil
-	}
-	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_COMMITTED, l.table.version, "")
+	c.committedAt = l.table.version
+	return nil
 }
 
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {

@@ -37,7 +37,7 @@ func TestATablesJobsGoToOtherWorkersOnceItNeedsACapability(t *testing.T) {
 			t.Fatalf("the offers are %v, and not for %q", offers, offered)
 		}
 		poll := &tampv1.PollRequest{Formats: []string{"f"}, Capabilities: capabilities}
-		call, _ := door.CallOf(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: poll}}, 1)
+		call, _ := door.CallOf(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: poll}}, 1, nil)
 		call.Command.GetClaim().Call = uint64(now)
 		grant := d.Plan(call.Command.GetClaim(), 1)
 		return grant != nil && apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}).GetLease() != nil

@@ -105,15 +105,14 @@ func (c *Catalog) Granted(owner uint64, claim ClaimID) *wire.Outcome {
 	return c.describeLease(l)
 }
 
-// Committed returns the outcome of a result whose token has committed, which no later entry changes. For any
-// other command it returns nil.
-func (c *Catalog) Committed(cmd *wire.Command) *wire.Outcome {
-	token, _ := cmd.Token()
-	if cmd.GetResult() == "" || token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
+// Committed returns the outcome of a packed result whose token has committed, which no later entry changes, or else nil.
+func (c *Catalog) Committed(packed string) *wire.Outcome {
+	token := wire.TokenOfResult(packed)
+	if token.Incarnation != c.Incarnation() || token.Shard != c.shard || c.verdicts.lookUp(token.Counter).end() != endCommitted {
 		return nil
 	}
 	var result wire.Result
-	result.Unpack(cmd.GetResult())
+	result.Unpack(packed)
 	return c.commit(0, &result)
 }
 

@@ -23,12 +23,17 @@ const (
 
 // Work estimates what it would take to apply a command now.
 func (c *Catalog) Work(cmd *wire.Command) int {
-	work := rules.Work(cmd)
-	if k := kindOf(cmd); k.work != nil {
-		work += k.work(c, cmd)
+	if result := cmd.GetResult(); result != "" {
+		return c.WorkOfResult(result)
 	}
-	return work
+	if k := kindOf(cmd); k.work != nil {
+		return 1 + k.work(c, cmd)
+	}
+	return 1
 }
+
+// WorkOfResult is Work for a packed result.
+func (c *Catalog) WorkOfResult(packed string) int { return rules.Work(packed) + c.workOfResult(packed) }
 
 func (c *Catalog) workOfGrant(g *wire.Grant) int {
 	return c.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())

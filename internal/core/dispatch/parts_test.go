@@ -78,7 +78,7 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 	}
 	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Merge: &tampv1.Cells{}}}})
 	for g := r.plan("w"); g != nil; g = r.plan("w") {
-		if size := commandOf(g).EntryBytes(); size > maxRoundBytes+1000 {
+		if size := commandOf(g).Request().EntryBytes(); size > maxRoundBytes+1000 {
 			t.Fatalf("a grant takes %d bytes", size)
 		}
 		job, drops := r.grant(g), &tampv1.Drops{}

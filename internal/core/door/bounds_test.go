@@ -40,8 +40,8 @@ func TestTheOwnerWhosePollsFillMemoryIsTheOneRefused(t *testing.T) {
 		if len(sessions)*1000*8<<10 > 300<<20 {
 			t.Fatalf("%d polls of 8 KiB wait", r.Waiting())
 		}
-		s := r.Open(r.now, uint64(2+len(sessions)), 7, func(outcomes []*wire.Outcome, _ bool) {
-			refused = outcomes[0].GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
+		s := r.Open(r.now, uint64(2+len(sessions)), 7, func(outcomes []wire.Reply, _ bool) {
+			refused = outcomes[0].Outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
 		})
 		sessions = append(sessions, s)
 		for id := range uint64(1000) {

@@ -19,15 +19,18 @@ type Call struct {
 	ID      uint64
 	Shard   uint32
 	Command *wire.Command
-	// resultBytes is the size of a result, and 0 for any other command. The door passes most calls on without
-	// reading their commands, which are in another core's cache.
-	resultBytes int
+	// A commit has only this, packed.
+	Result string
 }
 
-// CallOf checks and routes a client's call.
-func CallOf(call *tampv1.Call, shards uint32) (Call, *tampv1.Refusal) {
+// CallOf checks and routes a client's call. It keeps no part of a commit, but has the packer pack it.
+func CallOf(call *tampv1.Call, shards uint32, packer *rules.Packer) (Call, *tampv1.Refusal) {
 	if commit := call.GetCommit(); commit != nil {
-		return commitOf(call.GetId(), commit, shards)
+		if err := rules.CheckCommit(commit); err != nil {
+			return Call{}, badRequest(err)
+		}
+		shard := catalog.ShardOfToken(wire.TokenOf(commit.GetToken()), shards)
+		return Call{ID: call.GetId(), Shard: shard, Result: packer.Pack(commit)}, nil
 	}
 	cmd := &wire.Command{}
 	switch req := call.GetRequest().(type) {
@@ -67,25 +70,12 @@ func withKindsOfWork(poll *tampv1.PollRequest) *tampv1.PollRequest {
 	return poll
 }
 
-// commitOf packs a commit, and keeps no part of the request.
-func commitOf(id uint64, commit *tampv1.CommitRequest, shards uint32) (Call, *tampv1.Refusal) {
-	if err := rules.CheckCommit(commit); err != nil {
-		return Call{}, badRequest(err)
-	}
-	m := new(struct {
-		command wire.Command
-		op      wire.Command_Result
-	})
-	m.command.Op, m.op.Result = &m.op, rules.ResultOf(commit)
-	return Call{ID: id, Shard: catalog.ShardOf(&m.command, shards), Command: &m.command, resultBytes: len(m.op.Result)}, nil
-}
-
 // Route checks a command and finds its shard.
 func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) {
 	if err := catalog.CheckCommand(cmd); err != nil {
 		return Call{}, badRequest(err)
 	}
-	return Call{ID: id, Shard: catalog.ShardOf(cmd, shards), Command: cmd, resultBytes: len(cmd.GetResult())}, nil
+	return Call{ID: id, Shard: catalog.ShardOf(cmd, shards), Command: cmd}, nil
 }
 
 func badRequest(err error) *tampv1.Refusal {

@@ -24,8 +24,8 @@ func TestUnknownFieldsOfCallsOnLeasesAreNotKept(t *testing.T) {
 		{Request: &tampv1.Call_Pin{Pin: padded(&tampv1.PinRequest{Table: "t"})}},
 		{Request: &tampv1.Call_Decline{Decline: padded(&tampv1.DeclineRequest{})}},
 	} {
-		if routed, refusal := CallOf(call, 1); refusal != nil || routed.Command.Size() > 100 {
-			t.Errorf("%T takes %d bytes; refusal: %v", call.GetRequest(), routed.Command.Size(), refusal)
+		if routed, refusal := CallOf(call, 1, nil); refusal != nil || routed.Command.SizeVT()+len(routed.Result) > 100 {
+			t.Errorf("%T takes %d bytes; refusal: %v", call.GetRequest(), routed.Command.SizeVT()+len(routed.Result), refusal)
 		}
 	}
 }

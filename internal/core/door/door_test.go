@@ -34,21 +34,28 @@ func newRig(t *testing.T, shards uint32) *rig {
 }
 
 func (r *rig) Forward(to uint64, f *wire.Forward) {
-	for i, cmd := range f.GetCommands() {
-		r.sent = append(r.sent, sent{to, f.GetIds()[i], f.GetShard(), cmd})
+	for id, request := range f.Requests {
+		cmd := request.Command
+		if request.Result != "" {
+			cmd = &wire.Command{Owner: request.Owner, Op: &wire.Command_Result{Result: request.Result}}
+		}
+		r.sent = append(r.sent, sent{to, id, f.GetShard(), cmd})
 	}
 }
 
 func (r *rig) open(nonce uint64) *Session {
-	return r.Open(r.now, nonce, 0, func(outcomes []*wire.Outcome, elsewhere bool) {
-		r.answers[nonce], r.elsewhere = append(r.answers[nonce], outcomes...), elsewhere
+	return r.Open(r.now, nonce, 0, func(replies []wire.Reply, elsewhere bool) {
+		for _, reply := range replies {
+			r.answers[nonce] = append(r.answers[nonce], reply.Whole())
+		}
+		r.elsewhere = elsewhere
 	})
 }
 
 func (r *rig) call(s *Session, calls ...*tampv1.Call) {
 	var routed []Call
 	for _, c := range calls {
-		call, refusal := CallOf(c, uint32(len(r.links)))
+		call, refusal := CallOf(c, uint32(len(r.links)), nil)
 		if refusal != nil {
 			r.Fatal(refusal)
 		}

@@ -16,6 +16,8 @@ const (
 	watchResentClaim = 5 * time.Second
 	// A Forward ends once it has this many bytes of commands.
 	maxForwardBytes = 1 << 20
+	// So many ops of results that were answered are kept for reuse.
+	maxSpareOps = 8 << 10
 )
 
 // A link is the door's end of its exchange with one shard's leader.
@@ -49,30 +51,32 @@ type link struct {
 
 // An op is a command on its way to a leader.
 type op struct {
-	id           uint64
-	command      *wire.Command
-	resultBytes  int    // See Call.
-	asksForLease bool   // It counts in the link's requests.
-	format       string // Of the offer that a claim was made for.
+	id uint64
+	wire.Request
+	format string // Of the offer that a claim was made for.
 	// The caller, unless the command is the door's own.
 	session *Session
 	call    uint64
 	waiter  *waiter // For a claim.
 	others  *int    // For a call that goes to every shard: how many have yet to answer.
 
-	sends    int
-	gaps     uint64 // The link's, when it was last sent.
-	queued   bool   // It is in unsent.
-	answered bool
-	sentAt   time.Duration
-	askedAt  time.Duration
+	sends        int
+	gaps         uint64 // The link's, when it was last sent.
+	queued       bool   // It is in unsent.
+	answered     bool
+	asksForLease bool // It counts in the link's requests.
+	sentAt       time.Duration
+	askedAt      time.Duration
 }
 
-func (o *op) size() int {
-	if o.resultBytes > 0 {
-		return o.resultBytes
+// newOp returns one to overwrite.
+func (d *Door) newOp() (o *op) {
+	last := len(d.spareOps) - 1
+	if last < 0 {
+		return new(op)
 	}
-	return o.command.Size()
+	o, d.spareOps = d.spareOps[last], d.spareOps[:last]
+	return o
 }
 
 func (l *link) add(o *op) {
@@ -100,7 +104,7 @@ func (l *link) remove(o *op) {
 	o.answered = true
 	l.open--
 	if o.asksForLease {
-		l.requests.count(o.command, -1)
+		l.requests.count(o.Command, -1)
 	}
 	l.ops[o.id-l.finished-1] = nil
 	for len(l.ops) > 0 && l.ops[0] == nil {
@@ -119,14 +123,14 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	d.now = now
 	l := d.links[r.GetShard()]
 	mine := r.GetDoor() == d.boot
-	// Outcomes and their ops are out of this core's cache, and are fetched side by side.
-	for _, outcome := range r.GetOutcomes() {
-		prefetch.Object(l.find(outcome.GetId()))
+	// The ops are out of this core's cache, and are fetched side by side.
+	for reply := range r.Replies {
+		prefetch.Object(l.find(reply.ID))
 	}
 	// Outcomes are true whoever leads now.
-	for _, outcome := range r.GetOutcomes() {
-		if o := l.find(outcome.GetId()); mine && o != nil {
-			d.settle(l, o, outcome)
+	for reply := range r.Replies {
+		if o := l.find(reply.ID); mine && o != nil {
+			d.settle(l, o, reply)
 		}
 	}
 	if !l.follows(now, r.GetTerm()) {
@@ -154,28 +158,35 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	}
 }
 
-func (d *Door) settle(l *link, o *op, outcome *wire.Outcome) {
+func (d *Door) settle(l *link, o *op, reply wire.Reply) {
 	if o.waiter != nil {
-		d.settleClaim(l, o, outcome)
+		d.settleClaim(l, o, reply.Outcome)
 		return
 	}
 	l.remove(o)
-	if o.resultBytes > 0 {
-		d.rationing.answered++
-		d.commitTimes.Add(d.now - o.askedAt)
+	if reply.Outcome.GetRefusal() != nil {
+		reply.Outcome.Doubtful = o.sends > 1 && mayRefuseItsCopy(o.Request)
 	}
-	outcome.Doubtful = o.sends > 1 && outcome.GetRefusal() != nil && mayRefuseItsCopy(o.command)
-	d.conclude(o, outcome)
+	d.conclude(o, reply)
+	if o.Result == "" {
+		return
+	}
+	d.rationing.answered++
+	d.commitTimes.Add(d.now - o.askedAt)
+	if !o.queued && len(d.spareOps) < maxSpareOps {
+		o.Result, o.session = "", nil
+		d.spareOps = append(d.spareOps, o)
+	}
 }
 
 // mayRefuseItsCopy reports whether a command may have had a lasting effect although a copy of it is refused.
 // A token's verdict is the same for every copy, and a lease that nobody hears of expires.
-func mayRefuseItsCopy(cmd *wire.Command) bool {
-	_, hasToken := cmd.Token()
-	return !hasToken && !cmd.AsksForLease()
+func mayRefuseItsCopy(r wire.Request) bool {
+	_, hasToken := r.Token()
+	return !hasToken && !r.Command.AsksForLease()
 }
 
-func (d *Door) conclude(o *op, outcome *wire.Outcome) {
+func (d *Door) conclude(o *op, reply wire.Reply) {
 	if o.others != nil {
 		*o.others--
 		if *o.others > 0 {
@@ -183,7 +194,8 @@ func (d *Door) conclude(o *op, outcome *wire.Outcome) {
 		}
 	}
 	if o.session != nil {
-		d.answer(o.session, o.call, outcome)
+		reply.ID = o.call
+		d.reply(o.session, reply)
 	}
 }
 
@@ -233,7 +245,7 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
-			Ids: make([]uint64, 0, len(rest)), Commands: make([]*wire.Command, 0, len(rest)), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
+			Ids: make([]uint64, 0, len(rest)), Results: make([]string, 0, len(rest)), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
 		}
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
@@ -242,8 +254,8 @@ func (d *Door) flush(l *link) {
 			if !o.answered {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
-				f.Ids, f.Commands = append(f.Ids, o.id), append(f.Commands, o.command)
-				bytes += o.size()
+				f.Add(o.id, o.Request)
+				bytes += o.Size()
 			}
 		}
 		d.env.Forward(l.leader, f)

@@ -189,7 +189,7 @@ func (l *link) claimFor(w *waiter, format string, clock int64) {
 		w.claim = o
 		return
 	}
-	w.claim = &op{command: w.commandAt(format, clock), waiter: w, format: format}
+	w.claim = &op{Request: w.commandAt(format, clock).Request(), waiter: w, format: format}
 	l.claims.add(format, 1)
 	l.add(w.claim)
 }
@@ -232,7 +232,7 @@ func (d *Door) settleClaim(l *link, claim *op, outcome *wire.Outcome) {
 func (d *Door) releaseGrant(s *Session, outcome *wire.Outcome) {
 	if lease := outcome.GetLease(); lease.GetJob() != nil {
 		release := &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: lease.GetToken()}}
-		d.links[lease.GetToken().GetShard()].add(&op{command: &wire.Command{Owner: wire.CredentialOf(s.owner), Op: release}})
+		d.links[lease.GetToken().GetShard()].add(&op{Request: wire.Request{Command: &wire.Command{Owner: wire.CredentialOf(s.owner), Op: release}}})
 	}
 }
 
@@ -248,7 +248,7 @@ func (d *Door) decline(s *Session, call Call) {
 	}
 	others := len(d.links)
 	for _, l := range d.links {
-		l.add(&op{command: call.Command, session: s, call: call.ID, others: &others})
+		l.add(&op{Request: call.Command.Request(), session: s, call: call.ID, others: &others})
 	}
 }
 

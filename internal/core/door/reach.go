@@ -59,7 +59,7 @@ func (d *Door) serveAround(l *link) {
 		if o.others != nil {
 			// A decline goes to every shard, and every move makes one. If it waited for this shard,
 			// a client that had moved once would never stop. The door delivers it later instead.
-			d.conclude(o, &wire.Outcome{})
+			d.conclude(o, wire.Reply{Outcome: &wire.Outcome{}})
 			o.session, o.others = nil, nil
 		}
 		if o.session == nil {

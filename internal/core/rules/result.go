@@ -84,7 +84,28 @@ func CellRead(read *tampv1.CellVersion) runstore.Cell {
 
 // ResultOf does the part of a commit that needs no state, so that it is done once, by the client's own
 // stream, and not on the step loop of every replica. It returns a packed wire.Result, and keeps nothing of req.
-func ResultOf(req *tampv1.CommitRequest) string {
+func ResultOf(req *tampv1.CommitRequest) string { return (*Packer)(nil).Pack(req) }
+
+// A Packer puts the small results of one stream side by side, in blocks that never change. A nil one gives each its own memory.
+type Packer struct{ block strings.Builder }
+
+// A result that waits keeps its whole block in memory, so blocks are small.
+const packedBlockBytes = 4 << 10
+
+func (p *Packer) keep(packed []byte) string {
+	if p == nil || len(packed) > packedBlockBytes/4 {
+		return string(packed)
+	}
+	if p.block.Len()+len(packed) > p.block.Cap() {
+		p.block.Reset()
+		p.block.Grow(packedBlockBytes)
+	}
+	p.block.Write(packed)
+	return p.block.String()[p.block.Len()-len(packed):]
+}
+
+// Pack is ResultOf.
+func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 	d := req.GetDrops()
 	r := wire.Result{
 		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(), InputsHash: req.GetInputsHash(),
@@ -98,12 +119,12 @@ func ResultOf(req *tampv1.CommitRequest) string {
 	if req.GetReplaces() != "" || req.GetReplace() != nil {
 		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace()}
 	}
-	// These hold a result of one file, so only the string that is returned is allocated.
+	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte
 	runs := appendRuns(runsSpace[:0], req.GetRuns(), prefix)
 	// The fingerprint is stored, so how it is made must never change.
 	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64(runs)
-	return string(append(wire.AppendResult(packedSpace[:0], &r), runs...))
+	return p.keep(append(wire.AppendResult(packedSpace[:0], &r), runs...))
 }
 
 // appendRuns packs runs whose paths all start with a token's prefix, or with none. They have no position or origin yet.
@@ -200,10 +221,9 @@ const (
 	bulkRunWork = 3
 )
 
-// Work estimates what it takes to apply a command, as a number of ordinary commands. A listing waits for
+// Work estimates what it takes to apply a packed result, as a number of ordinary commands. A listing waits for
 // the entries before it, so those must be short however few bytes their runs have.
-func Work(cmd *wire.Command) int {
-	packed := cmd.GetResult()
+func Work(packed string) int {
 	if len(packed) < bulkResultBytes {
 		return 1
 	}

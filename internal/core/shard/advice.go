@@ -5,25 +5,30 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// adviseWriter sends the holder of a block back to BeginIngest if that would now tell it something: that the table
-// was altered, or that its writers must wait. Otherwise blocks would let a writer pass admission.
-func (l *leader) adviseWriter(cmd *wire.Command, outcome *wire.Outcome) {
-	if lease := outcome.GetLease(); lease != nil && cmd.GetBeginIngest() != nil {
-		lease.AskAgain = l.dispatcher.Crowded(wire.TableID(outcome.GetTableId()))
+// advise adds what only the leader knows to the reply of a request that has been applied.
+func (l *leader) advise(r *request, reply *wire.Reply) {
+	switch outcome := reply.Outcome; {
+	case outcome == nil:
+		reply.AskAgain = l.mustAskAgain(r.Result)
+	case outcome.GetVerdict() != nil && r.Result != "":
+		outcome.Verdict.AskAgain = l.mustAskAgain(r.Result)
+	case outcome.GetLease() != nil && r.Command.GetBeginIngest() != nil:
+		outcome.Lease.AskAgain = l.dispatcher.Crowded(wire.TableID(outcome.GetTableId()))
+	case outcome.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED:
+		// A straggler hears that an idle worker would take over.
+		outcome.Verdict.HandBack = l.dispatcher.Renewed(r.Command.GetRenew().GetToken().GetCounter())
 	}
-	token, _ := cmd.Token()
-	if token.Table == 0 || cmd.GetResult() == "" || outcome.GetVerdict() == nil {
-		return
-	}
-	t := l.catalog.TableByID(token.Table)
-	outcome.Verdict.AskAgain = t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
 }
 
-// adviseWorker tells a straggler, as it renews, that an idle worker would take over.
-func (l *leader) adviseWorker(cmd *wire.Command, outcome *wire.Outcome) {
-	if verdict := outcome.GetVerdict(); verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED {
-		verdict.HandBack = l.dispatcher.Renewed(cmd.GetRenew().GetToken().GetCounter())
+// mustAskAgain sends the holder of a block back to BeginIngest if that would now tell it something: that the table
+// was altered, or that its writers must wait. Otherwise blocks would let a writer pass admission.
+func (l *leader) mustAskAgain(result string) bool {
+	token := wire.TokenOfResult(result)
+	if token.Table == 0 {
+		return false
 	}
+	t := l.catalog.TableByID(token.Table)
+	return t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
 }
 
 // epoch changes whenever writers must forget what they know of the shard's tables.

@@ -19,7 +19,7 @@ type coldCommand struct {
 
 // take is the way in for every command.
 func (l *leader) take(r request) {
-	if r.command.GetClaim() != nil || !l.catalog.Pager().HasItems() {
+	if r.Command.GetClaim() != nil || !l.catalog.Pager().HasItems() {
 		l.takeWarm(r)
 		return
 	}
@@ -28,13 +28,13 @@ func (l *leader) take(r request) {
 		l.takeWarm(r)
 		return
 	}
-	c.queue = l.queueOf(r.command)
+	c.queue = l.queueOf(r)
 	l.takeOrPark(c)
 }
 
 func (l *leader) ready(c *coldCommand) bool {
 	now := l.catalog.Sweeps() + 1
-	if c.readyIn != now && l.catalog.ReadyFor(c.command.Step()) {
+	if c.readyIn != now && l.catalog.ReadyFor(c.Step()) {
 		c.readyIn = now
 	}
 	return c.readyIn == now
@@ -42,7 +42,7 @@ func (l *leader) ready(c *coldCommand) bool {
 
 // takeOrPark follows ready. Renewals keep no order.
 func (l *leader) takeOrPark(c coldCommand) {
-	if c.readyIn == l.catalog.Sweeps()+1 && (!l.cold.queues[c.queue] || c.command.GetRenew() != nil) {
+	if c.readyIn == l.catalog.Sweeps()+1 && (!l.cold.queues[c.queue] || c.Command.GetRenew() != nil) {
 		l.takeWarm(c.request)
 		return
 	}

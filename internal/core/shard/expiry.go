@@ -40,7 +40,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 	overdue = slices.DeleteFunc(overdue, l.spokenFor())
 	for _, counter := range overdue[:min(len(overdue), 8*entryLimit.Items)] {
 		op := &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}
-		requests = append(requests, request{command: &wire.Command{Op: op}})
+		requests = append(requests, own(&wire.Command{Op: op}))
 	}
 	return requests
 }
@@ -49,7 +49,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 func (l *leader) spokenFor(proposals ...*proposal) func(counter uint64) bool {
 	waiting := map[uint64]bool{}
 	note := func(r request) {
-		token, _ := r.command.Token()
+		token, _ := r.Token()
 		waiting[l.catalog.KeptOpenBy(token.Counter)] = true
 	}
 	for r := range l.queue.All {

@@ -51,6 +51,8 @@ type leader struct {
 	proposed   []*proposal
 	withheld   []withheld
 	jury       jury
+	replies    []wire.Reply // Scratch.
+	spare      []request    // Of the last proposal that was applied, for the next.
 }
 
 type requestID struct{ door, id uint64 }
@@ -58,13 +60,16 @@ type requestID struct{ door, id uint64 }
 // A request is a command and where its outcome goes. The leader's own commands have no link.
 type request struct {
 	requestID
-	link    *doorLink
-	command *wire.Command
-	work    int // See Catalog.Work. It is 0 for a command that is never heavy.
+	wire.Request
+	link *doorLink
+	work int // See Catalog.Work. It is 0 for a command that is never heavy.
 }
 
+// own returns the request for a command of the leader's own.
+func own(cmd *wire.Command) request { return request{Request: cmd.Request()} }
+
 type proposal struct {
-	entry    *wire.Entry
+	entry    *wire.Entry // Only its times.
 	data     []byte
 	requests []request // One for each of the entry's commands.
 	work     int
@@ -84,13 +89,12 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		return
 	}
 	l.dispatcher.HearUsualJobs(f.GetUsualJobs())
-	for i, cmd := range f.GetCommands() {
-		wire.Prefetch(f.GetCommands(), i)
-		r := request{requestID: requestID{f.GetDoor(), f.GetIds()[i]}, link: link, command: cmd}
+	for id, asked := range f.Requests {
+		r := request{requestID: requestID{f.GetDoor(), id}, link: link, Request: asked}
 		if resent := !link.pending.Add(r.id); resent {
 			continue
 		}
-		if cmd.GetLevel() > l.catalog.Level() {
+		if r.Command.GetLevel() > l.catalog.Level() {
 			l.confirmLevel(r)
 		} else {
 			l.take(r)
@@ -102,7 +106,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 // deposed, and does not know it yet, may have missed the end of an upgrade.
 func (l *leader) confirmLevel(r request) {
 	l.replica.Read(l.now, func(err error) {
-		switch refusal := l.catalog.RefuseAboveLevel(r.command); {
+		switch refusal := l.catalog.RefuseAboveLevel(r.Command); {
 		case l.leader != l: // The door sends it to the next leader.
 		case err != nil:
 			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the shard's leader cannot confirm its level for now"))
@@ -116,14 +120,13 @@ func (l *leader) confirmLevel(r request) {
 
 // takeWarm queues a command, or answers it if that needs no entry.
 func (l *leader) takeWarm(r request) {
-	cmd := r.command
-	if claim := cmd.GetClaim(); claim != nil {
+	cmd := r.Command
+	if r.Result != "" {
+		l.takeResult(r)
+	} else if claim := cmd.GetClaim(); claim != nil {
 		l.receiveClaim(r, claim)
 	} else if cmd.GetRenew() != nil {
 		l.renewals = append(l.renewals, r)
-	} else if earlier := l.catalog.Committed(cmd); earlier != nil {
-		// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
-		l.answer(r, earlier)
 	} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
 		l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
 	} else if refusal := l.admit(cmd); refusal != nil {
@@ -132,8 +135,19 @@ func (l *leader) takeWarm(r request) {
 	} else {
 		l.declined.add(l.now, cmd.GetDecline())
 		r.work = l.catalog.Work(cmd)
-		l.queue.AddHeavy(l.queueOf(cmd), r, cmd.Size(), r.work)
+		l.queue.AddHeavy(l.queueOf(r), r, r.Size(), r.work)
 	}
+}
+
+// takeResult needs no admission, since overload never refuses a result.
+func (l *leader) takeResult(r request) {
+	if earlier := l.catalog.Committed(r.Result); earlier != nil {
+		// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
+		l.answer(r, earlier)
+		return
+	}
+	r.work = l.catalog.WorkOfResult(r.Result)
+	l.queue.AddHeavy(l.queueOf(r), r, len(r.Result), r.work)
 }
 
 func claimID(claim *wire.Claim) catalog.ClaimID {
@@ -142,7 +156,7 @@ func claimID(claim *wire.Claim) catalog.ClaimID {
 
 // receiveClaim answers at once if an earlier leader, or a lost report, already served the claim.
 func (l *leader) receiveClaim(r request, claim *wire.Claim) {
-	if earlier := l.catalog.Granted(r.command.GetOwner(), claimID(claim)); earlier != nil {
+	if earlier := l.catalog.Granted(r.Command.GetOwner(), claimID(claim)); earlier != nil {
 		l.answer(r, earlier)
 		return
 	}
@@ -160,12 +174,12 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 
 // queueOf names the queue in which a command waits: its table's id, or 0 if it has none. A table's
 // attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
-func (l *leader) queueOf(cmd *wire.Command) batcher.Queue {
-	if token, ok := cmd.Token(); ok {
+func (l *leader) queueOf(r request) batcher.Queue {
+	if token, ok := r.Token(); ok {
 		table, attempt := l.catalog.TableOfToken(token)
 		return batcher.Queue{Table: uint64(table), Attempts: attempt}
 	}
-	return batcher.Queue{Table: uint64(l.catalog.TableOf(cmd))}
+	return batcher.Queue{Table: uint64(l.catalog.TableOf(r.Command))}
 }
 
 // backlog returns how many entries the waiting commands would fill.
@@ -208,26 +222,26 @@ func (l *leader) cut() *proposal {
 	if fresh {
 		requests = l.appendExpiries(requests, entry.GetTimeMs())
 	}
-	requests, l.carried = l.fit(requests)
+	var bytes int
+	requests, l.carried, bytes = l.fit(requests)
 	if len(requests) > 0 && l.outbox.StoreClock != nil {
 		entry.UnixMs = l.outbox.StoreClock()
 	}
-	entry.Commands = make([]*wire.Command, len(requests))
-	work := 0
-	for i, r := range requests {
-		entry.Commands[i] = r.command
-		work += max(r.work, 1)
+	data, work := wire.BeginEntry(entry, bytes), 0
+	for i := range requests {
+		data, work = wire.AppendStep(data, requests[i].Step()), work+max(requests[i].work, 1)
 	}
-	return &proposal{entry, wire.EncodeEntry(entry), requests, work}
+	return &proposal{entry, data, requests, work}
 }
 
 // gather takes a bounded amount from each place where commands wait.
 func (l *leader) gather() []request {
 	renewals := 0
 	for bytes := 0; renewals < min(len(l.renewals), entryRenewals) && bytes < entryRenewalBytes; renewals++ {
-		bytes += l.renewals[renewals].command.Size()
+		bytes += l.renewals[renewals].Size()
 	}
-	requests := make([]request, 0, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	requests := slices.Grow(l.spare, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
+	l.spare = nil
 	requests = l.appendLives(requests)
 	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
@@ -236,28 +250,27 @@ func (l *leader) gather() []request {
 		return requests
 	}
 	if tidy := l.catalog.NextTidy(); tidy != nil {
-		requests, l.tidying = append(requests, request{command: tidy}), true
+		requests, l.tidying = append(requests, own(tidy)), true
 	}
 	return requests
 }
 
 // fit is the bound on every entry, whatever its commands and wherever they came from. It divides them, in order, into
 // those that fit and the rest, and refuses one that no entry could hold.
-func (l *leader) fit(requests []request) (fitting, rest []request) {
-	room := wire.MaxEntryBytes
+func (l *leader) fit(requests []request) (fitting, rest []request, bytes int) {
 	fitting = requests[:0]
 	for i, r := range requests {
-		switch size := r.command.EntryBytes(); {
+		switch size := r.EntryBytes(); {
 		case size > wire.MaxEntryBytes:
 			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the request takes %d bytes of the log, and the limit is %d", size, wire.MaxEntryBytes))
-			l.dispatcher.Settle(r.command)
-		case size > room:
-			return slices.Clip(fitting), requests[i:]
+			l.dispatcher.Settle(r.Command)
+		case bytes+size > wire.MaxEntryBytes:
+			return slices.Clip(fitting), requests[i:], bytes
 		default:
-			fitting, room = append(fitting, r), room-size
+			fitting, bytes = append(fitting, r), bytes+size
 		}
 	}
-	return fitting, nil
+	return fitting, nil, bytes
 }
 
 func (l *leader) appendDecisions(requests []request) []request {
@@ -265,8 +278,8 @@ func (l *leader) appendDecisions(requests []request) []request {
 		l.decisions = l.dispatcher.TakeDecisions()
 	}
 	for taken := (batcher.Size{}); len(l.decisions) > 0 && !taken.Reaches(entryLimit); l.decisions = l.decisions[1:] {
-		r := request{command: l.decisions[0], work: l.catalog.Work(l.decisions[0])}
-		requests, taken = append(requests, r), batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + r.command.Size()}
+		r := request{Request: l.decisions[0].Request(), work: l.catalog.Work(l.decisions[0])}
+		requests, taken = append(requests, r), batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + r.Size()}
 	}
 	return requests
 }
@@ -286,7 +299,7 @@ func (l *leader) appendLives(requests []request) []request {
 	l.checkedLives = true
 	if lives := l.replica.Generations(); !l.catalog.KnowsLives(lives) {
 		op := &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: lives}}
-		return append(requests, request{command: &wire.Command{Op: op}})
+		return append(requests, own(&wire.Command{Op: op}))
 	}
 	return requests
 }
@@ -299,7 +312,7 @@ func (l *leader) appendGrants(requests []request) []request {
 	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
 	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {
 		r := l.claims[served]
-		claim := r.command.GetClaim()
+		claim := r.Command.GetClaim()
 		if l.declined.has(claimID(claim)) {
 			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the poll was declined"))
 			continue
@@ -315,9 +328,9 @@ func (l *leader) appendGrants(requests []request) []request {
 		if grant.GetJob() == 0 {
 			l.startDelays.Add(l.dispatcher.Waited())
 		}
-		r.command = &wire.Command{Owner: r.command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
+		r.Command = &wire.Command{Owner: r.Command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
 		if grant.GetRound() != nil {
-			r.work = l.catalog.Work(r.command)
+			r.work = l.catalog.Work(r.Command)
 			taken = batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + grant.GetRound().SizeVT()}
 		}
 		requests = append(requests, r)
@@ -336,25 +349,30 @@ func (l *leader) applyNext() {
 	}
 	l.appliedCommands += uint64(len(p.requests))
 	settled := l.catalog.Chain().GetSettled()
-	outcomes := l.catalog.Apply(p.entry)
+	l.replies = slices.Grow(l.replies[:0], len(p.requests))[:len(p.requests)]
+	l.catalog.ApplySteps(p.entry, func(i int) wire.Step { return p.requests[i].Step() }, l.replies)
 	if l.dispatcher.NoteCrowding() {
 		l.crowdings++
 	}
-	for i, outcome := range outcomes {
-		l.adviseWriter(p.requests[i].command, outcome)
-		l.adviseWorker(p.requests[i].command, outcome)
-		l.answer(p.requests[i], outcome)
+	for i, reply := range l.replies {
+		l.advise(&p.requests[i], &reply)
+		l.reply(&p.requests[i], reply)
 	}
 	l.settle(p)
+	clear(l.replies)
+	clear(p.requests)
+	l.spare = p.requests[:0]
 	if l.catalog.Chain().GetSettled() != settled {
 		l.releaseWithheld()
 	}
 }
 
 func (l *leader) settle(p *proposal) {
-	for _, cmd := range p.entry.GetCommands() {
-		l.dispatcher.Settle(cmd)
-		l.tidying = l.tidying && cmd.GetTidy() == 0
+	for i := range p.requests {
+		if cmd := p.requests[i].Command; cmd != nil {
+			l.dispatcher.Settle(cmd)
+			l.tidying = l.tidying && cmd.GetTidy() == 0
+		}
 	}
 }
 

@@ -34,7 +34,8 @@ func (*lone) Segments() segment.Store            { return segment.NewMemory() }
 func (*lone) DeleteSnapshot(uint64)              {}
 
 func (l *lone) Report(_ uint64, r *wire.Report) {
-	for _, outcome := range r.GetOutcomes() {
+	for reply := range r.Replies {
+		outcome := reply.Whole()
 		l.outcomes[outcome.GetId()] = outcome
 	}
 }

@@ -29,7 +29,7 @@ type doorLink struct {
 	shortage     *wire.Shortage
 
 	pending    idset.Set // The door's requests that have no outcome yet, so that a resend is not queued again.
-	outcomes   []*wire.Outcome
+	replies    []wire.Reply
 	offered    []*wire.Offer
 	epoch      uint64
 	reportedAt time.Duration
@@ -50,7 +50,7 @@ func (l *leader) linkDoors() {
 // accept returns the link of a Forward that is in order, or nil.
 func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	i := slices.IndexFunc(l.doors, func(link *doorLink) bool { return link.member == from })
-	if i < 0 || len(f.GetIds()) != len(f.GetCommands()) {
+	if i < 0 {
 		return nil
 	}
 	link := l.doors[i]
@@ -58,7 +58,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 		link.reports++
 	}
 	if f.GetDoor() != link.door {
-		link.door, link.outcomes, link.pending = f.GetDoor(), nil, idset.Set{}
+		link.door, link.replies, link.pending = f.GetDoor(), nil, idset.Set{}
 		link.reportedAt = l.now - timing.Report // The door is not ready until it hears its echo.
 	} else if f.GetNumber() <= link.number {
 		return nil
@@ -68,17 +68,19 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	return link
 }
 
-func (l *leader) answer(r request, outcome *wire.Outcome) {
-	if r.link != nil && !l.withhold(r, outcome) {
-		l.deliver(r, outcome)
+func (l *leader) answer(r request, outcome *wire.Outcome) { l.reply(&r, outcome.Reply(r.id)) }
+
+func (l *leader) reply(r *request, reply wire.Reply) {
+	if r.link != nil && !l.withhold(r, reply) {
+		l.deliver(r, reply)
 	}
 }
 
-func (*leader) deliver(r request, outcome *wire.Outcome) {
+func (*leader) deliver(r *request, reply wire.Reply) {
 	if r.door == r.link.door {
 		r.link.pending.Remove(r.id)
-		outcome.Id = r.id
-		r.link.outcomes = append(r.link.outcomes, outcome)
+		reply.ID = r.id
+		r.link.replies = append(r.link.replies, reply)
 	}
 }
 
@@ -96,7 +98,7 @@ func (l *leader) beat() {
 }
 
 func (l *leader) hasNews() bool {
-	return slices.ContainsFunc(l.doors, func(link *doorLink) bool { return len(link.outcomes) > 0 })
+	return slices.ContainsFunc(l.doors, func(link *doorLink) bool { return len(link.replies) > 0 })
 }
 
 // report tells each door its outcomes and the work on offer. It reports whether the search for
@@ -114,18 +116,22 @@ func (l *leader) report() (more bool) {
 		if link.member == l.cfg.Replica.ID {
 			offers = l.offers
 		}
-		if len(link.outcomes) == 0 && link.epoch == epoch && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
+		if len(link.replies) == 0 && link.epoch == epoch && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
 			continue
 		}
 		link.offered, link.reportedAt, link.epoch = offers, l.now, epoch
-		for first := true; first || len(link.outcomes) > 0; first = false {
+		for first, rest := true, link.replies; first || len(rest) > 0; first = false {
 			link.reports++
-			l.env.Report(link.member, &wire.Report{
+			report := &wire.Report{
 				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
-				Outcomes: link.takeOutcomes(), Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
+				Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
 				Stalled: l.entryTicks >= slowEntryTicks, BestEchoDelayMs: bestEchoDelayMs,
-			})
+			}
+			rest = fill(report, rest)
+			l.env.Report(link.member, report)
 		}
+		clear(link.replies)
+		link.replies = link.replies[:0]
 	}
 	return more
 }
@@ -152,12 +158,11 @@ func hasNewFormat(offers, before []*wire.Offer) bool {
 	})
 }
 
-func (link *doorLink) takeOutcomes() []*wire.Outcome {
-	n := 0
-	for bytes := 0; n < len(link.outcomes) && bytes < maxReportBytes; n++ {
-		bytes += link.outcomes[n].RoughSize()
+// fill adds the first of some replies to a report, and returns the rest.
+func fill(report *wire.Report, replies []wire.Reply) []wire.Reply {
+	report.Committed = make([]uint64, 0, 2*min(len(replies), entryLimit.Items))
+	for bytes := 0; len(replies) > 0 && bytes < maxReportBytes; replies = replies[1:] {
+		bytes += report.Add(replies[0])
 	}
-	taken := link.outcomes[:n:n]
-	link.outcomes = link.outcomes[n:]
-	return taken
+	return replies
 }

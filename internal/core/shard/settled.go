@@ -19,19 +19,19 @@ const (
 // A withheld answer waits for a link to be settled.
 type withheld struct {
 	request
-	outcome      *wire.Outcome
+	reply        wire.Reply
 	link, tenure uint64
 	since        time.Duration
 }
 
-// withhold reports whether an outcome must wait, and if so takes it over.
-func (l *leader) withhold(r request, outcome *wire.Outcome) bool {
-	link := l.catalog.AwaitedLink(r.command, outcome)
+// withhold reports whether a reply must wait, and if so takes it over.
+func (l *leader) withhold(r *request, reply wire.Reply) bool {
+	link := l.catalog.AwaitedLink(r.Request, reply)
 	if l.catalog.Chain().IsSettled(link) {
 		return false
 	}
 	if len(l.withheld) < maxWithheld {
-		l.withheld = append(l.withheld, withheld{r, outcome, link, l.catalog.Chain().GetTenure(), l.now})
+		l.withheld = append(l.withheld, withheld{*r, reply, link, l.catalog.Chain().GetTenure(), l.now})
 	} else if r.door == r.link.door {
 		r.link.pending.Remove(r.id)
 	}
@@ -44,17 +44,17 @@ func (l *leader) releaseWithheld() {
 	l.withheld = nil
 	var again []request
 	waiting = slices.DeleteFunc(waiting, func(w withheld) bool {
-		settling := w.command.GetChain() != nil
+		settling := w.Command.GetChain() != nil
 		switch {
 		case w.tenure != chain.GetTenure():
 			// The log that it waited in may have been replaced.
 			again = append(again, w.request)
 		case chain.IsSettled(w.link):
-			l.deliver(w.request, w.outcome)
+			l.deliver(&w.request, w.reply)
 		case settling && chain.Phase() == chainstate.Lost:
-			l.deliver(w.request, l.catalog.RefuseWrite())
+			l.deliver(&w.request, l.catalog.RefuseWrite().Reply(w.id))
 		case settling && l.now-w.since >= settlePatience:
-			l.deliver(w.request, wire.Throttle(shortageRetryMs, "the change is not yet saved to the store: %s", cmp.Or(l.outbox.Trouble, `see "tamp status"`)))
+			l.deliver(&w.request, wire.Throttle(shortageRetryMs, "the change is not yet saved to the store: %s", cmp.Or(l.outbox.Trouble, `see "tamp status"`)).Reply(w.id))
 		default:
 			return false
 		}

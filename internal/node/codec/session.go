@@ -32,6 +32,21 @@ func AppendCall(request []byte, id uint64, call []byte) []byte {
 	return append(binary.AppendUvarint(append(request, tagCallID), id), call...)
 }
 
+// AppendCommitted adds to an encoded SessionResponse the answer that a call has committed its result.
+func AppendCommitted(b []byte, id, version uint64, askAgain bool) []byte {
+	// Both lengths fit one byte.
+	b = append(b, 1<<3|delimited, 0)
+	answer := len(b)
+	b = append(binary.AppendUvarint(append(b, 1<<3|varint), id), 3<<3|delimited, 0)
+	verdict := len(b)
+	b = binary.AppendUvarint(append(b, 1<<3|varint, byte(tampv1.VerdictKind_VERDICT_KIND_COMMITTED), 2<<3|varint), version)
+	if askAgain {
+		b = append(b, 4<<3|varint, 1)
+	}
+	b[answer-1], b[verdict-1] = byte(len(b)-answer), byte(len(b)-verdict)
+	return b
+}
+
 // decodeResponse makes all the answers, and their verdicts, in one block.
 func decodeResponse(b []byte, m *tampv1.SessionResponse) error {
 	const answers = 1<<3 | delimited

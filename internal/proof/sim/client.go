@@ -222,9 +222,10 @@ func (st *stream) request(calls []*tampv1.Call) {
 	data := s.encode(&tampv1.SessionRequest{Calls: calls})
 	st.carry(s.process, &st.up, func() {
 		var routed []door.Call
+		var packer rules.Packer
 		for _, request := range decode[tampv1.SessionRequest](s.world, data).GetCalls() {
-			if call, refusal := door.CallOf(request, s.plan.genesis.GetShards()); refusal != nil {
-				st.respond([]*wire.Outcome{{Id: request.GetId(), Refusal: refusal}}, false)
+			if call, refusal := door.CallOf(request, s.plan.genesis.GetShards(), &packer); refusal != nil {
+				st.respond([]wire.Reply{{ID: request.GetId(), Outcome: &wire.Outcome{Refusal: refusal}}}, false)
 			} else {
 				routed = append(routed, call)
 			}
@@ -234,14 +235,14 @@ func (st *stream) request(calls []*tampv1.Call) {
 	})
 }
 
-func (st *stream) respond(outcomes []*wire.Outcome, elsewhere bool) {
+func (st *stream) respond(replies []wire.Reply, elsewhere bool) {
 	c := st.client
 	if st.deaf {
 		return
 	}
 	response := &tampv1.SessionResponse{Elsewhere: elsewhere}
-	for _, outcome := range outcomes {
-		response.Answers = append(response.Answers, door.AnswerOf(outcome, new(catalog.InputEncoder)))
+	for _, r := range replies {
+		response.Answers = append(response.Answers, door.AnswerOf(r.Whole(), new(catalog.InputEncoder)))
 	}
 	data := c.encode(response)
 	st.carry(c.process, &st.down, func() {
@@ -297,9 +298,9 @@ func commandTo(caller *process, s *server, shard *uint32, cmd *wire.Command, don
 		if shard != nil {
 			call.Shard = *shard
 		}
-		session := s.door.Open(s.clock(), s.Uint64()|1, 0, func(outcomes []*wire.Outcome, _ bool) {
-			for _, outcome := range outcomes {
-				reply(outcome)
+		session := s.door.Open(s.clock(), s.Uint64()|1, 0, func(replies []wire.Reply, _ bool) {
+			for _, r := range replies {
+				reply(r.Whole())
 			}
 		})
 		s.door.Receive(s.clock(), session, []door.Call{call})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -38,12 +39,13 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	}
 	caller := access.CallerOf(ctx)
 	answers := make([]*tampv1.Answer, len(req.Calls))
+	var packer rules.Packer
 	var leases, others, lost []door.Call
 	for i, c := range req.Calls {
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
 		}
-		call, refusal := s.checkCall(&caller, c, genesis.Shards)
+		call, refusal := s.checkCall(&caller, c, genesis.Shards, &packer)
 		if refusal != nil {
 			answers[i] = &tampv1.Answer{Refusal: refusal}
 			continue
@@ -109,9 +111,9 @@ func cutReason(answer *tampv1.Answer) {
 }
 
 // checkCall routes one of a session's or a batch's calls, unless it is malformed or not the caller's to make.
-func (s *Service) checkCall(caller *access.Caller, c *tampv1.Call, shards uint32) (door.Call, *tampv1.Refusal) {
+func (s *Service) checkCall(caller *access.Caller, c *tampv1.Call, shards uint32, packer *rules.Packer) (door.Call, *tampv1.Refusal) {
 	if denial := caller.Refusal(c); denial != nil {
 		return door.Call{}, denial
 	}
-	return s.callOf(c, shards)
+	return s.callOf(c, shards, packer)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -49,8 +50,8 @@ func (s *Service) unlessStranded(shard uint32, err error) error {
 }
 
 // callOf is door.CallOf, but refuses the pin that precedes such a read. A change waits, since an earlier try of it may yet commit.
-func (s *Service) callOf(c *tampv1.Call, shards uint32) (door.Call, *tampv1.Refusal) {
-	call, refusal := door.CallOf(c, shards)
+func (s *Service) callOf(c *tampv1.Call, shards uint32, packer *rules.Packer) (door.Call, *tampv1.Refusal) {
+	call, refusal := door.CallOf(c, shards, packer)
 	if refusal == nil && c.GetPin() != nil && !s.node.Reaches(call.Shard) {
 		if why := s.node.Stranded(call.Shard); why != nil {
 			refusal = &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, Reason: why.Error()}

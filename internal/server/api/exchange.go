@@ -37,21 +37,23 @@ func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call)
 	var (
 		mu        sync.Mutex
 		outcomes  = make([]*wire.Outcome, len(calls))
+		replies   []wire.Reply
 		missing   = len(calls)
 		elsewhere bool
 		abandoned bool
 		done      = make(chan struct{}, 1)
 	)
-	session, err := s.node.OpenSession(rand.Uint64()|1, owner, func(delivered []*wire.Outcome, noLeader bool) {
+	session, err := s.node.OpenSession(rand.Uint64()|1, owner, func(delivered []wire.Reply, noLeader bool) {
 		mu.Lock()
 		defer mu.Unlock()
 		if abandoned {
 			s.handBack(owner, delivered)
 			return
 		}
-		for _, o := range delivered {
-			outcomes[o.Id] = o
+		for _, r := range delivered {
+			outcomes[r.ID] = r.Whole()
 		}
+		replies = append(replies, delivered...)
 		elsewhere = noLeader
 		missing -= len(delivered)
 		if missing == 0 {
@@ -88,15 +90,16 @@ func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call)
 	mu.Lock()
 	defer mu.Unlock()
 	abandoned = true
-	s.handBack(owner, outcomes)
+	s.handBack(owner, replies)
 	return nil, err
 }
 
-// handBack releases the grants among outcomes that no client will see, so that their jobs need not
+// handBack releases the grants among replies that no client will see, so that their jobs need not
 // wait for the lease to end. It does not block.
-func (s *Service) handBack(owner uint64, outcomes []*wire.Outcome) {
+func (s *Service) handBack(owner uint64, replies []wire.Reply) {
 	var releases []door.Call
-	for _, o := range outcomes {
+	for _, r := range replies {
+		o := r.Outcome
 		if o.GetLease().GetJob() == nil {
 			continue
 		}

@@ -53,7 +53,7 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if err != nil {
 		return nil, err
 	}
-	call, refusal := s.callOf(c, genesis.Shards)
+	call, refusal := s.callOf(c, genesis.Shards, nil)
 	if refusal != nil {
 		return nil, statusOfRefusal(refusal)
 	}

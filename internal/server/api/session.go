@@ -52,6 +52,7 @@ type session struct {
 	// Only the reader uses these.
 	encoded codec.Request
 	checked []checkedCall
+	packer  rules.Packer
 
 	mu   sync.Mutex
 	open idset.Set // The calls at the door.
@@ -93,7 +94,7 @@ func (l *load) add(w weight, sign int) {
 
 // queue is what waits for the writer.
 type queue struct {
-	outcomes []*wire.Outcome
+	replies []wire.Reply
 	// Calls that never reached the door.
 	refused []*tampv1.Answer
 	// The door has spoken, so a response is due even if it has no answers.
@@ -161,7 +162,7 @@ func (se *session) receive() (req request, err error) {
 		if len(req.calls)+len(req.refused) == maxRequestCalls {
 			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
 		}
-		if call, refusal := se.service.checkCall(&se.caller, c, se.shards); refusal != nil {
+		if call, refusal := se.service.checkCall(&se.caller, c, se.shards, &se.packer); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
 			req.calls = append(req.calls, checkedCall{call, weightOf(c, call.Command, bytes)})
@@ -268,11 +269,11 @@ func (se *session) full() bool {
 }
 
 // deliver runs on the door's loop.
-func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
+func (se *session) deliver(replies []wire.Reply, elsewhere bool) {
 	se.mu.Lock()
 	closed := se.closed
 	if !closed {
-		se.queued.outcomes = append(se.queued.outcomes, outcomes...)
+		se.queued.replies = append(se.queued.replies, replies...)
 		se.queued.due, se.queued.elsewhere = true, elsewhere
 		if epochs := se.door.Epochs(); !slices.Equal(epochs, se.epochs) {
 			se.epochs, se.queued.epochs = epochs, epochs
@@ -280,7 +281,7 @@ func (se *session) deliver(outcomes []*wire.Outcome, elsewhere bool) {
 	}
 	se.mu.Unlock()
 	if closed {
-		se.service.handBack(se.owner, outcomes)
+		se.service.handBack(se.owner, replies)
 	}
 	signal(se.work)
 }
@@ -293,20 +294,18 @@ func (se *session) write() error {
 		case <-se.stream.Context().Done():
 			return statusOfFault(se.stream.Context().Err())
 		}
-		clear(batch.outcomes)
+		clear(batch.replies)
 		se.mu.Lock()
-		batch, se.queued = se.queued, queue{outcomes: batch.outcomes[:0], elsewhere: se.queued.elsewhere}
-		for _, o := range batch.outcomes {
-			prefetch.Object(o)
-		}
-		for _, o := range batch.outcomes {
-			se.finish(o.Id)
+		batch, se.queued = se.queued, queue{replies: batch.replies[:0], elsewhere: se.queued.elsewhere}
+		for _, r := range batch.replies {
+			prefetch.Object(r.Outcome)
+			se.finish(r.ID)
 		}
 		readErr, unanswered := se.readErr, se.load.calls
 		se.mu.Unlock()
 		signal(se.room)
-		for _, o := range batch.outcomes {
-			se.retries.spread(o.Refusal)
+		for _, r := range batch.replies {
+			se.retries.spread(r.Outcome.GetRefusal())
 		}
 
 		if batch.due || len(batch.refused) > 0 {
@@ -323,21 +322,21 @@ func (se *session) write() error {
 
 // send encodes one response at a time, since grants are far larger than their outcomes.
 func (se *session) send(batch *queue) error {
-	refused, outcomes := batch.refused, batch.outcomes
+	refused, replies := batch.refused, batch.replies
 	head := &tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: se.service.leads.mask(se.service.node, se.shards)}
 	for {
 		r := responses.Get().(*response)
-		nRefused, nOutcomes, err := r.fill(head, refused, outcomes)
+		nRefused, nReplies, err := r.fill(head, refused, replies)
 		if err == nil {
 			err = se.stream.SendMsg(codec.Encoded(r.encoded))
 		}
 		responses.Put(r)
 		if err != nil {
-			se.service.handBack(se.owner, outcomes)
+			se.service.handBack(se.owner, replies)
 			return err
 		}
-		refused, outcomes = refused[nRefused:], outcomes[nOutcomes:]
-		if len(refused)+len(outcomes) == 0 {
+		refused, replies = refused[nRefused:], replies[nReplies:]
+		if len(refused)+len(replies) == 0 {
 			return nil
 		}
 	}
@@ -347,7 +346,7 @@ func (se *session) close() {
 	se.door.Close()
 	se.mu.Lock()
 	se.closed = true
-	unsent := se.queued.outcomes
+	unsent := se.queued.replies
 	se.queued = queue{}
 	se.mu.Unlock()
 	se.service.handBack(se.owner, unsent)

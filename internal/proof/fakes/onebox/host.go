@@ -123,7 +123,8 @@ func (h *host) Load(work func() func()) { h.later(func() { work()() }) }
 
 // Report implements shard.Env.
 func (h *host) Report(_ uint64, r *wire.Report) {
-	for _, outcome := range r.GetOutcomes() {
+	for reply := range r.Replies {
+		outcome := reply.Whole()
 		if waiting := h.c.calls[outcome.GetId()]; waiting != nil {
 			delete(h.c.calls, outcome.GetId())
 			waiting <- outcome
