@@ -169,6 +169,7 @@ func (s *store) reviewChain(shard uint32) {
 	s.logf("the head in %v is %v", s, head)
 	if before != nil && head != nil && head.by != before.by {
 		s.reach("another history continues a chain")
+		s.noteBeaten(before, head)
 	}
 	s.checkHead(shard)
 }
