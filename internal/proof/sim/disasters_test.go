@@ -51,6 +51,19 @@ func TestDisastersDuringTheMigration(t *testing.T) {
 	}
 }
 
+// rewindsFrom has every disk lost, and the cluster restored to an earlier time, beside a store that often refuses to delete.
+func rewindsFrom(start time.Duration) func(*plan) {
+	return func(p *plan) {
+		rewind := func(s *story, w *world) bool { return s.now >= start && s.loseEveryDisk(w) && s.restoreGoingBack(w, 1) }
+		p.disasters, p.ingestGap, p.choreSpeed, p.mischief = []disaster{{"a restore to an earlier time", rewind}}, 50*ms, 20, 1000
+		lock := faultKind{name: "refused deletes", inject: func(w *world, _ *node) func() { return raise(&w.store.locked) }}
+		p.faults, p.faultGap, p.collectGap, p.genesis.Settings.ShipEveryMs = []faultKind{lock}, 100*ms, 20*ms, 5000
+		for _, table := range p.tables {
+			table.Policy.FanIn = 2
+		}
+	}
+}
+
 // Some of the chain's rules can be broken only narrowly. Each of these has one or two kinds of disaster, and few links.
 func TestNarrowDisasters(t *testing.T) {
 	t.Parallel()
@@ -66,15 +79,8 @@ func TestNarrowDisasters(t *testing.T) {
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
 			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
 		}},
-		{"restores beside condemned files that cannot be deleted", nil, func(p *plan) {
-			rewind := func(s *story, w *world) bool { return s.loseEveryDisk(w) && s.restoreGoingBack(w, 1) }
-			p.disasters, p.ingestGap, p.choreSpeed, p.mischief = []disaster{{"a restore to an earlier time", rewind}}, 50*ms, 20, 1000
-			lock := faultKind{name: "refused deletes", inject: func(w *world, _ *node) func() { return raise(&w.store.locked) }}
-			p.faults, p.faultGap, p.collectGap, p.genesis.Settings.ShipEveryMs = []faultKind{lock}, 100*ms, 20*ms, 5000
-			for _, table := range p.tables {
-				table.Policy.FanIn = 2
-			}
-		}},
+		{"restores beside condemned files that cannot be deleted", nil, rewindsFrom(0)},
+		{"the same once there is much garbage", nil, rewindsFrom(4 * time.Second)},
 		{"moves beside overrides of disks from their middle", []string{"an override", "a takeover"}, func(p *plan) {
 			plain := func() *tampv1.ConfigureRequest { return &tampv1.ConfigureRequest{} }
 			sealed := func(s *story, w *world) bool { return s.moveAsAsked(w, plain) }

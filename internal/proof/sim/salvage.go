@@ -80,7 +80,9 @@ func (w *world) removeEarlierUploads() {
 			return "a shard lacks a leader"
 		}
 		left := w.leftovers(true)
-		if len(left) == 0 {
+		if len(left) == 0 && removing.underWay() {
+			return "the removal of earlier uploads has not ended"
+		} else if len(left) == 0 {
 			return ""
 		}
 		if w.uploadsGivenUp = true; !removing.underWay() {
