@@ -39,7 +39,7 @@ const (
 
 // Config has the hints, on which the chain's safety does not rest.
 type Config struct {
-	// Watch is how long shard 0 watches the stamps of a cluster of the third release.
+	// Watch is the shipper's. Shard 0 watches the stamps of a cluster of the third release for half as long again.
 	Watch time.Duration
 	// MayClaim, if it is set, is the shipper's check before a claim.
 	MayClaim func(context.Context) error

@@ -36,7 +36,7 @@ func (m *migrator) isAlone(v view, r *records, relatives map[uint64]uint64) (why
 func (m *migrator) newWatch(v view, r *records, relatives map[uint64]uint64) watch {
 	w := watch{tenure: v.GetTenure(), pulses: map[uint64]uint64{}}
 	for _, id := range r.ids() {
-		other, from, length := r.of(id), m.env.Now(), m.cfg.Watch
+		other, from, length := r.of(id), m.env.Now(), m.cfg.Watch*3/2
 		_, related := relatives[id]
 		switch own := id == v.chainID; {
 		case other.pulse == 0, !own && (!related || v.accepted):
