@@ -107,9 +107,9 @@ func (s *session) steer() {
 	if len(allWays) == 0 {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.sent)) {
-		c := s.sent[id].call
-		if c.over || c.id != id || c.isCopy || c.kind == pollKind && s.talked+c.allowance()-s.sent[id].lostAt < oneSideFor {
+	for _, id := range slices.Sorted(maps.Keys(maps.Collect(s.sent.all))) {
+		c := s.sent.get(id).call
+		if c.over || c.id != id || c.isCopy || c.kind == pollKind && s.talked+c.allowance()-s.sent.get(id).lostAt < oneSideFor {
 			continue
 		}
 		for _, via := range waysOf(c) {

@@ -59,7 +59,7 @@ func (s *session) take(st *stream, frame []sending) []sending {
 			sent.observed = &tampv1.Call{Id: c.id}
 			_ = sent.observed.UnmarshalVT(c.encoded) // This client encoded it.
 		}
-		s.sent[c.id] = sent
+		s.sent.add(sent)
 		frame = append(frame, sent)
 	}
 	if len(s.queue) == 0 {
@@ -96,7 +96,7 @@ func (s *session) owedTooMuch() bool {
 
 // forget removes a copy that was sent.
 func (s *session) forget(sent sending) {
-	delete(s.sent, sent.id)
+	s.sent.remove(sent.id)
 	if sent.isRenewal() {
 		if s.renewing--; s.mayRenew() {
 			s.signal()

@@ -40,7 +40,7 @@ func (s *session) overtake() {
 	}
 	shards, totalBytes := min(len(s.client.blocks.credits()), maxShards), s.owed.bytes
 	var renewals, others [noShard + 1]owing
-	for _, sent := range s.sent {
+	for _, sent := range s.sent.all {
 		if sent.isRenewal() {
 			renewals[sent.call.shardAmong(shards)].add(0)
 		} else if sent.owedBytes > 0 {

@@ -64,7 +64,7 @@ type session struct {
 	ahead    []*call // So do these, after the renewals. See overtake.
 	owed     owing
 	renewing int // The renewals in sent.
-	sent     map[uint64]sending
+	sent     sentCalls
 	resting  restingCalls
 	detours  map[*call]*detour
 	pollTurn int
@@ -72,7 +72,7 @@ type session struct {
 }
 
 func newSession(c *Client) *session {
-	return &session{client: c, wake: make(chan struct{}, 1), sent: map[uint64]sending{}, detours: map[*call]*detour{}}
+	return &session{client: c, wake: make(chan struct{}, 1), detours: map[*call]*detour{}}
 }
 
 // ask queues calls, which then leave in one frame unless they are large.
@@ -171,7 +171,7 @@ func (s *session) match(st *stream, answers []*tampv1.Answer, arrivals []arrival
 	}
 	// The calls were last touched by other cores. In a loop of their own, they are fetched side by side.
 	for _, answer := range answers {
-		sent := s.sent[answer.GetId()]
+		sent := s.sent.get(answer.GetId())
 		prefetch.Object(sent.call)
 		s.forget(sent)
 		arrivals = append(arrivals, arrival{sending: sent, answer: answer})
@@ -218,7 +218,7 @@ func (s *session) age(st *stream) {
 	var lost []uint64
 	copies := 0
 	s.talked += tick
-	for id, sent := range s.sent {
+	for id, sent := range s.sent.all {
 		switch c := sent.call; {
 		case s.talked <= sent.lostAt:
 		case c.over:
@@ -248,10 +248,10 @@ func (s *session) requeue(st *stream, ids []uint64) {
 	var polls []uint64
 	var declines, again []*call
 	for _, id := range ids {
-		c := s.sent[id].call
+		c := s.sent.get(id).call
 		if c.kind == pollKind {
 			polls = append(polls, id)
-			delete(s.sent, id)
+			s.sent.remove(id)
 		}
 		c.id = 0
 		c.resends++
@@ -283,13 +283,13 @@ func (s *session) detach(st *stream, why error) {
 	s.stream, s.trouble = nil, why
 	s.takeBackAhead()
 	var ids []uint64
-	for id, sent := range s.sent {
+	for id, sent := range s.sent.all {
 		if sent.call.id == id && !sent.call.over {
 			ids = append(ids, id)
 		}
 	}
 	s.requeue(st, ids)
-	clear(s.sent)
+	s.sent = sentCalls{}
 	s.owed, s.renewing = owing{}, 0
 	// Calls that were given up must not pile up while no node takes the queue.
 	s.queue, s.renewals = slices.DeleteFunc(s.queue, isOver), slices.DeleteFunc(s.renewals, isOver)
@@ -328,7 +328,7 @@ func (s *session) close() {
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
 	all := slices.AppendSeq(slices.Concat(s.renewals, s.ahead, s.queue, s.resting.takeAll()), maps.Keys(s.detours))
-	for _, sent := range s.sent {
+	for _, sent := range s.sent.all {
 		all = append(all, sent.call)
 	}
 	var open []*call
@@ -339,7 +339,7 @@ func (s *session) answerAll(answer *tampv1.Answer) {
 		}
 	}
 	s.queue, s.ahead, s.renewals = nil, nil, nil
-	clear(s.sent)
+	s.sent = sentCalls{}
 	s.owed, s.renewing = owing{}, 0
 	s.mu.Unlock()
 	finish(open, answer)
