@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -17,7 +18,9 @@ const maxRawBytes = 64 << 10
 func Direct(conn net.Conn) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &directConn{conn, raw}
+			c := &directConn{Conn: conn, raw: raw}
+			c.reading.try, c.writing.try = c.reading.read, c.writing.write
+			return c
 		}
 	}
 	return conn
@@ -25,19 +28,24 @@ func Direct(conn net.Conn) net.Conn {
 
 type directConn struct {
 	net.Conn
-	raw syscall.RawConn
+	raw              syscall.RawConn
+	reading, writing direction
+}
+
+// A direction holds the state of a read or a write, which a closure would have to allocate for each.
+type direction struct {
+	mu    sync.Mutex
+	try   func(fd uintptr) (done bool)
+	p     []byte
+	n     int
+	errno syscall.Errno
 }
 
 func (c *directConn) Read(p []byte) (n int, err error) {
 	if len(p) == 0 || len(p) > maxRawBytes {
 		return c.Conn.Read(p)
 	}
-	var errno syscall.Errno
-	err = c.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = transfer(syscall.SYS_READ, fd, p)
-		return errno != syscall.EAGAIN
-	})
-	if err = c.explain("read", err, errno); err == nil && n == 0 {
+	if n, err = c.do("read", &c.reading, syscall.RawConn.Read, p); err == nil && n == 0 {
 		err = io.EOF
 	}
 	return n, err
@@ -47,16 +55,30 @@ func (c *directConn) Write(p []byte) (n int, err error) {
 	if len(p) > maxRawBytes {
 		return c.Conn.Write(p)
 	}
-	var errno syscall.Errno
-	err = c.raw.Write(func(fd uintptr) (done bool) {
-		for errno = 0; n < len(p) && errno == 0; {
-			var sent int
-			sent, errno = transfer(syscall.SYS_WRITE, fd, p[n:])
-			n += sent
-		}
-		return errno != syscall.EAGAIN
-	})
-	return n, c.explain("write", err, errno)
+	return c.do("write", &c.writing, syscall.RawConn.Write, p)
+}
+
+func (c *directConn) do(op string, d *direction, poll func(syscall.RawConn, func(uintptr) bool) error, p []byte) (int, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.p, d.n, d.errno = p, 0, 0
+	err := poll(c.raw, d.try)
+	d.p = nil
+	return d.n, c.explain(op, err, d.errno)
+}
+
+func (d *direction) read(fd uintptr) (done bool) {
+	d.n, d.errno = transfer(syscall.SYS_READ, fd, d.p)
+	return d.errno != syscall.EAGAIN
+}
+
+func (d *direction) write(fd uintptr) (done bool) {
+	for d.errno = 0; d.n < len(d.p) && d.errno == 0; {
+		var sent int
+		sent, d.errno = transfer(syscall.SYS_WRITE, fd, d.p[d.n:])
+		d.n += sent
+	}
+	return d.errno != syscall.EAGAIN
 }
 
 func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {

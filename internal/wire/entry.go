@@ -30,16 +30,16 @@ func (r Request) EntryBytes() int { return framingBytes + r.Size() }
 
 // EncodeEntry returns an entry as the log holds it.
 func EncodeEntry(entry *Entry) []byte {
-	b := BeginEntry(entry, 0)
+	b := BeginEntry(nil, entry)
 	for _, cmd := range entry.GetCommands() {
 		b = AppendStep(b, cmd.Step())
 	}
 	return b
 }
 
-// BeginEntry encodes only an entry's times, with room for so many more bytes.
-func BeginEntry(entry *Entry, room int) []byte {
-	b := binary.AppendUvarint(append(make([]byte, 0, framingBytes+room), BaseLevel), uint64(entry.GetTimeMs()))
+// BeginEntry appends only an entry's times.
+func BeginEntry(b []byte, entry *Entry) []byte {
+	b = binary.AppendUvarint(append(b, BaseLevel), uint64(entry.GetTimeMs()))
 	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(entry.GetAgeMs())), uint64(entry.GetUnixMs()))
 }
 

@@ -98,9 +98,9 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	default:
 		r.step(&pb.Message{
 			Type: &kind, From: &p.id, To: &r.seat,
-			Term: new(m.GetTerm()), LogTerm: new(m.GetLogTerm()), Index: new(m.GetIndex()), Commit: new(m.GetCommit()),
+			Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
 			Entries: entriesFromWire(m.GetEntries()), Context: m.GetContext(),
-			Reject: new(m.GetReject()), RejectHint: new(m.GetRejectHint()),
+			Reject: &m.Reject, RejectHint: &m.RejectHint,
 		})
 	}
 }

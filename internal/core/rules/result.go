@@ -184,7 +184,11 @@ func prefixOf(path string, token wire.Token) (Folder, string) {
 	const incarnationBytes = len("/01234567")
 	for _, inLane := range [...]bool{true, false} {
 		end := appendCounter(append(make([]byte, 0, 24), '/'), token.Counter, inLane)
-		tableEnd := max(strings.LastIndex(path, string(end)), 0)
+		// Only a path with a bad name needs the search.
+		tableEnd := max(strings.LastIndexByte(path, '/'), 0)
+		if !strings.HasPrefix(path[tableEnd:], string(end)) {
+			tableEnd = max(strings.LastIndex(path, string(end)), 0)
+		}
 		rootEnd := strings.LastIndexByte(path[:tableEnd], '/') - incarnationBytes
 		if rootEnd < 0 || token.Counter == 0 {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/batcher"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -53,6 +54,7 @@ type leader struct {
 	jury       jury
 	replies    []wire.Reply // Scratch.
 	spare      []request    // Of the last proposal that was applied, for the next.
+	spareData  []byte
 }
 
 type requestID struct{ door, id uint64 }
@@ -70,8 +72,8 @@ func own(cmd *wire.Command) request { return request{Request: cmd.Request()} }
 
 type proposal struct {
 	entry    *wire.Entry // Only its times.
-	data     []byte
-	requests []request // One for each of the entry's commands.
+	data     []byte      // Once it is proposed, the next overwrites it.
+	requests []request   // One for each of the entry's commands.
 	work     int
 }
 
@@ -227,9 +229,12 @@ func (l *leader) cut() *proposal {
 	if len(requests) > 0 && l.outbox.StoreClock != nil {
 		entry.UnixMs = l.outbox.StoreClock()
 	}
-	data, work := wire.BeginEntry(entry, bytes), 0
+	data, work := wire.BeginEntry(slices.Grow(l.spareData, bytes), entry), 0
 	for i := range requests {
 		data, work = wire.AppendStep(data, requests[i].Step()), work+max(requests[i].work, 1)
+	}
+	if cap(data) <= replica.MaxKeptProposalBytes {
+		l.spareData = data[:0]
 	}
 	return &proposal{entry, data, requests, work}
 }

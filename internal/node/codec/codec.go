@@ -30,9 +30,6 @@ type decodable interface{ UnmarshalVT([]byte) error }
 // Encoded is a message that its sender has encoded. Sending copies it.
 type Encoded []byte
 
-// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears the whole of each buffer that it gives out.
-var buffers = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20)
-
 // Append adds a message's encoding to b. Encodings side by side decode as one message with the fields of all.
 func Append(b []byte, m generated) ([]byte, error) {
 	size := m.SizeVT()
@@ -50,17 +47,17 @@ func (Codec) Name() string { return proto.Name }
 func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 	switch m := v.(type) {
 	case Encoded:
-		return mem.BufferSlice{mem.Copy(m, buffers)}, nil
+		return mem.BufferSlice{mem.Copy(m, Buffers)}, nil
 	case generated:
 		size := m.SizeVT()
 		b := new([]byte)
 		if mem.IsBelowBufferPoolingThreshold(size) {
 			*b = make([]byte, size)
 		} else {
-			b = buffers.Get(size)
+			b = Buffers.Get(size)
 		}
 		_, err := m.MarshalToSizedBufferVT(*b)
-		return mem.BufferSlice{mem.NewBuffer(b, buffers)}, err
+		return mem.BufferSlice{mem.NewBuffer(b, Buffers)}, err
 	}
 	return encoding.GetCodecV2(proto.Name).Marshal(v)
 }
@@ -74,7 +71,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, v any) error {
 	if _, keeps := m.(*tampv1.Listing); keeps {
 		return unmarshal(owned(data), m)
 	}
-	buf := data.MaterializeToBuffer(buffers)
+	buf := data.MaterializeToBuffer(Buffers)
 	defer buf.Free()
 	return unmarshal(buf.ReadOnlyData(), m)
 }

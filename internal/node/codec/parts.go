@@ -15,6 +15,11 @@ import (
 // is two bytes on the wire and over a hundred once decoded, so a limit on bytes alone does not bound memory.
 const MaxParts = 1 << 19
 
+// A Request decodes its commits one at a time, into the same memory. So the parts of small ones are only estimated.
+const smallCommitBytes = 1 << 10
+
+var commitRequest = (*tampv1.CommitRequest)(nil).ProtoReflect().Descriptor()
+
 // Server is Codec, but refuses a client's request of more than MaxParts before it decodes it.
 type Server struct{ Codec }
 
@@ -43,7 +48,7 @@ func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
 	var parts int
 	if m != nil && data.Len() > freeBytes {
 		var err error
-		if parts, err = checkParts(data, m); err != nil {
+		if parts, err = checkParts(data, m, request != nil); err != nil {
 			return err
 		}
 	}
@@ -60,15 +65,15 @@ func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
 	return s.Codec.Unmarshal(data, v)
 }
 
-func checkParts(data mem.BufferSlice, m proto.Message) (parts int, err error) {
+func checkParts(data mem.BufferSlice, m proto.Message, inSession bool) (parts int, err error) {
 	// Members are trusted, and their messages are in another package.
 	of := m.ProtoReflect().Descriptor()
 	if of.ParentFile().Package() != "tamp.v1" {
 		return 0, nil
 	}
-	buf := data.MaterializeToBuffer(buffers)
+	buf := data.MaterializeToBuffer(Buffers)
 	defer buf.Free()
-	parts, ok := countParts(buf.ReadOnlyData(), of)
+	parts, ok := countParts(buf.ReadOnlyData(), of, inSession)
 	if !ok {
 		return 0, fmt.Errorf("the request is not a valid %s", of.Name())
 	}
@@ -80,7 +85,7 @@ func checkParts(data mem.BufferSlice, m proto.Message) (parts int, err error) {
 
 // countParts reports false for bytes that it cannot read, of which the generated decoder might make more.
 // No request contains its own type, so the schema bounds the depth.
-func countParts(b []byte, of protoreflect.MessageDescriptor) (parts int, ok bool) {
+func countParts(b []byte, of protoreflect.MessageDescriptor, inSession bool) (parts int, ok bool) {
 	for len(b) > 0 {
 		number, kind, size := protowire.ConsumeField(b)
 		if size < 0 || number > protowire.MaxValidNumber {
@@ -90,10 +95,12 @@ func countParts(b []byte, of protoreflect.MessageDescriptor) (parts int, ok bool
 			if field.IsList() || field.Message() != nil {
 				parts++
 			}
-			if field.Message() != nil {
+			if field.Message() == commitRequest && size <= smallCommitBytes && inSession {
+				parts += size / 64
+			} else if field.Message() != nil {
 				_, _, tag := protowire.ConsumeTag(b)
 				body, _ := protowire.ConsumeBytes(b[tag:])
-				inner, ok := countParts(body, field.Message())
+				inner, ok := countParts(body, field.Message(), inSession)
 				if !ok {
 					return 0, false
 				}

@@ -33,7 +33,7 @@ func FuzzNoMoreIsDecodedThanWasCounted(f *testing.F) {
 	f.Add(commitOf(3, &tampv1.File{Path: "a"}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		req := &tampv1.SessionRequest{}
-		parts, ok := countParts(b, req.ProtoReflect().Descriptor())
+		parts, ok := countParts(b, req.ProtoReflect().Descriptor(), false)
 		if !ok || req.UnmarshalVT(b) != nil {
 			return
 		}

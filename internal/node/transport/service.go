@@ -147,11 +147,11 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 			}
 			receipt = &wire.Receipt{}
 		}
-		parcel, err := stream.Recv()
-		if err == nil {
-			arrived = parcel.Sent
-			parcel, err = pieces.add(parcel)
+		if err := stream.RecvMsg(&pieces.decoder); err != nil {
+			return err
 		}
+		arrived = pieces.decoder.Last.Sent
+		parcel, err := pieces.add(pieces.decoder.Last)
 		if err != nil {
 			return err
 		}
