@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -262,5 +265,77 @@ func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T
 				t.Errorf("with tied windows of %d s, %v gets %v, and should get %q", tied, each.filter, err, want)
 			}
 		}
+	}
+}
+
+func TestJoinedDaysAreNotTakenForTheLengthOfLaterWindows(t *testing.T) {
+	t.Parallel()
+	c, table := withCells(t, 25, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
+	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
+	if err := table.Image().CheckRangeStart(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASalvagedIngestAndAClonesWriteGoToTheJoinedCell(t *testing.T) {
+	t.Parallel()
+	write := func(c *Catalog) {
+		lease := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+		file := &tampv1.File{Path: rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token) + "0", Bytes: 1, Rows: 1}
+		commit := &tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Window: someWeek + hourSeconds, Files: []*tampv1.File{file}}}}
+		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: rules.ResultOf(commit)}}}})
+	}
+	wantRuns := func(c *Catalog, n int) {
+		t.Helper()
+		if got := len(c.Table("t").Around(Span{Cell: Cell{Window: someWeek}, Last: 99}, 0, nil)); got != n {
+			t.Fatalf("the joined cell has %d runs, not %d", got, n)
+		}
+	}
+	loser := newBackedUp()
+	loser.do(loser.coldStart(1))
+	head := loser.fork(t)
+	write(loser.Catalog)
+	head.do(head.coldStart(2))
+	head.do(alterCommand(head.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(daySeconds)}))
+	head.do(head.Table("t").Image().NextJoin(someWeek + daySeconds))
+	head.inheritLost(loser.Catalog)
+	list := salvage.get(head.Catalog).Lists[0]
+	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: head.termsOf(list)}
+	cmd := &wire.Command{Op: &wire.Command_Salvage{Salvage: step}}
+	step.Token = head.do(cmd).GetLease().GetToken()
+	step.Kind = wire.SalvageStep_KIND_COMMIT
+	head.do(cmd)
+	wantRuns(head.Catalog, 1)
+
+	cloned, err := head.Clone(&tampv1.Genesis{Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cloned = reloaded(t, cloned)
+	write(cloned)
+	wantRuns(cloned, 2)
+}
+
+// BenchmarkJoin joins one day, in tables of so many partitions that have ten days each.
+func BenchmarkJoin(b *testing.B) {
+	for _, partitions := range []int{1000, 10_000} {
+		b.Run(fmt.Sprint(partitions), func(b *testing.B) {
+			var all, longest time.Duration
+			for b.Loop() {
+				c, table := withCells(b, partitions*240, func(i int) Cell {
+					return Cell{Partition: fmt.Sprint("p", i/240), Window: someWeek + int64(i%240)*hourSeconds}
+				}, daySeconds)
+				table.runs.FlushAll()
+				runtime.GC()
+				for next := table.Image().NextJoin(someWeek + daySeconds); next != nil; next = table.Image().NextJoin(someWeek + daySeconds) {
+					start := time.Now()
+					applyOne(c, next)
+					all, longest = all+time.Since(start), max(longest, time.Since(start))
+				}
+			}
+			b.ReportMetric(float64(all)/float64(b.N*partitions*24), "ns/run")
+			b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+			b.ReportMetric(0, "ns/op")
+		})
 	}
 }

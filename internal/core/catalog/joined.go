@@ -31,6 +31,12 @@ func (t *tableState) IsJoined(cell Cell) bool {
 	return seconds != 0
 }
 
+// joinsToAtMost reports whether any step makes, or has made, windows of a length or less. The table's own are then shorter.
+func (t *tableState) joinsToAtMost(seconds int64) bool {
+	steps, done := t.joining.GetSteps(), t.joining.GetJoined()
+	return len(steps) > 0 && steps[0].Seconds <= seconds || len(done) > 0 && done[0].Seconds <= seconds
+}
+
 // Widened returns some cells, and the joined ones that start before them and overlap them. While only some partitions
 // are joined there, it also has the others' cells in that window.
 func (t *tableState) Widened(cells *tampv1.Cells) *tampv1.Cells {

@@ -73,7 +73,7 @@ func (im *Image) windowBefore(time int64, cells *tampv1.Cells) (before, length i
 			}
 		}
 		length, several = gcd(length, run.Window-first), several || run.Window != first
-		if declared == 0 && length < daySeconds {
+		if declared == 0 && (length < daySeconds || im.joinsToAtMost(daySeconds)) {
 			length = gcd(length, hourSeconds)
 		}
 		if run.Window < time {
