@@ -125,7 +125,7 @@ func (e *engine) finish(job *wire.Outcome) {
 	}
 	e.largestJob = max(e.largestJob, read)
 	rows, drops := e.read(inputs(job), job.GetLease().GetJob().GetMayDropTombstones())
-	e.rewritten += e.store(job, deleteFrom(rows, job.GetLease().GetJob(), drops), drops)
+	e.rewritten += e.store(job, e.deleteFrom(rows, job, drops), drops)
 }
 
 // finishAll runs every job that there is, and returns how many rounds that took with slots for all.

@@ -41,11 +41,22 @@ func (e *engine) chore() {
 	}
 }
 
-// deleteFrom takes a job's deletes out of its merged rows. Each ingest is one run, so a row's value is its first position.
-func deleteFrom(rows []row, job *tampv1.Job, drops *tampv1.Drops) []row {
+// deleteFrom takes a job's deletes out of its merged rows.
+func (e *engine) deleteFrom(rows []row, job *wire.Outcome, drops *tampv1.Drops) []row {
+	deletes, positions := job.GetLease().GetJob().GetRewrite().GetDeletes(), map[row]uint64{}
+	if len(deletes) == 0 {
+		return rows
+	}
+	for _, run := range inputs(job) {
+		for _, f := range run.GetFiles() {
+			for _, r := range e.objects[f.GetPath()] {
+				positions[r] = run.GetPosition()
+			}
+		}
+	}
 	kept := slices.DeleteFunc(slices.Clone(rows), func(r row) bool {
-		return slices.ContainsFunc(job.GetRewrite().GetDeletes(), func(f *tampv1.RowFilter) bool {
-			return uint64(r.value) <= f.GetThrough() && f.HasKeysBetween(string(keyOf(r.key)), string(keyOf(r.key)))
+		return slices.ContainsFunc(deletes, func(f *tampv1.RowFilter) bool {
+			return positions[r] <= f.GetThrough() && f.HasKeysBetween(string(keyOf(r.key)), string(keyOf(r.key)))
 		})
 	})
 	drops.Deleted = uint64(len(rows) - len(kept))
@@ -131,5 +142,38 @@ func TestEachDeletionTriesAQuarantinedRunOnce(t *testing.T) {
 		t.Fatal("the deletion did not wait for its file")
 	}
 	e.deleteKeys(9, 9)
+	e.mustFinishDeletionsIn(2)
+}
+
+func TestRowsFromAfterADeletionStayAboveItsFence(t *testing.T) {
+	e := deletingEngine(newEngine(newRig(t, nil, "t")))
+	e.put([]int{1, 2, 3}, false)
+	e.put([]int{9}, false)
+	e.put([]int{9}, false)
+	e.deleteKeys(1, 1)
+	e.put([]int{1, 2}, false)
+	e.deleteKeys(2, 2)
+	e.chore()
+	e.finishAll()
+	// This mixes any output below the first fence with a file that no rewrite has stamped.
+	e.alterNow(&tampv1.AlterTableRequest{Merge: &tampv1.Cells{}})
+	e.finishAll()
+	e.mustFinishDeletionsIn(2)
+}
+
+// With a version column, a row of a run that it lacks could be one that its own rows hide.
+func TestARewriteCarriesNoDeletionWhoseRunsItLacks(t *testing.T) {
+	e := deletingEngine(newEngine(newRig(t, nil, "t")))
+	e.put([]int{1, 2, 3}, false)
+	e.deleteKeys(1, 1)
+	e.chore()
+	e.deleteKeys(2, 2)
+	e.put([]int{3}, false)
+	e.deleteKeys(3, 3)
+	job := e.start()
+	if deletes := job.GetLease().GetJob().GetRewrite().GetDeletes(); len(deletes) != 2 {
+		t.Fatalf("the job has %v", deletes)
+	}
+	e.finish(job)
 	e.mustFinishDeletionsIn(2)
 }

@@ -19,6 +19,10 @@ func RunDeletions(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	// Without a worker that honours cuts, a large rewrite waits ten minutes for one.
 	w.plan.erasing, w.plan.cutting = true, true
+	if seed%4 == 0 {
+		w.plan.faults = slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return kind.name != "damaged file" })
+		w.plan.faultGap = 500 * ms
+	}
 	return w.result(seed, "TestDeletions")
 }
 
