@@ -51,5 +51,5 @@ The checker of histories follows files within cells, so ageing is judged by [a m
 | The collector looks for outputs in the hour | 37 |
 | The feed leaves out the old cells | 29 |
 | A drop may cut a cell | 24 |
-| A join ignores deletions | 0 |
+| A join ignores deletions | 12 |
 | A deletion's count from before a join is believed | 2 |
