@@ -102,8 +102,9 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 		}
 	}
 	table, err := conn.GetTable(ctx, c.Table)
-	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && tiesOf(table.Spec).WindowBy == "" && window < table.Retention.Cutoff {
-		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, table.Retention.Cutoff)
+	kept, _ := table.GetJoining().HomeOf("", table.GetRetention().GetCutoff())
+	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && tiesOf(table.Spec).WindowBy == "" && window < kept {
+		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, kept)
 	}
 	return err == nil, err
 }

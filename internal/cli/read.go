@@ -48,8 +48,6 @@ func (f filterFlags) request(table string) *tampv1.ListFilesRequest {
 		MaxWindow: cells.MaxWindow,
 		MinKey:    bound(f.MinKey),
 		MaxKey:    bound(f.MaxKey),
-
-		FiltersRows: true,
 	}
 }
 

@@ -43,7 +43,7 @@ class File:
     position: int = 0
     # The CRC32C of its bytes, if its writer declared one.
     checksum: int | None = None
-    # The length of its cell, if that is a joined one. It may then have rows of other windows than were asked for.
+    # The length of its cell, if that is a joined one.
     window_seconds: int = 0
 
 

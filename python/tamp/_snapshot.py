@@ -49,7 +49,7 @@ class Snapshot(Reader):
         self.schema = schema_of(options.columns)
         self._options = options
         self._whole_schema = whole_schema
-        self.files = files
+        self._files = files
         self._store = store
         # A snapshot of a backup has none.
         self._hold = hold
@@ -63,6 +63,16 @@ class Snapshot(Reader):
         self._pruner: Pruner | None = None
         # That of the filter which the files were listed by.
         self._condition: Message | None = None
+
+    @property
+    def files(self) -> list[File]:
+        """Refuses to hand another engine more windows than were asked for."""
+        if self._times:
+            raise Error(
+                "the snapshot has only some windows of a joined cell, and its files have the others too. "
+                "Read its dataset(), or ask for whole cells, or choose the times with where= and filter the files' rows"
+            )
+        return self._files
 
     @property
     def filesystem(self) -> "pa.fs.FileSystem":
@@ -95,7 +105,7 @@ class Snapshot(Reader):
             )
             return rows if where is None else filtered(rows, where, self.schema)
 
-        return lambda wanted: dataset(tuple(self._pruner.files_for(wanted) if wanted and self._pruner else self.files))
+        return lambda wanted: dataset(tuple(self._pruner.files_for(wanted) if wanted and self._pruner else self._files))
 
     def close(self) -> None:
         self._closed = True

@@ -50,7 +50,8 @@ def test_a_range_has_only_its_own_rows(client: tamp.Client, command: Command, nu
     assert len(follower.current().files) == 4
     join(client, table, 2)
     with days_of(client, table, 2, 5) as snapshot:
-        assert [file.window_seconds for file in snapshot.files] == [4 * DAY] * 2
+        with pytest.raises(tamp.Error, match="joined cell"):
+            _ = snapshot.files
         assert sorted(snapshot.dataset().to_table()["k"].to_pylist()) == [2, 3, 4, 5]
         assert sorted(snapshot.pandas(["k"])["k"]) == [2, 3, 4, 5]
         assert sorted(snapshot.polars(lazy=True).collect()["k"]) == [2, 3, 4, 5]
@@ -60,6 +61,9 @@ def test_a_range_has_only_its_own_rows(client: tamp.Client, command: Command, nu
         assert snapshot.dataset().to_table()["k"].to_pylist() == [5]
     scanned = command("scan", table, "--min-window", str(FIRST + 2 * DAY), "--max-window", str(FIRST + 5 * DAY + 7))
     assert [json.loads(line)["k"] for line in scanned.splitlines()] == [2, 3, 4, 5]
+    assert "joined in one cell" in command("files", table, "--window", str(FIRST + DAY))
+    with days_of(client, table, 4, 7) as snapshot:
+        assert [file.window_seconds for file in snapshot.files] == [4 * DAY]
     assert "failed" not in command("verify", "--contents", table)
 
 
