@@ -32,6 +32,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Cold cells and idle tables](cold-cells.md) | How does a catalog outgrow memory while its loop never waits? |
 | [Queues on disk](queues-on-disk.md) | Where do garbage, verdicts, backups' files and imported paths wait? |
 | [Pieces under a manifest](pieces-under-a-manifest.md) | How do snapshots, copies and the chain move only what changed? |
+| [The catalog at full size](the-catalog-at-full-size.md) | What do 200 million files, and real power cuts, show? |
 | [Work on a whole table](whole-table-work.md) | How are 50 million files swept and verified? |
 | [Catching up](catching-up.md) | Why did an empty node need 90 s, and what does it copy now? |
 | [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |
