@@ -122,8 +122,8 @@ type Machine interface {
 	// Ready reports whether all that an entry reads is in memory. If not, the machine starts to load it. The replica
 	// then applies nothing, and asks again at each Apply.
 	Ready(data []byte) bool
-	// Expect shows the entries behind one that is not ready, so that their reads overlap. They may never be committed.
-	Expect(data []byte)
+	// Expect is Ready for the entries behind one that is not ready, so that their reads overlap. They may never be committed.
+	Expect(data []byte) bool
 	// Apply gets each committed entry that a Machine proposed, in order. If that took far longer than the entry's size
 	// suggests, it returns how much ordinary log would take as long. The driver then has a turn before the next.
 	Apply(term uint64, data []byte) (extraBytes uint64)

@@ -310,7 +310,7 @@ func (t *toy) Ready([]byte) bool {
 	return false
 }
 
-func (*toy) Expect([]byte) {}
+func (*toy) Expect([]byte) bool { return false }
 
 func (t *toy) Freeze() io.WriterTo { return t.state }
 

@@ -57,7 +57,7 @@ func (s *Shard) clean() (more bool) {
 func (s *Shard) readVictim() {
 	c, disk := &s.cleaner, s.catalog.Pager().Writer()
 	s.replica.Dropped(disk.TakeDropped())
-	if c.victim, c.lane = disk.Victim(s.paging.tightFileBytes > 0); c.victim == 0 {
+	if c.victim, c.lane = disk.Victim(s.paging.cleansHarder); c.victim == 0 {
 		c.restsUntil = s.now + cleanerRest
 		return
 	}

@@ -28,6 +28,7 @@ type paging struct {
 	checked uint64
 	// From SetTightDisk.
 	tightFileBytes uint64
+	cleansHarder   bool
 	// From BootStateless.
 	siteAtBoot catalog.ChainSite
 }
@@ -46,7 +47,7 @@ func (m machine) Ready(data []byte) bool {
 	return err != nil || m.catalog.Ready(&entry)
 }
 
-func (m machine) Expect(data []byte) { m.Ready(data) }
+func (m machine) Expect(data []byte) bool { return m.Ready(data) }
 
 func (s *Shard) tickPaging() {
 	p := &s.paging
