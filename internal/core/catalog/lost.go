@@ -17,10 +17,11 @@ var salvage = registerRecord[wire.Salvage]("salvage", nil)
 // inheritLost lists, in a state that is being adopted, the ingests that only the local one has.
 func (c *Catalog) inheritLost(local *Catalog) {
 	had, brought, u := salvage.get(c), salvage.get(local), unsettled.of(local)
+	ingests := u.ingests.unpacked()
 	shared := u.sharedWith(c)
 	// Other copies of the shard may be compared with this history later, when its epoch has ended.
 	unsettled.of(c).epochs = c.epochsInALink()
-	tail := u.ingests[u.after(shared):]
+	tail := ingests[ingests.after(shared):]
 	next := &wire.Salvage{
 		Lists: slices.Clone(had.GetLists()), LastNumber: had.GetLastNumber(),
 		Unlisted: max(had.GetUnlisted(), brought.GetUnlisted()) + u.count - shared - uint64(len(tail)),
@@ -39,7 +40,7 @@ func (c *Catalog) inheritLost(local *Catalog) {
 			case bytes >= maxLostBytes:
 				next.Unlisted++
 			default:
-				if !past.lacks(in, u) {
+				if !past.lacks(in, u.settled, ingests) {
 					in = proto.CloneOf(in)
 					in.Doubtful = true
 				}

@@ -51,7 +51,8 @@ func (c *Catalog) knowLateIngests(after, upTo uint64) {
 			continue
 		}
 		var ids []uint64
-		for _, in := range u.ingests[u.after(after):u.after(end)] {
+		ingests := u.ingests.unpacked()
+		for _, in := range ingests[ingests.after(after):ingests.after(end)] {
 			ids = append(ids, in.Id)
 		}
 		if c.knowIngests(epoch.FirstCounter, ids...); uint64(len(ids)) < end-after {
@@ -91,12 +92,12 @@ func (p pastIngests) has(in *wire.Ingest) bool {
 }
 
 // lacks reports whether the history surely never had an ingest of another, for which has is false.
-func (p pastIngests) lacks(in *wire.Ingest, other *unsettledIngests) bool {
+func (p pastIngests) lacks(in *wire.Ingest, otherSettled uint64, others ingestList) bool {
 	if in.FirstEpoch < p.forgottenBelow {
 		return false
 	}
 	// A copied disk can end with entries that its original committed in another order, and so by other counts.
 	epoch := p.epochs[in.FirstEpoch]
-	i := other.after(epoch.GetSettled()) - 1
-	return epoch.GetSettled() <= other.settled || i >= 0 && other.ingests[i].Hash == epoch.SettledHash
+	i := others.after(epoch.GetSettled()) - 1
+	return epoch.GetSettled() <= otherSettled || i >= 0 && others[i].Hash == epoch.SettledHash
 }

@@ -2,8 +2,7 @@ package catalog
 
 import (
 	"slices"
-	"sort"
-	"strings"
+	"unsafe"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -22,10 +21,9 @@ const (
 
 var unsettled = registerPart("unsettled", func() *unsettledIngests { return &unsettledIngests{} })
 
-// unsettledIngests is a wire.Unsettled. Snapshots share its lists, so their items are never changed, and only ingests is appended to.
+// unsettledIngests is a wire.Unsettled. Snapshots share its lists, so their items are never changed.
 type unsettledIngests struct {
-	ingests              []*wire.Ingest
-	bytes                int
+	ingests              ingestLog
 	count, hash, settled uint64
 	links                []*wire.IngestsOfLink
 	// The count and the hash of the last are those above.
@@ -36,13 +34,20 @@ func (u *unsettledIngests) save() savedMessage {
 	if u.count == 0 {
 		return nil
 	}
-	return &wire.Unsettled{Ingests: slices.Clip(u.ingests), Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs}
+	return u.ingests.savedWith(u.withoutIngests())
+}
+
+func (u *unsettledIngests) withoutIngests() *wire.Unsettled {
+	return &wire.Unsettled{Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs}
 }
 
 func (u *unsettledIngests) load(_ *Catalog, saved []byte) error {
 	m := &wire.Unsettled{}
 	err := m.UnmarshalVT(saved)
-	*u = unsettledIngests{m.Ingests, sizeOfAll(m.Ingests), m.Count, m.Hash, m.Settled, m.Links, m.Epochs}
+	*u = unsettledIngests{ingestLog{}, m.Count, m.Hash, m.Settled, m.Links, m.Epochs}
+	for _, in := range m.Ingests {
+		u.ingests.add(in)
+	}
 	return err
 }
 
@@ -50,21 +55,10 @@ func (u *unsettledIngests) digest(d *digests) uint64 {
 	if u.count == 0 {
 		return 0
 	}
-	sum := d.hash(&wire.Unsettled{Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs})
-	for _, in := range u.ingests {
-		sum += d.hash(in)
-	}
-	return sum
+	return mix(d.hash(u.withoutIngests()), u.ingests.digest())
 }
 
 func (*unsettledIngests) check(*Catalog) error { return nil }
-
-func sizeOfAll(ingests []*wire.Ingest) (bytes int) {
-	for _, in := range ingests {
-		bytes += in.SizeVT()
-	}
-	return bytes
-}
 
 // epochsNow returns a copy of the epochs, of which the last is up to date.
 func (u *unsettledIngests) epochsNow() []*wire.IngestsOfEpoch {
@@ -105,13 +99,13 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 		u.epochs = append(u.epochs, &wire.IngestsOfEpoch{FirstCounter: epoch.GetFirstCounter()})
 	}
 	u.count, u.hash = u.count+1, mix(u.hash, id, from.Counter, req.Fingerprint)
-	if u.bytes < maxUnsettledBytes {
-		in := &wire.Ingest{
-			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: []byte(req.Runs), Producer: strings.Clone(req.Producer),
+	if u.ingests.bytes < maxUnsettledBytes {
+		runs := unsafe.Slice(unsafe.StringData(req.Runs), len(req.Runs))
+		u.ingests.add(&wire.Ingest{
+			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer,
 			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
 			FirstEpoch: firstEpoch, FirstCount: firstCount, AfterDeletion: t.deletions.GetLastRequest(),
-		}
-		u.ingests, u.bytes = append(u.ingests, in), u.bytes+in.SizeVT()
+		})
 	}
 }
 
@@ -133,18 +127,12 @@ func (c *Catalog) ingestsAtSettle() {
 		return
 	}
 	c.knowLateIngests(before, u.settled)
-	gone := u.after(u.settled)
-	u.ingests, u.bytes = slices.Clone(u.ingests[gone:]), u.bytes-sizeOfAll(u.ingests[:gone])
+	u.ingests.dropThrough(u.settled)
 	// After a cold start the log may end with entries that no other copy of the shard has committed.
 	if u.lastIsIn(c.chain.GetEpoch()) {
 		u.epochs = slices.Clone(u.epochs)
 		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: c.chain.GetEpoch().GetFirstCounter(), Settled: u.settled, SettledHash: hash}
 	}
-}
-
-// after returns the index of the first ingest with a higher count.
-func (u *unsettledIngests) after(count uint64) int {
-	return sort.Search(len(u.ingests), func(i int) bool { return u.ingests[i].Count > count })
 }
 
 // epochsInALink is epochsNow for a state that a link ends with. That link has all the ingests of the present epoch.
@@ -167,7 +155,7 @@ func (u *unsettledIngests) sharedWith(head *Catalog) uint64 {
 			continue
 		}
 		shared = max(shared, min(mine.Count, theirs[i].Settled))
-		if mine.Hash == theirs[i].Hash || slices.ContainsFunc(u.ingests, func(in *wire.Ingest) bool { return in.Hash == theirs[i].Hash }) {
+		if mine.Hash == theirs[i].Hash || slices.ContainsFunc(u.ingests.unpacked(), func(in *wire.Ingest) bool { return in.Hash == theirs[i].Hash }) {
 			shared = max(shared, theirs[i].Count)
 		}
 	}

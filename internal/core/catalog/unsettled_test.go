@@ -139,11 +139,11 @@ func TestIngestsPastTheBoundAreCountedAndALinkForgetsAll(t *testing.T) {
 		}
 	}
 	got, unlisted := c.lostTo(t, head)
-	if u := unsettled.of(c.Catalog); unlisted == 0 || len(got)+int(unlisted) != ingests || u.bytes > maxUnsettledBytes+rules.MaxCommandBytes {
-		t.Errorf("%d are listed and %d counted, in %d bytes", len(got), unlisted, u.bytes)
+	if u := unsettled.of(c.Catalog); unlisted == 0 || len(got)+int(unlisted) != ingests || u.ingests.bytes > maxUnsettledBytes+rules.MaxCommandBytes {
+		t.Errorf("%d are listed and %d counted, in %d bytes", len(got), unlisted, u.ingests.bytes)
 	}
 	c.settle()
-	if u := unsettled.of(c.Catalog); len(u.ingests)+u.bytes+len(u.links) > 0 {
-		t.Errorf("after a settled link, %d ingests and %d links are remembered", len(u.ingests), len(u.links))
+	if u := unsettled.of(c.Catalog); len(u.ingests.chunks)+u.ingests.bytes+len(u.links) > 0 {
+		t.Errorf("after a settled link, %d ingests and %d links are remembered", len(u.ingests.unpacked()), len(u.links))
 	}
 }
