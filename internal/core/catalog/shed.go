@@ -27,6 +27,8 @@ type shedding struct {
 	pressed bool
 	// The last table that it has finished with.
 	after TableID
+	// How many of that table's slabs it has yet to read the pages of.
+	slabsLeft int
 	// The memory that was left by the last one.
 	floor  uint64
 	sweeps uint64
@@ -53,6 +55,7 @@ func (c *Catalog) Memory() uint64 {
 
 // KeepWithin begins a sweep if the catalog may outgrow a budget. What one sweep saves is let go only by the next, so each gets half.
 func (c *Catalog) KeepWithin(bytes uint64) {
+	c.slabPool.Allow(bytes)
 	if s := &c.shedding; c.pager.HasDisk() && !s.underWay && c.Memory() > s.floor+bytes/2 {
 		s.underWay, s.pressed = true, true
 	}
@@ -79,6 +82,10 @@ func (c *Catalog) Shed() (more bool) {
 	}
 	// The steps grow with what is unsaved, so that no rate of change outruns them.
 	for work := workPerStep + int(c.pager.DirtyBytes()>>16); work > 0; {
+		if last := c.tables.Get(s.after); last != nil && s.slabsLeft > 0 {
+			s.slabsLeft, work = last.runs.TouchSlabs(s.slabsLeft, work), work-s.slabsLeft
+			continue
+		}
 		var t *Table
 		c.tablesInOrder.Ascend(s.after+1, func(_ TableID, next *Table) bool {
 			t = next
@@ -115,7 +122,7 @@ func (c *Catalog) shedTable(t *Table, work int) int {
 	if work <= 0 {
 		return 0
 	}
-	c.shedding.after = t.table
+	c.shedding.after, c.shedding.slabsLeft = t.table, t.runs.SlabCount()
 	if !t.used && c.maySleep(t) {
 		c.sleep(t)
 		return work - workPerTable
@@ -125,7 +132,7 @@ func (c *Catalog) shedTable(t *Table, work int) int {
 	for s := range t.heldSpans {
 		c.pager.Try(func() { t.runs.Touch(s) })
 	}
-	return work - workPerTable - len(t.jobList) - t.runs.TouchSlabs()
+	return work - workPerTable - len(t.jobList)
 }
 
 // heldSpans yields those of the table's jobs and merges. All that it takes to end them stays in memory, so no command need ask for that.

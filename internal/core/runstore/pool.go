@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A shard has at most this many slabs. Beyond that, some that have been idle are flushed.
-	maxSlabs = 8192
+	// A shard may have from so many slabs to so many, by its memory. Beyond that, some that have been idle are flushed.
+	leastSlabLimit, mostSlabLimit = 8192, 65536
 	// Flushing this many takes under a millisecond.
 	slabsPerStep = 256
 )
@@ -21,6 +21,7 @@ type Pool struct {
 	spare  []*Slab
 	// Every slab ever made, and the next of them to look at when one must be flushed. This is the CLOCK algorithm.
 	all     []*Slab
+	limit   int
 	hand    int
 	toSweep int   // How many more slabs the sweep looks at.
 	runs    []Run // Scratch.
@@ -36,6 +37,15 @@ func (p *Pool) TakeUnsaved() (tables []uint64) {
 // Len returns the number of slabs in use.
 func (p *Pool) Len() int { return p.byHash.Len() }
 
+// Allow lets the slabs take about so much memory. The limit on those that exist never falls.
+func (p *Pool) Allow(bytes uint64) {
+	const usualSlabBytes = 2 << 10
+	p.limit = int(min(bytes/usualSlabBytes, mostSlabLimit))
+}
+
+// Has reports whether the cell with this HashCell has a slab, unless another cell has the same hash.
+func (p *Pool) Has(cellHash uint64) bool { return p.byHash.Get(cellHash) != nil }
+
 // HashCell returns the key of a cell's slab, which is never 0.
 func HashCell(table uint64, cell Cell) uint64 {
 	const odd = 0x9e3779b97f4a7c15
@@ -47,7 +57,7 @@ func (p *Pool) take(hash uint64) *Slab {
 	if other := p.byHash.Get(hash); other != nil {
 		other.list.flush(other)
 	}
-	if len(p.spare) == 0 && len(p.all) < maxSlabs {
+	if len(p.spare) == 0 && len(p.all) < max(p.limit, leastSlabLimit) {
 		s := &Slab{}
 		p.all, p.spare = append(p.all, s), append(p.spare, s)
 	}

@@ -183,13 +183,18 @@ func (l *List) slabOf(cell Cell) *Slab {
 // and TouchSlabs keeps it in memory.
 func (l *List) HasSlab(cell Cell) bool { return l.slabOf(cell) != nil }
 
-// TouchSlabs tries to read all that it takes to flush the slabs, and returns their number.
-func (l *List) TouchSlabs() int {
-	for _, s := range l.slabs.all {
+// TouchSlabs tries to read all that it takes to flush up to so many slabs. It goes from the last to the first, and returns how many are
+// left, which the next call is given. The first is given more than there are. Slabs may come and go between calls.
+func (l *List) TouchSlabs(left, slabs int) int {
+	for left = min(left, len(l.slabs.all)); left > 0 && slabs > 0; left, slabs = left-1, slabs-1 {
+		s := l.slabs.all[left-1]
 		l.Try(func() { l.pages.pageFor(Place{s.cell, s.first}) })
 	}
-	return len(l.slabs.all)
+	return left
 }
+
+// SlabCount returns the number of slabs.
+func (l *List) SlabCount() int { return len(l.slabs.all) }
 
 // SlabFor returns the slab for a cell's next run. The caller must add one.
 func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Slab {
