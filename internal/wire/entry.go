@@ -129,7 +129,7 @@ func (r *EntryReader) Next(spare *Grant) (Step, error) {
 	case kindResult:
 		return Step{Owner: owner, Result: text}, nil
 	case kindGrant:
-		*spare = Grant{}
+		*spare = Grant{Positions: spare.Positions[:0]}
 		return Step{Owner: owner, Grant: spare}, spare.UnmarshalVT(body)
 	case kindOther:
 		cmd := &Command{}

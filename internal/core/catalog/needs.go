@@ -24,9 +24,9 @@ func (c *Catalog) Ready(e *wire.EntryReader) bool {
 		if c.readBatch(e, &b) != nil {
 			return true // The apply says what is wrong.
 		}
-		steps := c.prefetch(&b)
+		steps := c.unpack(&b)
 		for i := range steps {
-			ready = c.pager.Try(func() { c.needs(&steps[i]) }) && ready
+			ready = c.readyFor(&steps[i]) && ready
 		}
 	}
 	return ready
@@ -35,10 +35,19 @@ func (c *Catalog) Ready(e *wire.EntryReader) bool {
 // ReadyFor is Ready for one command.
 func (c *Catalog) ReadyFor(command wire.Step) bool {
 	s := step{Step: command}
-	if s.Result != "" {
-		s.result.Unpack(s.Result)
-	}
-	return c.pager.Try(func() { c.needs(&s) })
+	s.unpack()
+	return c.readyFor(&s)
+}
+
+func (c *Catalog) readyFor(s *step) bool {
+	return c.addsToASlab(s) || c.pager.Try(func() { c.needs(s) })
+}
+
+// addsToASlab recognises the commonest command, which needs nothing, without reading its table or its slab.
+func (c *Catalog) addsToASlab(s *step) bool {
+	r := &s.result
+	return r.Token.Table != 0 && r.Token.Table == r.Table && r.Rare == nil && runstore.IsOne(r.Runs) &&
+		c.slabPool.Has(s.slab.CellHash()) && !c.verdicts.isCold(r.Token.Counter)
 }
 
 func (c *Catalog) needs(s *step) {

@@ -49,16 +49,29 @@ func (c *Catalog) prefetchOwn() {
 	prefetch.Object(c.backups.Backups)
 }
 
-// prefetch empties a batch, and returns its steps.
-func (c *Catalog) prefetch(b *batch) []step {
+// unpack empties a batch, takes the first pass, and returns its steps.
+func (c *Catalog) unpack(b *batch) []step {
 	steps := b.steps[:b.size]
 	b.size = 0
 	for i := range steps {
-		if s := &steps[i]; s.Result != "" {
-			s.result.Unpack(s.Result)
-		}
+		steps[i].unpack()
 		c.fetchSlots(&steps[i])
 	}
+	return steps
+}
+
+func (s *step) unpack() {
+	if g := s.Grant; g != nil {
+		s.slab = runstore.FetchOf(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()})
+	} else if s.Result != "" {
+		s.result.Unpack(s.Result)
+		s.slab = runstore.FetchOf(uint64(s.result.Table), runstore.FirstCell(s.result.Runs))
+	}
+}
+
+// prefetch is unpack with all the passes.
+func (c *Catalog) prefetch(b *batch) []step {
+	steps := c.unpack(b)
 	for i := range steps {
 		c.fetchRecords(&steps[i])
 	}
@@ -83,15 +96,14 @@ func (s *step) tableID() TableID {
 // fetchSlots fetches the slots of hash maps that a command's own bytes lead to.
 func (c *Catalog) fetchSlots(s *step) {
 	c.tables.Prefetch(s.tableID())
+	c.slabPool.FetchSlot(&s.slab)
 	switch g := s.Grant; {
 	case g != nil:
 		c.leases.byClaim.Prefetch(ClaimID{g.GetSession(), g.GetCall()}.hash())
-		s.slab = c.slabPool.FetchSlot(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()})
 	case s.Result != "":
 		c.leases.byCounter.Prefetch(s.result.Token.Counter)
 		page, _ := verdictSlot(s.result.Token.Counter)
 		c.verdicts.pages.Prefetch(page + 1)
-		s.slab = c.slabPool.FetchSlot(uint64(s.result.Table), runstore.FirstCell(s.result.Runs))
 	}
 }
 
@@ -147,7 +159,8 @@ func (c *Catalog) fetchContents(s *step) {
 func (c *Catalog) fetchJob(s *step) {
 	j, t := s.job, s.job.Table
 	// A job's result need not name its cell, so its slab is a pass behind.
-	s.slab = c.slabPool.FetchSlot(uint64(t.table), j.spans[0].Cell)
+	s.slab = runstore.FetchOf(uint64(t.table), j.spans[0].Cell)
+	c.slabPool.FetchSlot(&s.slab)
 	runstore.Prefetch(j.inputs)
 	t.garbage.PrefetchEnd()
 	prefetch.String(j.build)

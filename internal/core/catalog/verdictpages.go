@@ -36,6 +36,12 @@ func unpackVerdicts(item string) *[verdictsPerPage]verdict {
 
 func (c *Catalog) needsOfToken(token wire.Token) { c.verdicts.lookUp(token.Counter) }
 
+func (m *verdictMemory) isCold(counter uint64) bool {
+	number, _ := verdictSlot(counter)
+	p := m.page(number)
+	return p != nil && p.verdicts == nil
+}
+
 // noteUnsaved precedes a change to a page that is new or saved.
 func (m *verdictMemory) noteUnsaved(p *verdictPage) {
 	m.pager.Free(p.saved)

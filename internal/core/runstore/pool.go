@@ -123,12 +123,11 @@ type SlabFetch struct {
 	slab *Slab
 }
 
+// FetchOf takes no step yet.
+func FetchOf(table uint64, cell Cell) SlabFetch { return SlabFetch{hash: HashCell(table, cell)} }
+
 // FetchSlot is the first step.
-func (p *Pool) FetchSlot(table uint64, cell Cell) SlabFetch {
-	hash := HashCell(table, cell)
-	p.byHash.Prefetch(hash)
-	return SlabFetch{hash: hash}
-}
+func (p *Pool) FetchSlot(f *SlabFetch) { p.byHash.Prefetch(f.hash) }
 
 // CellHash returns the cell's HashCell.
 func (f *SlabFetch) CellHash() uint64 { return f.hash }

@@ -162,8 +162,11 @@ func Join(runs []Run) string {
 	return b.String()
 }
 
+// IsOne reports whether some packed runs are exactly one.
+func IsOne(packed string) bool { return packed != "" && len(firstRecord(packed).s) == len(packed) }
+
 // FirstCell returns the cell of the first of some packed runs.
 func FirstCell(packed string) Cell {
 	r := firstRecord(packed)
-	return r.Place().Cell
+	return Cell{r.Text(), r.Varint()}
 }
