@@ -5,7 +5,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // commit judges one result. Nothing changes unless all of it is sound. It then returns nil, and sets committedAt.
@@ -47,13 +46,13 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if Blocked(c.Settings(), j.build) {
 		return c.endLate(l, "an operator has blocked the worker's build")
 	}
-	in, out := c.leaving(j.checkedInputs()), sumRuns(packed)
+	in, out := c.leavingRuns.read(j.checkedInputs(), c.backups.inForce(), j), sumRuns(packed)
 	switch {
 	case out.runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.runs)
 	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
 		return invalid("only an ingest has a producer, or a path or cells to replace")
-	case req.InputsHash != 0 && req.InputsHash != c.hashInputs(j):
+	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:
 		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")
 	}
 	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil {
@@ -81,17 +80,6 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	return nil
 }
 
-// hashInputs is tampv1.Job's InputsHash, as this replica has the job.
-func (c *Catalog) hashInputs(j *Job) (sum uint64) {
-	for run := range runstore.Each(j.inputs) {
-		for f := range run.EachFile() {
-			c.buf = j.Table.names().AppendPath(c.buf[:0], f.Origin, f.Name)
-			sum += tampv1.HashPath(c.buf)
-		}
-	}
-	return sum
-}
-
 // replaceInputs ends a job by putting new files in the place of its inputs.
 func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin) {
 	t, output := j.Table, j.output(len(files))
@@ -104,12 +92,34 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 	facts := in.facts
 	facts.Last, facts.Probed = j.lastAdjacentNumber(facts.Last), j.mayDropTombstones && in.probe.Probed()
 	c.buf = t.appendLive(c.buf[:0], output, facts, files)
-	around := c.replaceRuns(t, j.spans[0], c.buf)
+	around, replaced := c.replaceCell(t, j.spans[0], in, c.buf)
+	if !replaced {
+		around = c.replaceRuns(t, j.spans[0], c.buf)
+	}
 	c.noteIfMergedAway(t, output.Cell, facts.Written, around)
 	c.observer.Freed(t, j.spans[0], around)
 	for _, s := range j.spans[1:] {
 		c.observer.Freed(t, s, c.replaceRuns(t, s, nil))
 	}
+}
+
+// replaceCell is replaceRuns for inputs that are all of a cell and of its slab, as most are. They have just been checked and measured.
+func (c *Catalog) replaceCell(t *Table, s Span, in *leavingRuns, packed []byte) (runs []Run, replaced bool) {
+	if len(packed) == 0 || len(undoing.of(c).epochs) > 0 {
+		return nil, false
+	}
+	output, replaced := t.runs.ReplaceCell(s.Cell, in.packed, packed)
+	if !replaced {
+		return nil, false
+	}
+	c.raiseVersion(t)
+	t.history.record(t, s)
+	c.newRuns = append(c.newRuns[:0], output)
+	before := in.size
+	before.overlaidRows = in.pairs.OverlaidRows
+	after, _ := t.measureRuns(c.newRuns)
+	c.setSize(t, t.size.minus(before.minus(after)), t.pairs-in.pairs.Pairs)
+	return c.newRuns, true
 }
 
 // lastAdjacentNumber returns the last number of the last input that no other run parts from the first. The output takes

@@ -86,7 +86,10 @@ func (c *cycle) step(ingests int) {
 	}
 	for _, outcome := range c.apply(commands...) {
 		if lease := outcome.GetLease(); lease != nil {
-			c.next = append(c.next, c.result(lease.GetToken(), TableID(outcome.GetTableId()), 0, defaultFanIn*1000))
+			table := TableID(outcome.GetTableId())
+			job := &tampv1.Job{Inputs: Unpack(outcome.GetPackedInputs(), "tamp", table)}
+			output := c.run(lease.GetToken(), table, 0, defaultFanIn*1000)
+			c.next = append(c.next, commitOf(&tampv1.CommitRequest{Token: lease.GetToken(), Runs: []*tampv1.Run{output}, InputsHash: job.InputsHash()}))
 		}
 	}
 }

@@ -42,23 +42,31 @@ type leavingRuns struct {
 	// What a run that takes all their rows inherits.
 	facts Facts
 	probe runstore.Probe
+	pairs runstore.PairCounter
 	// The files that become garbage now, as a record has them. The others are in a backup.
 	names                 []byte
 	garbage, garbageBytes uint64
 	holds                 []*wire.BackupHold
+	// If they are a job's inputs: the job, its tampv1.Job's InputsHash as this replica has it, and scratch.
+	job        *Job
+	inputsHash uint64
+	path       []byte
 }
 
 // leaving's result lasts until it is next called.
 func (c *Catalog) leaving(packed string) *leavingRuns {
-	return c.leavingRuns.read(packed, c.backups.inForce())
+	return c.leavingRuns.read(packed, c.backups.inForce(), nil)
 }
 
-func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns {
-	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds, facts: Facts{TombstoneMs: runstore.Never}}
+func (l *leavingRuns) read(packed string, holds []*wire.BackupHold, job *Job) *leavingRuns {
+	*l = leavingRuns{packed: packed, names: l.names[:0], holds: holds, job: job, path: l.path, facts: Facts{TombstoneMs: runstore.Never}}
 	for run := range runstore.Each(packed) {
 		of := run.Facts()
 		l.facts.TakeRows(of)
 		l.probe.See(run, &of)
+		if l.job != nil {
+			l.pairs.See(l.job.Table.NewestWins(), run.Cell, run.Bytes, &of)
+		}
 		if l.runs == 0 {
 			l.facts.First = of.First
 		}
@@ -69,6 +77,10 @@ func (l *leavingRuns) read(packed string, holds []*wire.BackupHold) *leavingRuns
 }
 
 func (l *leavingRuns) see(f *File) {
+	if l.job != nil {
+		l.path = l.job.Table.names().AppendPath(l.path[:0], f.Origin, f.Name)
+		l.inputsHash += tampv1.HashPath(l.path)
+	}
 	if !inBackup(l.holds, f.Origin) {
 		l.names = garbage.AppendFile(l.names, f.Origin, f.Name)
 		l.garbage++

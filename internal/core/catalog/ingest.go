@@ -105,14 +105,17 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	_, files := run.Open()
 	packedFiles := files.Rest()
 	var sum fileSum
+	var write writeHash
 	var f File
 	for files.More() {
 		files.Next(&f)
-		sum.add(&f)
+		if sum.add(&f); t.NewestWins() {
+			write.add(&f)
+		}
 	}
 	t.summarize(&facts, &sum)
-	c.buf = runstore.Frame(append(runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts), packedFiles...), 0)
-	pairs, overlaidRows := s.Add(c.buf, at.Position, run.Bytes, &facts)
+	c.buf = runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts)
+	pairs, overlaidRows := s.Add(c.buf, packedFiles, at.Position, run.Bytes, &facts)
 
 	// This is setSize without its copies, which stall the processor just after the fields are written.
 	t.size.add(run, &facts)
@@ -123,7 +126,7 @@ func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.totals.IngestedBytes += run.Bytes
 	t.ingestedBytes += run.Bytes
 	if t.NewestWins() {
-		t.writesSum += hashOfWrite(run)
+		t.writesSum += write.of(run)
 	}
 	t.history.record(t, at.Span())
 	c.observer.Ingested(t, at, run.Bytes, facts)

@@ -105,7 +105,7 @@ func (c *Catalog) releaseFront(t *Table, q *keptQueue, records uint64) {
 			c.addKept(t, &t.kept.lingering, k)
 		} else {
 			by, packed := k.parse()
-			c.discard(t, c.leavingRuns.read(packed, nil), by)
+			c.discard(t, c.leavingRuns.read(packed, nil, nil), by)
 		}
 	})
 }

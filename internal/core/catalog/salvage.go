@@ -116,13 +116,23 @@ const hashOfReplacing = 0x9e3779b97f4a7c15
 // hashOfWrite stands for a run's rows and cell, whatever its files are called. So two histories of a table have the same
 // sum of them only if they had the same writes. It is stored, so how it is made must never change.
 func hashOfWrite(run *Run) uint64 {
-	var sum contents
-	sum.count(run, nil)
-	hash := mix(sum.bytes, sum.rows, sum.digest, uint64(run.Window), xxhash.Sum64String(run.Partition))
+	var w writeHash
 	for f := range run.EachFile() {
-		hash = mix(hash, uint64(f.Checksum), xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
+		w.add(f)
 	}
-	return hash
+	return w.of(run)
+}
+
+// A writeHash works out hashOfWrite from each file in turn.
+type writeHash struct{ rows, digest, files uint64 }
+
+func (w *writeHash) add(f *File) {
+	w.rows, w.digest = w.rows+f.Rows, w.digest+f.Digest
+	w.files = mix(w.files, uint64(f.Checksum), xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
+}
+
+func (w *writeHash) of(run *Run) uint64 {
+	return mix(run.Bytes, w.rows, w.digest, uint64(run.Window), xxhash.Sum64String(run.Partition), w.files)
 }
 
 func hashOfLost(in *wire.Ingest) (sum uint64) {

@@ -16,7 +16,7 @@ func TestARunWithAFlippedBitIsNeverListedSavedOrCopied(t *testing.T) {
 	}
 	add := func(l *List, record []byte) {
 		run := First(string(record))
-		l.SlabFor(&Pool{}, 1, run.Cell, false).Add(record, run.Position, run.Bytes, new(run.Facts()))
+		l.SlabFor(&Pool{}, 1, run.Cell, false).Add(nil, new(firstRecord(run.Record)).Rest(), run.Position, run.Bytes, new(run.Facts()))
 	}
 	flip := func(packed string) string { return strings.Replace(packed, "file-2", "file-3", 1) }
 	inPage := func(blobBytes int) func(*List) {

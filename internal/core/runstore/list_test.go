@@ -98,7 +98,7 @@ func TestAFrozenListHasItsSlabsForEveryReaderWhileTheListMovesOn(t *testing.T) {
 		last++
 		at, facts := Place{Cell{Window: int64(last % 50)}, last}, &Facts{}
 		record := AppendRecord(nil, at, 1, facts, []File{{Name: "f"}})
-		list.SlabFor(&pool, 1, at.Cell, true).Add(record, last, 1, facts)
+		list.SlabFor(&pool, 1, at.Cell, true).Add(nil, new(firstRecord(string(record))).Rest(), last, 1, facts)
 		return at
 	}
 	var want []Place

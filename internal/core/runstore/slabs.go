@@ -1,6 +1,7 @@
 package runstore
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -86,16 +87,20 @@ func (s *Slab) follow(run *Run) {
 	s.counter.See(s.newestWins, s.cell, run.Bytes, &facts)
 }
 
-// Add appends a packed run, and returns what a PairCounter would count for it. It may end the slab.
-func (s *Slab) Add(record []byte, position Position, bytes uint64, facts *Facts) (pairs int64, overlaidRows uint64) {
+// Add appends a run, from what AppendHead has packed and its packed files. It returns what a PairCounter would count for it. It may end the slab.
+func (s *Slab) Add(head []byte, files string, position Position, bytes uint64, facts *Facts) (pairs int64, overlaidRows uint64) {
 	if s.packed.Len() == 0 {
 		s.first = position
 	}
-	if s.packed.Cap()-s.packed.Len() < len(record) {
-		s.grow(len(record))
+	length := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(head)+len(files)))
+	start, size := s.packed.Len(), len(length)+len(head)+len(files)
+	if s.packed.Cap()-start < size {
+		s.grow(size)
 	}
-	s.packed.Write(record)
-	hash := xxhash.Sum64(record)
+	s.packed.Write(length)
+	s.packed.Write(head)
+	s.packed.WriteString(files)
+	hash := xxhash.Sum64String(s.packed.String()[start:])
 	s.sum, s.list.sum, s.list.slabs.sum = s.sum+hash, s.list.sum+hash, s.list.slabs.sum+hash
 	s.nextNumber++
 	s.used = true
@@ -146,7 +151,7 @@ func (s *Slab) splice(first, last Place, packed string) {
 	checkSum(gone+kept, s.sum)
 	l.sum, s.sum = l.sum-gone, kept+sumRecords(packed)
 	l.slabs.sum += s.sum - gone - kept
-	l.slabs.usualBytes = len(data) + len(data)/16 // Records differ a little in size.
+	l.slabs.learnSize(data)
 
 	s.packed.Reset()
 	s.packed.Grow(len(head) + len(packed) + len(tail))
@@ -160,6 +165,30 @@ func (s *Slab) splice(first, last Place, packed string) {
 	if tail == "" {
 		s.follow(new(First(lastRecord(s.packed.String()))))
 	}
+	l.noteMerged(s)
+}
+
+// ReplaceCell puts one packed run in the place of a cell's runs, if those are all in its slab and are these very bytes, which the caller has checked.
+func (l *List) ReplaceCell(cell Cell, checked string, record []byte) (run Run, replaced bool) {
+	s := l.slabOf(cell)
+	if s == nil || !s.whole || s.packed.String() != checked {
+		return Run{}, false
+	}
+	change := xxhash.Sum64(record) - s.sum
+	s.sum, l.sum, l.slabs.sum = s.sum+change, l.sum+change, l.slabs.sum+change
+	l.slabs.learnSize(checked)
+	s.packed.Reset()
+	s.packed.Write(record)
+	run = First(s.packed.String())
+	s.follow(&run)
+	l.noteMerged(s)
+	return run, true
+}
+
+// learnSize allows for records that differ a little.
+func (own *slabs) learnSize(merged string) { own.usualBytes = len(merged) + len(merged)/16 }
+
+func (l *List) noteMerged(s *Slab) {
 	if !s.merged {
 		s.merged, l.slabs.merged = true, append(l.slabs.merged, s)
 	}
