@@ -19,19 +19,20 @@ type lone struct {
 	now       time.Duration
 	writing   bool
 	snapshots int
+	saving    uint64
 	loads     []func() func()
 	ids       uint64
 	outcomes  map[uint64]*wire.Outcome
 }
 
-func (*lone) Send(uint64, *wire.ReplicaMessage)  {}
-func (l *lone) Write(*replica.Write)             { l.writing = true }
-func (l *lone) SaveSnapshot(uint64, io.WriterTo) { l.snapshots++ }
-func (*lone) FetchSnapshot(_, _, _ uint64)       {}
-func (l *lone) Load(work func() func())          { l.loads = append(l.loads, work) }
-func (*lone) Rebuild(*Rebuild)                   {}
-func (*lone) Segments() segment.Store            { return segment.NewMemory() }
-func (*lone) DeleteSnapshot(uint64)              {}
+func (*lone) Send(uint64, *wire.ReplicaMessage)         {}
+func (l *lone) Write(*replica.Write)                    { l.writing = true }
+func (l *lone) SaveSnapshot(file uint64, _ io.WriterTo) { l.snapshots, l.saving = l.snapshots+1, file }
+func (*lone) FetchSnapshot(_, _, _ uint64)              {}
+func (l *lone) Load(work func() func())                 { l.loads = append(l.loads, work) }
+func (*lone) Rebuild(*Rebuild)                          {}
+func (*lone) Segments() segment.Store                   { return segment.NewMemory() }
+func (*lone) DeleteSnapshot(uint64)                     {}
 
 func (l *lone) Report(_ uint64, r *wire.Report) {
 	for reply := range r.Replies {
