@@ -121,6 +121,14 @@ func TokenOfResult(packed string) Token {
 	return readToken(&r)
 }
 
+// IsRare reports whether a packed result has a RareResult.
+func IsRare(packed string) bool {
+	r := runstore.NewReader(packed)
+	readToken(&r)
+	r.Fixed64()
+	return r.Uvarint()&hasRare != 0
+}
+
 func readToken(r *runstore.Reader) Token {
 	return Token{r.Fixed32(), uint32(r.Uvarint()), r.Uvarint(), TableID(r.Uvarint()), r.Uvarint()}
 }

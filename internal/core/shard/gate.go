@@ -36,18 +36,24 @@ type paging struct {
 // SetBudget bounds the memory that the catalog holds beside its store's cache.
 func (s *Shard) SetBudget(bytes uint64) { s.paging.budget = bytes }
 
-func (m machine) Ready(data []byte) bool {
+func (m machine) Ready(data []byte) bool { return m.ready(data, m.leader) }
+
+func (m machine) Expect(data []byte) bool { return m.ready(data, nil) }
+
+// ready is given the leader if the entry is its oldest proposal.
+func (m machine) ready(data []byte, of *leader) bool {
 	if m.old != nil || !m.catalog.Pager().HasItems() {
 		return true
 	}
 	if m.store.Congested() {
 		return false
 	}
+	if of != nil {
+		return of.nextIsReady()
+	}
 	entry, err := wire.ReadEntry(data)
 	return err != nil || m.catalog.Ready(&entry)
 }
-
-func (m machine) Expect(data []byte) bool { return m.Ready(data) }
 
 func (s *Shard) tickPaging() {
 	p := &s.paging

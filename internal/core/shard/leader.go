@@ -65,6 +65,9 @@ type request struct {
 	wire.Request
 	link *doorLink
 	work int // See Catalog.Work. It is 0 for a command that is never heavy.
+	// The leader's readiness when it was last found ready, or 0.
+	readyIn uint64
+	plain   bool // It is a result that only adds runs, or ends a job.
 }
 
 // own returns the request for a command of the leader's own.
@@ -376,6 +379,7 @@ func (l *leader) settle(p *proposal) {
 	for i := range p.requests {
 		if cmd := p.requests[i].Command; cmd != nil {
 			l.dispatcher.Settle(cmd)
+			l.cold.noteApplied(cmd)
 			l.tidying = l.tidying && cmd.GetTidy() == 0
 		}
 	}
