@@ -62,8 +62,10 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	case advises("--old-store-gone") && !req.GetOldStoreGone() && w.weather.healed:
 		req.OldStoreGone = true
 		w.fork()
-	case advises("needs no takeover") && req.GetMovedTo() != "" && req.GetOldStoreGone():
-		req.MovedTo = "" // After a rollback each store's seal names the other, and the cluster is in the first.
+	case advises("needs no takeover") && req.GetMovedTo() != "" && (req.GetOldStoreGone() || w.weather.healed):
+		// The cluster is at home in the first store, whose seal or note is another history's.
+		req.MovedTo, req.OldStoreGone = "", true
+		w.fork()
 	default:
 		return false
 	}
@@ -128,8 +130,12 @@ func (w *world) overrideAll() {
 				if h == nil || h.recovered {
 					continue
 				}
+				// A second override would give up what the shard has committed since, for a member that is only down.
+				if waiting = true; len(h.group.leaders) > 0 {
+					continue
+				}
 				// An empty member that has heard from all has heard from the survivor.
-				if waiting = true; (!h.disk.forgetful || len(h.status.WaitingFor) == 0 && h.status.Syncs > 0) && s.pauses == 0 && h.shard.Replica().Override(s.clock(), 0) == nil {
+				if (!h.disk.forgetful || len(h.status.WaitingFor) == 0 && h.status.Syncs > 0) && s.pauses == 0 && h.shard.Replica().Override(s.clock(), 0) == nil {
 					s.wake(&h.loop)
 				}
 			}
