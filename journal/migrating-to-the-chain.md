@@ -54,3 +54,11 @@ The third release's workers, Go client, Python package and `tamp put` ran throug
 
 Without markers the start is cold, so the Go client's block of tokens is of an earlier epoch, and its commit waits for a link.
 The watch for an original first began after the conversion, and that wait was 21 s. It now runs from the start of the process.
+
+The second release's 44 s misses the goal of 30. That release stamps only every 30 s, so for that long the real cluster looks just like an image beside a running original. None of these was built.
+
+| Option | Why not |
+| --- | --- |
+| End the watch once a writer is waiting | An image that got one writer would take the chain. Its original would serve on, knowing nothing of chains, and lose all its later commits at its own upgrade. |
+| Call such ingests late | A writer whose upload is done would have to start again, and need not know how. |
+| Count the watch from the last stamp's time in the store | It would save 15 s on average, and nothing if that stamp is fresh, as after the backup that the upgrade begins with. |

@@ -91,10 +91,12 @@ Seven more failed no fixed seed, since they lose data only in races that few see
 | A restore passes over links, where it should log a rewind | 3 of 20, narrow |
 | Reading back ignores damage | 26 of 40, narrow |
 
-**No fixed seed has been seen to fail for these two:**
+Two more failed no fixed seed for longer.
 
-- A link of an earlier turn confirms a decision of this one.
-- A restore accepts a file that has been condemned. `TestGoingBackToACondemnedFileIsRefused` tests that rule.
+| Bug | Why it escaped | Now caught by |
+| --- | --- | --- |
+| A restore accepts a file that has been condemned | The narrow test restored so often that little garbage was ever condemned: 2 of 200 seeds | One that first runs for 4 s: 2 of 20 |
+| A link of an earlier turn confirms a decision of this one | The collector compares turns too, so either guard is enough for data files | `TestOnlyALinkOfThePresentTurnConfirmsADecision`. With both guards gone, also `TestACondemnationThatARollbackTookIsNotConfirmedByANewClaim`. |
 
 **One check never ran.** It compares each replayed link with the replica's state, byte for byte, but misread the log's entries and so had nothing to compare.
 The demand that every check be reached gave it away. A run with `-seeds` makes no such demand, so run the fixed seeds too.
