@@ -65,6 +65,8 @@ type Result struct {
 	Files []*tampv1.File
 	// Drops are counted as each row is discarded, never worked out from totals. Nil means none.
 	Drops *tampv1.Drops
+	// Unchanged may take the place of both, if no row passes any of the job's deletes.
+	Unchanged bool
 }
 
 // Store is what a worker needs of an object store. It is used concurrently.

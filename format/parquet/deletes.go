@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -62,6 +63,31 @@ func (p *pass) deleteFor(job *tampv1.Job) error {
 		}
 	}
 	return nil
+}
+
+// findsDeletedRow reads only the sort columns and the tested ones, up to the first row that a delete takes. Most files
+// have none of a rare user's, and need not be written again.
+func (j *job) findsDeletedRow(s *schema) (bool, error) {
+	p, err := j.newPass(j.ctx, s, j.runs)
+	if err == nil {
+		err = p.deleteFor(j.task.Job)
+	}
+	if err != nil {
+		return false, err
+	}
+	p.chooseBufferRows()
+	for _, b := range p.buffers {
+		for ; b.deletes != nil && b.hasMore(); b.next = b.end {
+			j.task.Progress()
+			if err := cmp.Or(b.fill(p.bufferRows), j.ctx.Err()); err != nil {
+				return false, err
+			}
+			if slices.Max(b.deletes.ends) != 0 {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // add makes as few tests as it can of some deletes whose order does not matter.
@@ -154,9 +180,9 @@ func (d *runDeletes) mark(test *deleteTest, b *keyBuffer, first int, chosen []bo
 		d.key = b.appendKey(d.key[:0], first+row)
 		return d.key
 	}
-	for from, to := 0, 0; from < len(chosen); from = to {
+	for from := 0; from < len(chosen); {
 		has := test.keys.Has(keyOf(from))
-		to = from + 1 + sort.Search(len(chosen)-from-1, func(i int) bool { return !test.keys.Holds(keyOf(from + 1 + i)) })
+		to := from + 1 + sort.Search(len(chosen)-from-1, func(i int) bool { return !test.keys.Holds(keyOf(from + 1 + i)) })
 		if has && !marked {
 			d.markByColumns(test, b, first, chosen)
 			clear(chosen[:from])
@@ -164,6 +190,7 @@ func (d *runDeletes) mark(test *deleteTest, b *keyBuffer, first int, chosen []bo
 		} else if !has {
 			clear(chosen[from:to])
 		}
+		from = to
 	}
 	return marked
 }

@@ -153,3 +153,17 @@ func TestADeleteGoesByTheTablesColumnsAsTheyAreNow(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }
+
+func TestOnlyAFileWithADeletedRowIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	rows := make([]visit, 50_000)
+	rows[len(rows)-1].User = "last"
+	for user, unchanged := range map[string]bool{"last": false, "absent": true} {
+		tb := newTable("k")
+		tb.mustIngest(t, fileWith(t, rows))
+		tb.deleteRows(t, "user = '"+user+"'", "", "")
+		if result, err := tb.tryMerge(tb.runs); err != nil || result.Unchanged != unchanged || (len(result.Files) == 0) != unchanged {
+			t.Errorf("%s: got %v and %v", user, result, err)
+		}
+	}
+}

@@ -101,6 +101,9 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
+	if result.Unchanged {
+		return nil
+	}
 	var rows, digest uint64
 	allDigests := true
 	for _, run := range tb.runs[:n] {

@@ -163,7 +163,8 @@ func (p *pass) runWeighed() error {
 }
 
 func (p *pass) run() error {
-	p.chooseSizes()
+	expected := min(p.chooseBufferRows(), int64(sizes.groupRows))
+	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
 	for {
 		groups, err := p.orderWindow()
 		if err != nil || len(groups) == 0 {
@@ -188,8 +189,9 @@ func (p *pass) run() error {
 	}
 }
 
-func (p *pass) chooseSizes() {
-	rows, total := int64(batchRows), int64(0)
+// chooseBufferRows returns how many rows the inputs have.
+func (p *pass) chooseBufferRows() (total int64) {
+	rows := int64(batchRows)
 	for _, in := range slices.Concat(p.runs...) {
 		rows, total = min(rows, batchBytes/in.bytesPerRow()), total+in.rows
 		if p.out != nil {
@@ -202,8 +204,7 @@ func (p *pass) chooseSizes() {
 			p.bufferRows = min(p.bufferRows, int(s.rowsWithin(sizes.groupWeight/int64(len(p.runs)))))
 		}
 	}
-	expected := min(total, int64(sizes.groupRows))
-	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
+	return total
 }
 
 // orderWindow finds the order of the next rows, and moves their sort columns. It returns no groups at the end.

@@ -78,6 +78,7 @@ type RareResult struct {
 	Fault         string          `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
 	Replaces      string          `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	Replace       *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	Unchanged     bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,13 @@ func (x *RareResult) GetReplace() *v1.Replacement {
 		return x.Replace
 	}
 	return nil
+}
+
+func (x *RareResult) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 // Closes a lease or a block, unless its deadline has moved past the entry's time.
@@ -470,12 +478,13 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"n\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\x8c\x01\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
-	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\"\"\n" +
+	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1c\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\"\"\n" +
 	"\x06Expire\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\"\xd5\x02\n" +
 	"\n" +

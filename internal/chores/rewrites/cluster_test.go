@@ -180,6 +180,19 @@ func (f *fixture) count() (erased, others int) {
 	return erased, int(listing.GetTable().GetRows()) - erased
 }
 
+// erase returns how many ingests surely came before the deletion, and how many may have.
+func (f *fixture) erase(user string) (surely, perhaps int64) {
+	surely = f.acknowledged.Load()
+	deletion, err := f.Client.DeleteRows(f.Context(), &tampv1.DeleteRowsRequest{Table: tableName, Where: &tampv1.Predicate{
+		Operator: tampv1.Operator_OPERATOR_EQUAL, Column: "user", Values: []*tampv1.Value{{Value: &tampv1.Value_Text{Text: user}}},
+	}})
+	perhaps = f.begun.Load()
+	f.must(err)
+	_, err = f.Client.WaitForDeletion(f.Context(), tableName, deletion, nil)
+	f.must(err)
+	return surely, perhaps
+}
+
 // BenchmarkErasingAUser merges a table's old cells, and then deletes a user from the whole table, both beside a writer. Run it with -benchtime 1x.
 func BenchmarkErasingAUser(b *testing.B) {
 	cluster, err := local.Start(b.Context(), local.Config{Shards: 1, Workers: 1, WorkerArgs: []string{"--memory", "512MiB"}})
@@ -204,16 +217,8 @@ func BenchmarkErasingAUser(b *testing.B) {
 		}
 	})
 	var before, after int64
-	erasing := f.measure("erase", func() {
-		before = f.acknowledged.Load()
-		deletion, err := f.Client.DeleteRows(b.Context(), &tampv1.DeleteRowsRequest{Table: tableName, Where: &tampv1.Predicate{
-			Operator: tampv1.Operator_OPERATOR_EQUAL, Column: "user", Values: []*tampv1.Value{{Value: &tampv1.Value_Text{Text: erasedUser}}},
-		}})
-		after = f.begun.Load()
-		f.must(err)
-		_, err = f.Client.WaitForDeletion(b.Context(), tableName, deletion, nil)
-		f.must(err)
-	})
+	erasing := f.measure("erase", func() { before, after = f.erase(erasedUser) })
+	f.measure("absent", func() { f.erase("u3 who is in no file") })
 	stop()
 	f.must(writer.Wait())
 	b.ReportMetric(100*merging/erasing, "%-of-merge")

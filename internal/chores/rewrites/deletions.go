@@ -2,6 +2,7 @@ package rewrites
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -14,6 +15,8 @@ const (
 	busyRest, idleRest = 50 * time.Millisecond, 250 * time.Millisecond
 	// After going through a table it rests this long for each run, which is about ten times what reading it took.
 	restPerRun = 3 * time.Microsecond
+	// A table in which nothing moves rests for this part of the time since, up to a limit.
+	stillnessPerRest, longestRest = 8, 2 * time.Second
 )
 
 // Deletions returns the chore that carries a shard's deletions through.
@@ -34,17 +37,28 @@ type table struct {
 	planning       catalog.Walk
 	survey         catalog.Survey
 	plans, surveys laps
+	// When its counts last changed, and when it has its next turn.
+	moved, due time.Time
 }
 
 // laps paces a walk.
 type laps struct {
 	read int
 	next time.Time
+	rest time.Duration
 }
+
+// isAhead reports whether a rest is still going on. A clock that is set back makes it no longer.
+func isAhead(end, now time.Time, rest time.Duration) bool {
+	return now.Before(end) && end.Sub(now) <= rest
+}
+
+func (l *laps) resting(now time.Time) bool { return isAhead(l.next, now, l.rest) }
 
 func (l *laps) note(now time.Time, read int, more bool) {
 	if l.read += read; !more {
-		*l = laps{next: now.Add(time.Duration(l.read) * restPerRun)}
+		rest := time.Duration(l.read) * restPerRun
+		*l = laps{next: now.Add(rest), rest: rest}
 	}
 }
 
@@ -60,11 +74,13 @@ func (d *deleter) step(ctx context.Context) (time.Duration, error) {
 		return idleRest, err
 	}
 	tables := make(map[catalog.TableID]*table, len(ids))
-	for _, id := range ids {
+	now := d.env.Now()
+	ids = slices.DeleteFunc(ids, func(id catalog.TableID) bool {
 		if tables[id] = had[id]; had[id] == nil {
-			tables[id] = &table{}
+			tables[id] = &table{moved: now}
 		}
-	}
+		return isAhead(tables[id].due, now, longestRest)
+	})
 	// A turn that fails may have counted part of a cell, so all start again.
 	if err := chores.Each(d.env, len(ids), parallelTables, func(i int) error { return d.turn(ctx, ids[i], tables[ids[i]]) }); err != nil {
 		return 0, err
@@ -89,7 +105,7 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 	if err != nil || image == nil {
 		return err
 	}
-	if room > 0 && !d.env.Now().Before(t.plans.next) {
+	if room > 0 && !t.plans.resting(d.env.Now()) {
 		starts, read, more := image.PlanDeletions(&t.planning, room, runsPerTurn)
 		if t.plans.note(d.env.Now(), read, more); !more {
 			t.planning = catalog.Walk{}
@@ -98,16 +114,18 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 			return err
 		}
 	}
-	if d.env.Now().Before(t.surveys.next) {
+	if t.surveys.resting(d.env.Now()) {
 		return nil
 	}
 	read, more := t.survey.Step(image, runsPerTurn)
 	if t.surveys.note(d.env.Now(), read, more); more {
 		return nil
 	}
-	progress := t.survey.Progress()
-	if t.survey = (catalog.Survey{}); progress != nil {
-		progress.UnixMs = d.env.Now().UnixMilli()
+	progress, now := t.survey.Progress(), d.env.Now()
+	if t.survey = (catalog.Survey{}); progress == nil && t.plans.read == 0 {
+		t.due = now.Add(min(now.Sub(t.moved)/stillnessPerRest, longestRest))
+	} else if progress != nil {
+		t.moved, progress.UnixMs = now, now.UnixMilli()
 		_, err = d.shard.Log(ctx, d.id, &wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: progress}})
 	}
 	return err

@@ -17,6 +17,8 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return invalid("a pin has nothing to commit")
 	case result.Rare.GetFault() != "":
 		return invalid("%s", result.Rare.GetFault())
+	case result.Rare.GetUnchanged() && !l.job.mayKeepInputs(result):
+		return invalid("only a job that deletes rows can leave its inputs unchanged, and it then has no outputs and no drops")
 	case result.Runs != "" && c.Fenced():
 		return c.endLate(l, fencedReason)
 	}
@@ -55,13 +57,17 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:
 		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")
 	}
-	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil {
+	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil && !req.Rare.GetUnchanged() {
 		return fault
 	}
 
 	c.reportEnd(j, AttemptEnd{Committed: true})
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)
+	}
+	if c.totals.CommittedJobs++; req.Rare.GetUnchanged() {
+		c.keepInputs(j)
+		return nil
 	}
 	var files []File
 	if out.files > 0 {
@@ -72,7 +78,6 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		}
 	}
 	c.replaceInputs(j, in, files, from)
-	c.totals.CommittedJobs++
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
 	t.mergedBytes += out.bytes

@@ -203,3 +203,26 @@ func (t *Table) judgeAfterDeletions(r *tampv1.Replacement) *wire.Outcome {
 	}
 	return conflict("rows were deleted from these cells after they were read: read them again")
 }
+
+// mayKeepInputs takes a job, or nil.
+func (j *Job) mayKeepInputs(result *wire.Result) bool {
+	return j != nil && j.RewriteKind() == wire.RewriteKind_REWRITE_KIND_DELETE && result.Runs == "" && result.Drops == wire.Drops{}
+}
+
+// keepInputs ends a job whose files have none of its deletions' rows after all.
+func (c *Catalog) keepInputs(j *Job) {
+	c.endJob(j)
+	edits, at := c.editsIn(j.Table, j.spans[0]), 0
+	for run := range runstore.Each(j.inputs) {
+		for edits[at].Position != run.Position {
+			at++
+		}
+		files := run.AppendFiles(nil)
+		setCleared(files, j.terms)
+		edits[at].Edit = runstore.Edit{Removes: true, MinKey: files[0].MinKey, MaxKey: files[len(files)-1].MaxKey, Inserts: files}
+	}
+	c.saveEdits(j.Table, j.spans[0], edits)
+	if j.merge.BetweenRounds() {
+		c.observer.RoundEnded(j.merge)
+	}
+}

@@ -116,8 +116,8 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		r.Rare = &wire.RareResult{Fault: err.Error()}
 		return string(wire.AppendResult(nil, &r))
 	}
-	if req.GetReplaces() != "" || req.GetReplace() != nil {
-		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace()}
+	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() {
+		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged()}
 	}
 	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte

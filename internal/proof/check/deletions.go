@@ -113,3 +113,13 @@ func (d *deletion) matchesAny(shown shownRun) bool {
 		return f.object.contents != nil && slices.ContainsFunc(f.object.contents.rows, func(r row) bool { return d.matches(shown.cell, r) })
 	})
 }
+
+func (l *lease) leavesInputs() bool { return l.result != nil && l.result.unchanged }
+
+// replacers returns the takers that may have taken the file away.
+func (f *file) replacers() []*lease {
+	if !slices.ContainsFunc(f.takers, (*lease).leavesInputs) {
+		return f.takers
+	}
+	return slices.DeleteFunc(slices.Clone(f.takers), (*lease).leavesInputs)
+}

@@ -399,6 +399,7 @@ func (c *Checker) checkReservation(l *lease) {
 			checked = old
 			c.verified("reassignments")
 			switch {
+			case old.leavesInputs() && max(old.result.first.sent, old.lastOpen.sent) <= l.granted.received:
 			case old.certain:
 				c.violate(4, "input granted twice", by(old.result.first, l.granted), "%v holds %v, which %v replaced", l.token, input, old.token)
 			case l.granted.received < old.lastOpen.sent:

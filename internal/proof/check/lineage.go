@@ -185,17 +185,17 @@ func (p *replay) assume(l *lease) bool {
 // changesListing is false for a result that later ones may have wiped out without a trace.
 func (p *replay) changesListing(l *lease) bool {
 	return slices.ContainsFunc(l.inputs, func(f *file) bool { return f.lastRead == p.whole }) ||
-		slices.ContainsFunc(l.result.files, func(f *file) bool { return len(f.takers) == 0 && f.cut == nil && len(p.table.swaps) == 0 })
+		slices.ContainsFunc(l.result.files, func(f *file) bool { return len(f.replacers()) == 0 && f.cut == nil && len(p.table.swaps) == 0 })
 }
 
 // assumeReplaced looks for an unanswered result, or a cut, that took a file away.
 func (p *replay) assumeReplaced(f *file) bool {
-	if l := certainOf(f.takers); l != nil {
+	if l := certainOf(f.replacers()); l != nil {
 		return p.assume(l)
 	}
-	return p.assumeSwapped(f) || p.assumeCut(f) || slices.ContainsFunc(f.takers, func(l *lease) bool {
+	return p.assumeSwapped(f) || p.assumeCut(f) || slices.ContainsFunc(f.replacers(), func(l *lease) bool {
 		return l.result != nil && len(l.result.files) == 0 && p.assume(l)
-	}) || slices.ContainsFunc(f.takers, p.assume)
+	}) || slices.ContainsFunc(f.replacers(), p.assume)
 }
 
 func (p *replay) apply(l *lease) {
@@ -218,7 +218,7 @@ func (p *replay) applyJob(l *lease) {
 	for _, input := range l.inputs {
 		p.assume(input.maker)
 	}
-	if !p.checkInputs(l) {
+	if l.result.unchanged || !p.checkInputs(l) {
 		return
 	}
 	cell, lowest, highest := l.inputs[0].place.cell, l.inputRuns[0].position, l.inputRuns[len(l.inputRuns)-1].position

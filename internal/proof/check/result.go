@@ -17,6 +17,8 @@ type result struct {
 	drops drops
 	step  step
 	swap  *swap
+	// unchanged is set if the inputs stay.
+	unchanged bool
 
 	// Set by Finish.
 	first stamp
@@ -32,7 +34,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDeleted(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
 		swap:  c.swapOf(l, request.GetReplace()),
-		first: stamp{sent: never},
+		first: stamp{sent: never}, unchanged: request.GetUnchanged(),
 	}
 	for _, sent := range request.GetRuns() {
 		run := c.run(sent.GetFiles())
@@ -40,7 +42,8 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 		r.cells = append(r.cells, c.cellKey(cellKey{sent.GetPartition(), sent.GetWindow()}))
 	}
 	for _, u := range l.uses {
-		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.step == r.step && (old.swap == nil) == (r.swap == nil) {
+		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.unchanged == r.unchanged &&
+			old.step == r.step && (old.swap == nil) == (r.swap == nil) {
 			return old
 		}
 	}
@@ -58,6 +61,11 @@ func (r *result) wasShown() bool {
 func (l *lease) flawOf(r *result) string {
 	if l.kind == pin {
 		return "a pin commits nothing"
+	}
+	if r.unchanged && l.rewrites && len(r.runs) == 0 && r.drops == (drops{}) {
+		return ""
+	} else if r.unchanged {
+		return "inputs stay beside outputs or drops, or in a job that deletes no rows"
 	}
 	named, prefix := map[*object]bool{}, l.prefix
 	for _, out := range r.runs {

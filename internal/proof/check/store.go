@@ -196,8 +196,8 @@ func (f *file) replacedFrom() time.Duration {
 	if f.cut != nil {
 		from = min(from, f.cut.sent)
 	}
-	winner := certainOf(f.takers)
-	for _, l := range f.takers {
+	winner := certainOf(f.replacers())
+	for _, l := range f.replacers() {
 		if l.result != nil && (winner == nil || l == winner) {
 			from = min(from, l.result.first.sent)
 		}

@@ -236,3 +236,20 @@ func (h *holder) rewrite(rows []*check.Row) ([]*check.Row, *tampv1.Drops) {
 	takeThrough(^uint64(0))
 	return kept, total
 }
+
+// findsNoDeletedRow is false for a job that has no deletes.
+func (h *holder) findsNoDeletedRow() bool {
+	job, objects := h.lease.GetJob(), h.storeOf(h.lease).objects
+	for _, filter := range job.GetRewrite().GetDeletes() {
+		for _, run := range job.GetInputs() {
+			hasRow := func(f *tampv1.File) bool {
+				o := objects[f.GetPath()]
+				return o == nil || slices.ContainsFunc(o.rows, func(row *check.Row) bool { return passes(filter, row) })
+			}
+			if run.GetPosition() <= filter.GetThrough() && slices.ContainsFunc(run.GetFiles(), hasRow) {
+				return false
+			}
+		}
+	}
+	return len(job.GetRewrite().GetDeletes()) > 0
+}

@@ -6,7 +6,7 @@ func TestDeletions(t *testing.T) {
 	if summary := runSeeds(t, "1-60", RunDeletions); summary != nil {
 		demandStates(t, summary, []string{
 			"rewrite attempted", "deletions share a rewrite", "a rewrite crosses a fence", "checked: deleted rows", "checked: erased files",
-			"deletion: DELETION_STATE_DONE", "deletion: DELETION_STATE_CANCELLED", "checked: conflicts", "run quarantined",
+			"deletion: DELETION_STATE_DONE", "deletion: DELETION_STATE_CANCELLED", "checked: conflicts", "run quarantined", "a rewrite leaves its inputs",
 		})
 	}
 }

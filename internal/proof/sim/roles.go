@@ -217,7 +217,10 @@ func merge(lease *tampv1.Lease, rows []*check.Row) (kept []*check.Row, drops *ta
 
 func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops, InputsHash: h.lease.GetJob().InputsHash()}
-	if len(rows) == 0 {
+	if h.plan.erasing && h.findsNoDeletedRow() && h.oneIn(2) {
+		h.reach("a rewrite leaves its inputs")
+		request.Drops, request.Unchanged = nil, true
+	} else if len(rows) == 0 {
 		h.reach("job without outputs")
 	} else {
 		request.Runs = []*tampv1.Run{u.run(rows)}

@@ -1077,7 +1077,9 @@ type CommitRequest struct {
 	Replace *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	// Optional, for an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
 	// If they were not the job's inputs, as by a fault in memory, the result is invalid.
-	InputsHash    uint64 `protobuf:"fixed64,8,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
+	InputsHash uint64 `protobuf:"fixed64,8,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
+	// Optional, in place of runs and drops: no row passes any of the job's deletes, so its inputs stay.
+	Unchanged     bool `protobuf:"varint,9,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *CommitRequest) GetInputsHash() uint64 {
 		return x.InputsHash
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
@@ -1636,7 +1645,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"tombstones\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xa2\x02\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xc0\x02\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1646,7 +1655,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
 	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1f\n" +
 	"\vinputs_hash\x18\b \x01(\x06R\n" +
-	"inputsHash\"\xe2\x01\n" +
+	"inputsHash\x12\x1c\n" +
+	"\tunchanged\x18\t \x01(\bR\tunchanged\"\xe2\x01\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
