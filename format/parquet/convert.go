@@ -24,6 +24,7 @@ type conversion struct {
 	in    *input
 	pass  *pass
 	place Place
+	sorts bool
 }
 
 // newConversion takes a file that has been admitted.
@@ -50,7 +51,7 @@ func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64
 		return nil, err
 	}
 	p.progress, p.mends = task.Progress, true
-	return &conversion{j, in, p, w.Place}, nil
+	return &conversion{j, in, p, w.Place, w.Sorts}, nil
 }
 
 // A sink is given each output, which lasts until it returns.
@@ -61,7 +62,7 @@ func (c *conversion) run(store sink) error {
 	given := c.place.over(Cell{})
 	c.scratch = c.task.NewScratch()
 	defer c.scratch.Close()
-	if !c.table.IsTied() {
+	if !c.table.IsTied() && !c.sorts {
 		return c.write(c.job, c.pass, given, store)
 	}
 	runs, err := c.split(given)

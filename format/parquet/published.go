@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -30,4 +31,19 @@ func checkPublished(spec *tampv1.TableSpec, table, file *columns.Schema) error {
 		return unfitError{fmt.Errorf("the table is published, and unless the file is converted, %w", err)}
 	}
 	return nil
+}
+
+// AdmitByID is [Writer.Admit] for a file of an Iceberg engine's, which must need no change of the table. A writer goes by
+// names and the engine by field ids, so the two must agree.
+func (w *Writer) AdmitByID(ctx context.Context, file io.ReaderAt, size int64) error {
+	_, own, err := openNew(ctx, file, size)
+	if err == nil {
+		err = w.table.CheckIDsOf(own)
+	}
+	if err == nil {
+		if own, err = w.table.Admit(own, columns.Converted); err == nil && own != w.table {
+			err = errors.New("it has a wider type than the table, or a field that may be null where the table's may not")
+		}
+	}
+	return w.refusal(err)
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// A slice has about this much of one column, or sizes.groupRows.
 	sliceBytes = 32 << 20
+	// Each row also has its cell, its key, its sum and its place in the order.
+	sliceBytesPerRow = 128
 	// A commit has no more files.
 	maxCells = 10_000
 )
@@ -55,6 +57,11 @@ func (c *conversion) split(given Cell) (map[Cell][][]*input, error) {
 		tied[i] = cursor{leaf: t.leaf, reader: new(column.Reader)}
 	}
 	step := min(max(sliceBytes/c.in.bytesPerRow(), 1), int64(sizes.groupRows))
+	release, err := c.task.ReserveMemory(c.ctx, min(step, c.in.rows)*(3*c.in.bytesPerRow()+sliceBytesPerRow))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	for left := c.in.rows; left > 0; left -= step {
 		rows := int(min(left, step))
 		s := &slice{cells: slices.Repeat([]Cell{given}, rows), sums: make([]uint64, rows)}

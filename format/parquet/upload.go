@@ -83,6 +83,8 @@ func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest 
 // MustDeclare, Check each and Declare. Then Upload each.
 type Writer struct {
 	Place Place
+	// Sorts takes rows in any order, as a table with tied cells always does.
+	Sorts bool
 	*codec
 	task *worker.Task
 	// needed has the columns of the admitted files, and any that only stored files have told.

@@ -16,12 +16,13 @@ import (
 )
 
 type icebergCmd struct {
-	Listen    string    `default:"127.0.0.1:7404" help:"The address to serve on."`
-	Cluster   addresses `short:"c" default:"${cluster}" placeholder:"ADDR" help:"The coordinators. The default is those of \"tamp up\"."`
-	CA        string    `name:"ca" placeholder:"FILE" help:"For a secured cluster: the certificates to trust, such as the ca.crt of \"tamp secure\". Default: the system's."`
-	Secrets   string    `placeholder:"DIR" help:"A folder with tls.crt and tls.key, such as \"iceberg\" of \"tamp secure\". It turns on TLS, and callers then need a credential."`
-	Insecure  bool      `help:"Allow an address other than loopback without --secrets. Credentials then cross the network as they are."`
-	CacheSize byteSize  `default:"512MiB" placeholder:"SIZE" help:"The most memory for manifests. Others are read from the store."`
+	Listen       string    `default:"127.0.0.1:7404" help:"The address to serve on."`
+	Cluster      addresses `short:"c" default:"${cluster}" placeholder:"ADDR" help:"The coordinators. The default is those of \"tamp up\"."`
+	CA           string    `name:"ca" placeholder:"FILE" help:"For a secured cluster: the certificates to trust, such as the ca.crt of \"tamp secure\". Default: the system's."`
+	Secrets      string    `placeholder:"DIR" help:"A folder with tls.crt and tls.key, such as \"iceberg\" of \"tamp secure\". It turns on TLS, and callers then need a credential."`
+	Insecure     bool      `help:"Allow an address other than loopback without --secrets. Credentials then cross the network as they are."`
+	CacheSize    byteSize  `default:"256MiB" placeholder:"SIZE" help:"The most memory for manifests. Others are read from the store."`
+	AppendMemory byteSize  `default:"512MiB" placeholder:"SIZE" help:"The most memory for sorting the files that engines append. The rest goes to TMPDIR."`
 	logFlags
 }
 
@@ -35,7 +36,7 @@ func (c *icebergCmd) Run(ctx context.Context, out *console) (err error) {
 	var stores roster.Connection
 	defer stores.Close()
 	config := iceberg.Config{
-		Secured: c.Secrets != "" || c.CA != "", CacheBytes: int(c.CacheSize), Log: c.logger(out),
+		Secured: c.Secrets != "" || c.CA != "", CacheBytes: int(c.CacheSize), AppendBytes: uint64(c.AppendMemory), Log: c.logger(out),
 		OpenStore: func(location *tampv1.Store) (manifests.Store, error) { return stores.Open(location) },
 	}
 	if config.Addresses, err = c.Cluster.clean(); err != nil {

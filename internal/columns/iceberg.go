@@ -140,3 +140,33 @@ func (s *Schema) KeyLayout() (letters string) {
 	}
 	return letters
 }
+
+// FromIceberg undoes [Type.Iceberg]. It returns the zero Type for a name that no published table has.
+func FromIceberg(name string) Type {
+	var digits, scale int32
+	if _, err := fmt.Sscanf(strings.ReplaceAll(name, " ", ""), "decimal(%d,%d)", &digits, &scale); err == nil && 0 <= scale && scale <= digits && 0 < digits && digits <= 38 {
+		return decimalType(digits, scale, Type{})
+	}
+	if _, err := fmt.Sscanf(name, "fixed[%d]", &digits); err == nil && digits > 0 {
+		return Type{Physical: "FIXED", Length: digits}
+	}
+	for text, known := range icebergLeaves {
+		if f, err := ParseColumn("", text); err == nil && known == name {
+			return f.Type
+		}
+	}
+	return Type{}
+}
+
+// CheckIDsOf fails unless each of a file's fields is one of the table's, with its id.
+func (s *Schema) CheckIDsOf(file *Schema) (err error) {
+	paths := s.paths()
+	for _, c := range file.Columns {
+		c.Walk(func(path string, f *Field) {
+			if paths[f.ID] != path && err == nil {
+				err = fmt.Errorf("the table has no column %q with the field id %d; some engines respell a name that has other characters than letters, digits and _", path, f.ID)
+			}
+		})
+	}
+	return err
+}

@@ -52,6 +52,10 @@ func (s *Server) loadTable(r *request) error {
 	if err != nil {
 		return err
 	}
+	return s.answerWithTable(r, found, asked)
+}
+
+func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Time) error {
 	answer, err := s.load(r.Context(), r.caller, found, asked)
 	if err != nil {
 		return err
@@ -163,7 +167,7 @@ func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot) ([]byt
 	if last.snapshot == v.snapshot && last.shape == v.shape && last.edition == v.edition && slices.Equal(last.tags, tags) {
 		return last.body, nil
 	}
-	described := metadata.JSON(v.shape.Table(metadata.UUID(v.table), v.bucket.Address(v.edition.GetFolder()+"staging"), v.snapshot.Snapshot, tags))
+	described := metadata.JSON(v.shape.Table(metadata.UUID(v.table), v.bucket.Address(v.edition.GetFolder()+manifests.StagingFolder), v.snapshot.Snapshot, tags))
 	path := v.edition.Path(metadata.UUID(v.table) + ".metadata.json")
 	if err := v.bucket.Write(ctx, path, described); err != nil {
 		return nil, err

@@ -1,9 +1,7 @@
 package iceberg
 
 import (
-	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -11,7 +9,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A table's name, up to its last slash, gives the levels of its namespace. A namespace exists while it has a published table.
+// A table's name, up to its last slash, gives the levels of its namespace. Every namespace exists, and is listed while it has a published table.
 const (
 	defaultNamespace = "default"
 	levelSeparator   = "\x1f"
@@ -91,10 +89,7 @@ func (r *request) contents(namespace string) (tables []object, below [][]string,
 	if namespace == "" && !children[defaultNamespace] {
 		below = append(below, []string{defaultNamespace})
 	}
-	if len(tables)+len(below) == 0 && namespace != defaultNamespace {
-		err = &failure{http.StatusNotFound, "NoSuchNamespaceException", fmt.Sprintf("no published table's name starts with %q", prefix)}
-	}
-	return tables, below, err
+	return tables, below, nil
 }
 
 func listNamespaces(r *request) error {
@@ -104,13 +99,6 @@ func listNamespaces(r *request) error {
 		return err
 	}
 	return r.answer(object{"namespaces": below})
-}
-
-func loadNamespace(r *request) error {
-	if _, _, err := r.contents(r.PathValue("namespace")); err != nil {
-		return err
-	}
-	return r.answer(object{"namespace": strings.Split(r.PathValue("namespace"), levelSeparator), "properties": object{}})
 }
 
 func listTables(r *request) error {

@@ -89,17 +89,11 @@ func (s *Server) planNewest(ctx context.Context, c *caller, scan manifests.Scan,
 
 // planSnapshot reads manifests, since the coordinators know only a table's newest version.
 func (s *Server) planSnapshot(ctx context.Context, c *caller, scan manifests.Scan, visit func(manifests.File) error) error {
-	asking, cancel := bounded(ctx)
-	defer cancel()
-	status, err := c.Status(asking)
+	bucket, root, err := s.storeOf(ctx, c)
 	if err != nil {
 		return err
 	}
-	bucket, err := s.bucketAt(status.GetSettings().GetStore())
-	if err != nil {
-		return err
-	}
-	scan.Root = status.GetSettings().GetRoot()
+	scan.Root = root
 	if err = bucket.Plan(ctx, scan, visit); errors.Is(err, manifests.ErrLost) {
 		return badRequest("the table has no snapshot %d, or that has expired: load the table again (%v)", scan.Snapshot, err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// MaxRequestTime bounds all the work of a request.
 	MaxRequestTime = 10 * time.Minute
 	maxBodyBytes   = 8 << 20
+	// So many staged files are copied and sorted at once.
+	maxConversions = 64
 )
 
 type object = metadata.Object
@@ -40,7 +43,9 @@ type Config struct {
 	OpenStore func(*tampv1.Store) (manifests.Store, error)
 	// CacheBytes is the memory for manifests.
 	CacheBytes int
-	Log        *slog.Logger
+	// AppendBytes is that for sorting staged files.
+	AppendBytes uint64
+	Log         *slog.Logger
 }
 
 // A Server is the catalog's HTTP handler.
@@ -50,6 +55,9 @@ type Server struct {
 	callers callers
 	tables  tables
 	cache   *manifests.Cache
+	// Appends share these.
+	budget     worker.Budget
+	converting turn
 }
 
 // A request is one that has been let in.
@@ -64,6 +72,7 @@ type request struct {
 // New returns a server, which must be closed.
 func New(config Config) *Server {
 	s := &Server{config: config, callers: callers{config: config}, cache: manifests.NewCache(config.CacheBytes)}
+	s.budget, s.converting = worker.NewBudget(config.AppendBytes), make(turn, maxConversions)
 	const namespace = "/v1/{prefix}/namespaces/{namespace}"
 	const table = namespace + "/tables/{table}"
 	var endpoints []string
@@ -72,10 +81,13 @@ func New(config Config) *Server {
 		handle  func(*request) error
 	}{
 		{"GET /v1/{prefix}/namespaces", listNamespaces},
-		{"GET " + namespace, loadNamespace},
-		{"HEAD " + namespace, loadNamespace},
+		{"POST /v1/{prefix}/namespaces", createNamespace},
+		{"GET " + namespace, s.loadNamespace},
+		{"HEAD " + namespace, s.loadNamespace},
 		{"GET " + namespace + "/tables", listTables},
+		{"POST " + namespace + "/tables", s.createTable},
 		{"GET " + table, s.loadTable},
+		{"POST " + table, s.commit},
 		{"HEAD " + table, acknowledge},
 		{"POST " + table + "/metrics", acknowledge},
 		{"POST " + table + "/plan", s.plan},
@@ -166,5 +178,5 @@ func refuseOthers(r *request) error {
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		return &failure{http.StatusNotFound, "NotFoundException", "Tamp's Iceberg catalog has no such resource; /v1/config lists what it has"}
 	}
-	return unsupported("Tamp's Iceberg catalog only reads, and nothing was changed: write with Tamp's own clients")
+	return unsupported(`an engine can create a Tamp table, add columns and append, and nothing was changed; for the rest, see "tamp table --help"`)
 }

@@ -106,3 +106,15 @@ func (s *Server) bucketAt(location *tampv1.Store) (manifests.Bucket, error) {
 	store, err := s.config.OpenStore(location)
 	return manifests.Bucket{Store: store, Location: location, Cache: s.cache}, err
 }
+
+// storeOf asks the cluster where its objects are.
+func (s *Server) storeOf(ctx context.Context, c *caller) (_ manifests.Bucket, root string, _ error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		return manifests.Bucket{}, "", err
+	}
+	bucket, err := s.bucketAt(status.GetSettings().GetStore())
+	return bucket, status.GetSettings().GetRoot(), err
+}

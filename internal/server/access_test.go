@@ -33,7 +33,7 @@ var mayCall = map[string]string{
 	"Batch":  "reader writer worker",
 	"Commit": "writer worker", "commit": "writer worker", "FindObject": "writer worker",
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
-	"PruneFiles": "reader writer", "BeginEdition": "reader writer", "GetSchema": "reader writer", "DeclareSchema": "writer",
+	"PruneFiles": "reader writer", "BeginEdition": "reader writer", "ClaimKey": "writer", "GetSchema": "reader writer", "DeclareSchema": "writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
 	"Overview": "reader writer", "FindUnknown": "reader writer",
@@ -170,7 +170,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject Pin ListFiles PruneFiles GetTable GetSchema BeginEdition DeclareSchema CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
+	ownTables = "BeginIngest FindObject Pin ListFiles PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"

@@ -113,6 +113,7 @@ type Command struct {
 	//	*Command_BeginIngest
 	//	*Command_Pin
 	//	*Command_BeginEdition
+	//	*Command_ClaimKey
 	//	*Command_Decline
 	//	*Command_TakeBlock
 	//	*Command_Claim
@@ -272,6 +273,15 @@ func (x *Command) GetBeginEdition() *v1.BeginEditionRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Command_BeginEdition); ok {
 			return x.BeginEdition
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClaimKey() *v1.ClaimKeyRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ClaimKey); ok {
+			return x.ClaimKey
 		}
 	}
 	return nil
@@ -667,6 +677,10 @@ type Command_BeginEdition struct {
 	BeginEdition *v1.BeginEditionRequest `protobuf:"bytes,450,opt,name=begin_edition,json=beginEdition,proto3,oneof"`
 }
 
+type Command_ClaimKey struct {
+	ClaimKey *v1.ClaimKeyRequest `protobuf:"bytes,451,opt,name=claim_key,json=claimKey,proto3,oneof"`
+}
+
 type Command_Decline struct {
 	Decline *v1.DeclineRequest `protobuf:"bytes,7,opt,name=decline,proto3,oneof"`
 }
@@ -857,6 +871,8 @@ func (*Command_BeginIngest) isCommand_Op() {}
 func (*Command_Pin) isCommand_Op() {}
 
 func (*Command_BeginEdition) isCommand_Op() {}
+
+func (*Command_ClaimKey) isCommand_Op() {}
 
 func (*Command_Decline) isCommand_Op() {}
 
@@ -1301,12 +1317,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xc4\x15\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xfe\x15\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1317,7 +1333,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\v2\x17.tamp.v1.ReleaseRequestH\x00R\arelease\x12@\n" +
 	"\fbegin_ingest\x18\x05 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +
 	"\x03pin\x18\x06 \x01(\v2\x13.tamp.v1.PinRequestH\x00R\x03pin\x12D\n" +
-	"\rbegin_edition\x18\xc2\x03 \x01(\v2\x1c.tamp.v1.BeginEditionRequestH\x00R\fbeginEdition\x123\n" +
+	"\rbegin_edition\x18\xc2\x03 \x01(\v2\x1c.tamp.v1.BeginEditionRequestH\x00R\fbeginEdition\x128\n" +
+	"\tclaim_key\x18\xc3\x03 \x01(\v2\x18.tamp.v1.ClaimKeyRequestH\x00R\bclaimKey\x123\n" +
 	"\adecline\x18\a \x01(\v2\x17.tamp.v1.DeclineRequestH\x00R\adecline\x12:\n" +
 	"\n" +
 	"take_block\x18\x0f \x01(\v2\x19.tamp.v1.TakeBlockRequestH\x00R\ttakeBlock\x12(\n" +
@@ -1420,40 +1437,41 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*v1.BeginIngestRequest)(nil),      // 10: tamp.v1.BeginIngestRequest
 	(*v1.PinRequest)(nil),              // 11: tamp.v1.PinRequest
 	(*v1.BeginEditionRequest)(nil),     // 12: tamp.v1.BeginEditionRequest
-	(*v1.DeclineRequest)(nil),          // 13: tamp.v1.DeclineRequest
-	(*v1.TakeBlockRequest)(nil),        // 14: tamp.v1.TakeBlockRequest
-	(*Claim)(nil),                      // 15: tamp.wire.Claim
-	(*Grant)(nil),                      // 16: tamp.wire.Grant
-	(*Expire)(nil),                     // 17: tamp.wire.Expire
-	(*Narrow)(nil),                     // 18: tamp.wire.Narrow
-	(*MergeStep)(nil),                  // 19: tamp.wire.MergeStep
-	(*StartRewrites)(nil),              // 20: tamp.wire.StartRewrites
-	(*DeletionProgress)(nil),           // 21: tamp.wire.DeletionProgress
-	(*Join)(nil),                       // 22: tamp.wire.Join
-	(*Condemn)(nil),                    // 23: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 24: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 25: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 26: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 27: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 28: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 29: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 30: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 31: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 32: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 33: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 34: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 35: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 36: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 37: tamp.v1.CancelJobRequest
-	(*DeleteRows)(nil),                 // 38: tamp.wire.DeleteRows
-	(*v1.CancelDeletionRequest)(nil),   // 39: tamp.v1.CancelDeletionRequest
-	(*v1.ConfigureRequest)(nil),        // 40: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 41: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 42: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 43: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 44: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 45: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 46: tamp.v1.SubmitJobRequest
+	(*v1.ClaimKeyRequest)(nil),         // 13: tamp.v1.ClaimKeyRequest
+	(*v1.DeclineRequest)(nil),          // 14: tamp.v1.DeclineRequest
+	(*v1.TakeBlockRequest)(nil),        // 15: tamp.v1.TakeBlockRequest
+	(*Claim)(nil),                      // 16: tamp.wire.Claim
+	(*Grant)(nil),                      // 17: tamp.wire.Grant
+	(*Expire)(nil),                     // 18: tamp.wire.Expire
+	(*Narrow)(nil),                     // 19: tamp.wire.Narrow
+	(*MergeStep)(nil),                  // 20: tamp.wire.MergeStep
+	(*StartRewrites)(nil),              // 21: tamp.wire.StartRewrites
+	(*DeletionProgress)(nil),           // 22: tamp.wire.DeletionProgress
+	(*Join)(nil),                       // 23: tamp.wire.Join
+	(*Condemn)(nil),                    // 24: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 25: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 26: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 27: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 28: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 29: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 30: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 31: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 32: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 33: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 34: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 35: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 36: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 37: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 38: tamp.v1.CancelJobRequest
+	(*DeleteRows)(nil),                 // 39: tamp.wire.DeleteRows
+	(*v1.CancelDeletionRequest)(nil),   // 40: tamp.v1.CancelDeletionRequest
+	(*v1.ConfigureRequest)(nil),        // 41: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 42: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 43: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 44: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 45: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 46: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 47: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1464,49 +1482,50 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	10, // 5: tamp.wire.Command.begin_ingest:type_name -> tamp.v1.BeginIngestRequest
 	11, // 6: tamp.wire.Command.pin:type_name -> tamp.v1.PinRequest
 	12, // 7: tamp.wire.Command.begin_edition:type_name -> tamp.v1.BeginEditionRequest
-	13, // 8: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
-	14, // 9: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
-	15, // 10: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
-	16, // 11: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
-	17, // 12: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
-	18, // 13: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
-	5,  // 14: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
-	19, // 15: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
-	20, // 16: tamp.wire.Command.start_rewrites:type_name -> tamp.wire.StartRewrites
-	21, // 17: tamp.wire.Command.deletion_progress:type_name -> tamp.wire.DeletionProgress
-	22, // 18: tamp.wire.Command.join:type_name -> tamp.wire.Join
-	23, // 19: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
-	2,  // 20: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 21: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	24, // 22: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	25, // 23: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	26, // 24: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	27, // 25: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 26: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	28, // 27: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	29, // 28: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	30, // 29: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	31, // 30: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	32, // 31: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	33, // 32: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	34, // 33: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	35, // 34: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	36, // 35: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	37, // 36: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	38, // 37: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
-	39, // 38: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
-	40, // 39: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	41, // 40: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	42, // 41: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	43, // 42: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	44, // 43: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	45, // 44: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	46, // 45: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	13, // 8: tamp.wire.Command.claim_key:type_name -> tamp.v1.ClaimKeyRequest
+	14, // 9: tamp.wire.Command.decline:type_name -> tamp.v1.DeclineRequest
+	15, // 10: tamp.wire.Command.take_block:type_name -> tamp.v1.TakeBlockRequest
+	16, // 11: tamp.wire.Command.claim:type_name -> tamp.wire.Claim
+	17, // 12: tamp.wire.Command.grant:type_name -> tamp.wire.Grant
+	18, // 13: tamp.wire.Command.expire:type_name -> tamp.wire.Expire
+	19, // 14: tamp.wire.Command.narrow:type_name -> tamp.wire.Narrow
+	5,  // 15: tamp.wire.Command.record_lives:type_name -> tamp.wire.RecordLives
+	20, // 16: tamp.wire.Command.merge_step:type_name -> tamp.wire.MergeStep
+	21, // 17: tamp.wire.Command.start_rewrites:type_name -> tamp.wire.StartRewrites
+	22, // 18: tamp.wire.Command.deletion_progress:type_name -> tamp.wire.DeletionProgress
+	23, // 19: tamp.wire.Command.join:type_name -> tamp.wire.Join
+	24, // 20: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	2,  // 21: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 22: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	25, // 23: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	26, // 24: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	27, // 25: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	28, // 26: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 27: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	29, // 28: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	30, // 29: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	31, // 30: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	32, // 31: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	33, // 32: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	34, // 33: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	35, // 34: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	36, // 35: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	37, // 36: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	38, // 37: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	39, // 38: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
+	40, // 39: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
+	41, // 40: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	42, // 41: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	43, // 42: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	44, // 43: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	45, // 44: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	46, // 45: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	47, // 46: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1534,6 +1553,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_BeginIngest)(nil),
 		(*Command_Pin)(nil),
 		(*Command_BeginEdition)(nil),
+		(*Command_ClaimKey)(nil),
 		(*Command_Decline)(nil),
 		(*Command_TakeBlock)(nil),
 		(*Command_Claim)(nil),

@@ -104,6 +104,7 @@ func (b *Builder) Add(part *tampv1.Listing) error {
 		}
 		if len(b.pools[spec]) >= poolEntries {
 			b.flush(spec)
+			b.pools[spec] = make([]entry, 0, poolEntries+tileEntries)
 		}
 	}
 	return context.Cause(b.ctx)

@@ -64,7 +64,7 @@ func TestEngines(t *testing.T) {
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1", "AWS_ENDPOINT_URL=" + cluster.Settings.Store.Endpoint,
 		"TAMP_CLUSTER=" + strings.Join(cluster.Addresses(), ","), "TAMP_CREDENTIAL=" + cluster.Admin.Credential, "TAMP_CA=" + cluster.Admin.CA,
 		"CATALOG=https://" + catalogs[0].Address, "OTHER_CATALOG=https://" + catalogs[1].Address, "TOKEN=" + must(secret.Read(cluster.Admin.Credential))(t),
-		"REQUESTS_CA_BUNDLE=" + cluster.Admin.CA, "SSL_CERT_FILE=" + cluster.Admin.CA,
+		"BALANCER=" + startBalancer(t, cluster), "REQUESTS_CA_BUNDLE=" + cluster.Admin.CA, "SSL_CERT_FILE=" + cluster.Admin.CA,
 		"RUN_AS_TAMP=" + must(os.Executable())(t), "GO_ENGINE=" + goEngine, "PYTHONPATH=../../../python", "PYTHONDONTWRITEBYTECODE=1",
 	})
 	env = append(env, "TRINO="+startTrino(t, env, cluster.Admin.CA))
@@ -87,12 +87,7 @@ func startTrino(t *testing.T, env []string, ca string) string {
 			"coordinator=true", "node.environment=test", "node.bind-ip=" + host, "node.internal-address=" + host, "http-server.http.port=" + number,
 			"discovery.uri=http://" + address, "plugin.dir=plugin", "http-server.log.enabled=false", "web-ui.enabled=false",
 		},
-		"etc/catalog/tamp.properties": {
-			"connector.name=iceberg", "iceberg.catalog.type=rest", "iceberg.rest-catalog.uri=${ENV:CATALOG}",
-			"iceberg.rest-catalog.security=OAUTH2", "iceberg.rest-catalog.oauth2.token=${ENV:TOKEN}",
-			"fs.native-s3.enabled=true", "s3.endpoint=${ENV:AWS_ENDPOINT_URL}", "s3.region=us-east-1", "s3.path-style-access=true",
-			"s3.aws-access-key=${ENV:AWS_ACCESS_KEY_ID}", "s3.aws-secret-key=${ENV:AWS_SECRET_ACCESS_KEY}",
-		},
+		"etc/catalog/tamp.properties": trinoCatalog("CATALOG"), "etc/catalog/balancer.properties": trinoCatalog("BALANCER"),
 	} {
 		path = filepath.Join(dir, path)
 		must(0, cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600)))(t)
@@ -113,4 +108,13 @@ func startTrino(t *testing.T, env []string, ca string) string {
 		}
 	})
 	return address
+}
+
+func trinoCatalog(variable string) []string {
+	return []string{
+		"connector.name=iceberg", "iceberg.catalog.type=rest", "iceberg.rest-catalog.uri=${ENV:" + variable + "}",
+		"iceberg.rest-catalog.security=OAUTH2", "iceberg.rest-catalog.oauth2.token=${ENV:TOKEN}",
+		"fs.native-s3.enabled=true", "s3.endpoint=${ENV:AWS_ENDPOINT_URL}", "s3.region=us-east-1", "s3.path-style-access=true",
+		"s3.aws-access-key=${ENV:AWS_ACCESS_KEY_ID}", "s3.aws-secret-key=${ENV:AWS_SECRET_ACCESS_KEY}",
+	}
 }

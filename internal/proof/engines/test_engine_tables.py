@@ -146,7 +146,8 @@ def test_windows_that_are_joined_and_expire(name: str) -> None:
     assert {task.file.spec_id for task in catalog().load_table(("default", name)).scan().plan_files()} == {0, 3, 4}
     age = dt.datetime.now(dt.UTC) - times[60]
     cli("table", "retain", name, f"{age.days}d", "--yes")
-    assert 0 < len(READERS[0](name, None, "main")) < 70
+    cli("table", "delete-rows", name, "--where", "id IN (70, 100)", "--yes", "--wait")
+    assert {row["id"] for row in READERS[0](name, None, "main")} & {30, 70, 71, 100} == {71}
     check(name, filters)
 
 

@@ -52,6 +52,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Session_FullMethodName:             everyone,
 	tampv1.Tamp_Batch_FullMethodName:               everyone, // Each of its calls is checked, as in a session.
 	tampv1.Tamp_BeginIngest_FullMethodName:         mayIngest,
+	tampv1.Tamp_ClaimKey_FullMethodName:            mayIngest,
 	tampv1.Tamp_Pin_FullMethodName:                 mayPin,
 	tampv1.Tamp_BeginEdition_FullMethodName:        mayPin,
 	tampv1.Tamp_Poll_FullMethodName:                mayPoll,

@@ -7,6 +7,7 @@ http:
     - {selector: tamp.v1.Tamp.BeginIngest, post: "/v1/tables/{table}/ingests"}
     - {selector: tamp.v1.Tamp.Pin, post: "/v1/tables/{table}/pins"}
     - {selector: tamp.v1.Tamp.BeginEdition, post: "/v1/tables/{table}/editions"}
+    - {selector: tamp.v1.Tamp.ClaimKey, post: "/v1/tables/{table}/keys", body: "*"}
     - {selector: tamp.v1.Tamp.Poll, post: /v1/poll, body: "*"}
     - {selector: tamp.v1.Tamp.Renew, post: /v1/renew, body: "*"}
     - {selector: tamp.v1.Tamp.Commit, post: /v1/commit, body: "*"}

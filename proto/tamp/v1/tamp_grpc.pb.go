@@ -25,6 +25,7 @@ const (
 	Tamp_Poll_FullMethodName                = "/tamp.v1.Tamp/Poll"
 	Tamp_Renew_FullMethodName               = "/tamp.v1.Tamp/Renew"
 	Tamp_Commit_FullMethodName              = "/tamp.v1.Tamp/Commit"
+	Tamp_ClaimKey_FullMethodName            = "/tamp.v1.Tamp/ClaimKey"
 	Tamp_Release_FullMethodName             = "/tamp.v1.Tamp/Release"
 	Tamp_Batch_FullMethodName               = "/tamp.v1.Tamp/Batch"
 	Tamp_CheckOutputs_FullMethodName        = "/tamp.v1.Tamp/CheckOutputs"
@@ -88,6 +89,7 @@ type TampClient interface {
 	Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*Lease, error)
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Verdict, error)
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*Verdict, error)
+	ClaimKey(ctx context.Context, in *ClaimKeyRequest, opts ...grpc.CallOption) (*Verdict, error)
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*Verdict, error)
 	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
@@ -236,6 +238,16 @@ func (c *tampClient) Commit(ctx context.Context, in *CommitRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Verdict)
 	err := c.cc.Invoke(ctx, Tamp_Commit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tampClient) ClaimKey(ctx context.Context, in *ClaimKeyRequest, opts ...grpc.CallOption) (*Verdict, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Verdict)
+	err := c.cc.Invoke(ctx, Tamp_ClaimKey_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -747,6 +759,7 @@ type TampServer interface {
 	Poll(context.Context, *PollRequest) (*Lease, error)
 	Renew(context.Context, *RenewRequest) (*Verdict, error)
 	Commit(context.Context, *CommitRequest) (*Verdict, error)
+	ClaimKey(context.Context, *ClaimKeyRequest) (*Verdict, error)
 	Release(context.Context, *ReleaseRequest) (*Verdict, error)
 	// Makes many of the calls above at once, such as the commits of a flush. Each is judged alone.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
@@ -855,6 +868,9 @@ func (UnimplementedTampServer) Renew(context.Context, *RenewRequest) (*Verdict, 
 }
 func (UnimplementedTampServer) Commit(context.Context, *CommitRequest) (*Verdict, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
+}
+func (UnimplementedTampServer) ClaimKey(context.Context, *ClaimKeyRequest) (*Verdict, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimKey not implemented")
 }
 func (UnimplementedTampServer) Release(context.Context, *ReleaseRequest) (*Verdict, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
@@ -1108,6 +1124,24 @@ func _Tamp_Commit_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).Commit(ctx, req.(*CommitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_ClaimKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).ClaimKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_ClaimKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).ClaimKey(ctx, req.(*ClaimKeyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1934,6 +1968,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Commit",
 			Handler:    _Tamp_Commit_Handler,
+		},
+		{
+			MethodName: "ClaimKey",
+			Handler:    _Tamp_ClaimKey_Handler,
 		},
 		{
 			MethodName: "Release",

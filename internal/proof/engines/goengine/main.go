@@ -1,6 +1,8 @@
 // Goengine uses a catalog through iceberg-go. That needs other releases of its libraries than Tamp does, so this is a module of its own.
 //
 //	goengine scan TABLE TAG [COLUMN OPERATOR [HEX]]    prints the rows as an Arrow stream
+//	goengine append TABLE ID...
+//	goengine race TABLE WRITERS SECONDS                 times appends, in iceberg-go's SQL catalog if POSTGRES has an address
 package main
 
 import (
@@ -28,9 +30,15 @@ func run(ctx context.Context, verb, name string, args []string) error {
 	if err != nil {
 		return err
 	}
+	if n := numbers(args); verb == "race" {
+		return race(ctx, catalog, table.Identifier{"default", name}, n[0], n[1])
+	}
 	t, err := catalog.LoadTable(ctx, table.Identifier{"default", name})
 	switch {
 	case err != nil:
+		return err
+	case verb == "append":
+		_, err := appendIDs(ctx, t, numbers(args))
 		return err
 	case verb == "scan":
 		return scan(ctx, t, args[0], args[1:])

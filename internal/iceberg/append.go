@@ -1,0 +1,164 @@
+package iceberg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/iceberg/manifests"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// A snapshot that is dated later would, once it is forgotten, make other writers' seem too old.
+const maxClockLead = time.Minute
+
+// append commits the rows of some snapshots in one ingest, unless a request with the same ones has.
+func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, MaxRequestTime)
+	defer cancel()
+	ingest, err := claim(ctx, c, table, snapshots[0])
+	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	// No earlier request can commit now, so until this one tries, a failure has changed nothing.
+	runs, err := s.convert(ctx, ingest, table, snapshots)
+	if errors.Is(err, manifests.ErrRefused) {
+		return badRequest("%v", err)
+	} else if errors.Is(err, manifests.ErrLost) {
+		return badRequest("the append is refused, and staged files last only as long as the load that gave their location; load the table again: %v", err)
+	} else if err != nil || len(runs) == 0 {
+		return err
+	}
+	ctx, cancel = bounded(ctx)
+	defer cancel()
+	if _, err = ingest.Commit(ctx, runs...); client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID) {
+		return badRequest("the append is refused: %v", err)
+	} else if err != nil {
+		return outcomeUnknown(err) // Even a late one may have made way for a repeat.
+	}
+	return nil
+}
+
+// claim returns an ingest that is the only one for a snapshot.
+func claim(ctx context.Context, c *caller, table *tampv1.Table, first snapshot) (*client.Ingest, error) {
+	made := time.UnixMilli(first.UnixMs)
+	if lead := time.Until(made); lead > maxClockLead {
+		return nil, badRequest("the snapshot's time is %v ahead of the catalog's clock; put one of the two right", lead.Round(time.Second))
+	}
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	for {
+		ingest, err := c.BeginIngest(ctx, table.GetSpec().GetName())
+		if err != nil {
+			return nil, err
+		}
+		err = errChanged
+		if ingest.GetTableId() == table.GetId() {
+			err = ingest.ClaimKey(ctx, uint64(first.ID), made)
+		}
+		if err == nil && ingest.GetRevision() >= table.GetRevision() {
+			return ingest, nil
+		}
+		// The client may have begun it with no call, from what it knew of the table.
+		if ingest.Forget(); err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.GetTableId() >= table.GetId() {
+			if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+				return nil, err
+			}
+			return nil, outcomeUnknown(err)
+		}
+	}
+}
+
+// convert stores the staged rows as the table's own files.
+func (s *Server) convert(ctx context.Context, ingest *client.Ingest, table *tampv1.Table, snapshots []snapshot) ([]*tampv1.Run, error) {
+	bucket, err := s.bucketAt(ingest.Location())
+	if err != nil {
+		return nil, err
+	}
+	// The prefix is the root, the incarnation, the table, and the start of a name.
+	staged := manifests.Staged{Bucket: bucket, Root: path.Dir(path.Dir(path.Dir(ingest.GetPrefix()))), Table: table}
+	for _, each := range snapshots {
+		before := len(staged.Files)
+		if err := staged.Add(ctx, each.ID, each.List); err != nil {
+			return nil, err
+		}
+		if said, found := each.Summary["added-data-files"], len(staged.Files)-before; said != "" && said != strconv.Itoa(found) {
+			return nil, fmt.Errorf("%w: its summary has %.20q files, and its manifests %d", manifests.ErrRefused, said, found)
+		}
+	}
+	runs := make([][]*tampv1.Run, len(staged.Files))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, file := range staged.Files {
+		group.Go(func() (err error) {
+			if err := s.converting.take(ctx); err != nil {
+				return err
+			}
+			defer s.converting.end()
+			runs[i], err = convertFile(ctx, bucket, s.budget.Within(worker.NewTask(ingest.Lease.Lease, bucket.Store, ingest)), file, strconv.Itoa(i))
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(runs...), err
+}
+
+func convertFile(ctx context.Context, bucket manifests.Bucket, task *worker.Task, file *tampv1.File, name string) ([]*tampv1.Run, error) {
+	// The engine could change the object while it is read.
+	copied := task.NewScratch()
+	defer copied.Close()
+	body, err := bucket.Get(ctx, file.Path, 0, int64(file.Bytes))
+	if err == nil {
+		_, err = io.Copy(copied, body)
+		err = errors.Join(err, body.Close())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", manifests.ErrLost, err)
+	} else if err != nil {
+		return nil, err
+	}
+	runs, err := writeRuns(ctx, task, copied, file, name)
+	if err == nil || ctx.Err() != nil || errors.As(err, new(*worker.StoreDownError)) || errors.As(err, new(*worker.ScratchError)) {
+		return runs, err
+	}
+	return nil, fmt.Errorf("%w: %q: %w", manifests.ErrRefused, file.Path, err)
+}
+
+func writeRuns(ctx context.Context, task *worker.Task, data *worker.Scratch, file *tampv1.File, name string) ([]*tampv1.Run, error) {
+	w, err := parquet.NewWriter(task.Table, task)
+	if err != nil {
+		return nil, err
+	}
+	w.Sorts = true
+	if err := w.AdmitByID(ctx, data, data.Size()); errors.Is(err, parquet.ErrNoRows) && file.Rows == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	runs, err := w.Upload(ctx, name, data, data.Size())
+	rows := uint64(0)
+	for _, run := range runs {
+		for _, f := range run.Files {
+			rows += f.Rows
+		}
+	}
+	if err == nil && rows != file.Rows {
+		err = fmt.Errorf("it has %d rows, and its manifest says %d", rows, file.Rows)
+	}
+	return runs, err
+}

@@ -1,0 +1,174 @@
+package iceberg
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/iceberg/metadata"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+type commitRequest struct {
+	Requirements []struct {
+		Type string `json:"type"`
+		UUID string `json:"uuid"`
+		Ref  string `json:"ref"`
+	} `json:"requirements"`
+	Updates []update `json:"updates"`
+}
+
+type update struct {
+	Action   string         `json:"action"`
+	UUID     string         `json:"uuid"`
+	Schema   *metadata.Type `json:"schema"`
+	SchemaID int            `json:"schema-id"`
+	Ref      string         `json:"ref-name"`
+	Head     int64          `json:"snapshot-id"`
+	Snapshot snapshot       `json:"snapshot"`
+}
+
+// A snapshot is one that an engine has made.
+type snapshot struct {
+	ID      int64             `json:"snapshot-id"`
+	Parent  int64             `json:"parent-snapshot-id"`
+	UnixMs  int64             `json:"timestamp-ms"`
+	List    string            `json:"manifest-list"`
+	Summary map[string]string `json:"summary"`
+}
+
+// A change is what a commit asks of Tamp.
+type change struct {
+	schema  *metadata.Type
+	appends []snapshot
+}
+
+func commitFailed(reason string) *failure {
+	return &failure{http.StatusConflict, "CommitFailedException", reason}
+}
+
+// outcomeUnknown keeps an engine from deleting its files, or from writing the same rows as a new snapshot.
+func outcomeUnknown(cause error) *failure {
+	return &failure{http.StatusInternalServerError, "CommitStateUnknownException", fmt.Sprintf("the commit may have been made, and the same request is safe to repeat: %v", cause)}
+}
+
+func (s *Server) commit(r *request) error {
+	var body commitRequest
+	found, err := r.table()
+	if err == nil {
+		err = r.decode(&body)
+	}
+	if err != nil {
+		return err
+	}
+	wanted, err := body.change(metadata.UUID(found))
+	if err == nil && wanted.schema != nil {
+		if err = addColumns(r, found, wanted.schema); err == nil {
+			found, err = r.table()
+		}
+	}
+	if err == nil && wanted.appends != nil {
+		err = s.append(r.Context(), r.caller, found, wanted.appends)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.answerWithTable(r, found, time.Now()); err != nil {
+		return outcomeUnknown(err)
+	}
+	return nil
+}
+
+// change does not hold an append to its parent snapshot, nor to the schema, spec or order that its writer knew. Its rows are
+// checked against the table as it is, and a new schema must have all of the present one.
+func (c *commitRequest) change(uuid string) (wanted change, _ error) {
+	creates := false
+	for _, required := range c.Requirements {
+		switch required.Type {
+		case "assert-create":
+			creates = true
+		case "assert-table-uuid":
+			if required.UUID != uuid {
+				return wanted, outcomeUnknown(errChanged) // This may be a repeat of one from before.
+			}
+		case "assert-ref-snapshot-id":
+			if required.Ref != "main" {
+				return wanted, unsupported("a Tamp table has no branch but main")
+			}
+		case "assert-last-assigned-field-id", "assert-current-schema-id", "assert-last-assigned-partition-id", "assert-default-spec-id", "assert-default-sort-order-id":
+		default:
+			return wanted, unsupported("Tamp cannot check the requirement %.100q", required.Type)
+		}
+	}
+	head, staged := int64(0), false
+	for _, u := range c.Updates {
+		switch {
+		case creates && u.Action == "assign-uuid":
+			staged = u.UUID == uuid
+		case u.Action == "add-schema":
+			wanted.schema = u.Schema
+		case u.Action == "add-snapshot":
+			if err := u.Snapshot.checkAppend(wanted.appends); err != nil {
+				return wanted, err
+			}
+			wanted.appends = append(wanted.appends, u.Snapshot)
+		case u.Action == "set-snapshot-ref" && u.Ref == "main" && wanted.appends != nil:
+			head = u.Head
+		// Statistics are hints, for a snapshot that no load will have. A staged table has the rest already.
+		case u.Action == "set-current-schema" && wanted.schema != nil, u.Action == "set-statistics", creates && stagedAction.MatchString(u.Action):
+		default:
+			return wanted, unsupported("an engine can create a Tamp table, add columns and append to main, and not %.100s; nothing was changed", u.Action)
+		}
+	}
+	if creates && !staged {
+		return wanted, commitFailed("the table exists")
+	} else if n := len(wanted.appends); n > 0 && wanted.appends[n-1].ID != head {
+		return wanted, unsupported("Tamp keeps no snapshot that is not made the head of main; nothing was changed")
+	}
+	return wanted, nil
+}
+
+var (
+	stagedAction = regexp.MustCompile(`^(upgrade-format-version|(add|set-default)-(spec|sort-order)|set-(location|properties))$`)
+	// These only describe a snapshot. Any other entry may be one that its writer will look for, as Flink and Kafka Connect do.
+	plainSummary = regexp.MustCompile(`^(operation|(added|total|manifests)-.*|changed-partition-count|partitions\..*|partition-summaries-included|entries-processed|` +
+		`engine-(name|version)|iceberg-version|app-(id|name)|spark\.app\.id|trino_(query_id|user))$`)
+)
+
+func (s *snapshot) checkAppend(earlier []snapshot) error {
+	if operation := s.Summary["operation"]; operation != "append" {
+		return unsupported(`an engine can only append to a Tamp table, and this is a %.40q; nothing was changed. Tamp merges by itself, and "tamp table" removes rows`, operation)
+	}
+	if n := len(earlier); n > 0 && s.Parent != earlier[n-1].ID {
+		return unsupported("the commit's snapshots do not follow each other; nothing was changed")
+	}
+	for key := range s.Summary {
+		if !plainSummary.MatchString(key) {
+			return unsupported("Tamp keeps no engine's snapshot, so the property %.100q would be lost, and a writer that goes by it could add rows twice; nothing was changed", key)
+		}
+	}
+	return nil
+}
+
+func addColumns(r *request, table *tampv1.Table, wanted *metadata.Type) error {
+	shape, err := metadata.ShapeOf(table.GetSpec())
+	if err != nil {
+		return err
+	}
+	after, err := shape.WithColumns(wanted)
+	if err != nil {
+		return unsupported("the schema was not changed, or has changed since it was loaded: %v", err)
+	} else if after == shape.Schema {
+		return nil
+	}
+	request := &tampv1.DeclareSchemaRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), Columns: &tampv1.TableSpec{}, AsStored: true}
+	request.Columns.FormatOptions, request.Columns.Schema = after.Texts()
+	ctx, cancel := bounded(r.Context())
+	defer cancel()
+	answer, err := r.caller.DeclareSchema(ctx, request)
+	if answer.GetMisfit() != "" {
+		return unsupported("the schema was not changed: %s", answer.GetMisfit())
+	}
+	return err
+}
