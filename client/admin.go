@@ -49,7 +49,7 @@ func (c *Client) GetTable(ctx context.Context, table string) (*tampv1.Table, err
 	return response.GetTable(), err
 }
 
-// AlterTable changes a table's policy, pauses, retention or joining of windows, drops cells or a file, or forces a merge.
+// AlterTable changes a table's policy, pauses, retention, downsampling or joining of windows, drops cells or a file, or forces a merge.
 // If the request has no id, it applies to the table as it is now.
 func (c *Client) AlterTable(ctx context.Context, request *tampv1.AlterTableRequest) (*tampv1.Table, error) {
 	if request.GetId() == 0 {

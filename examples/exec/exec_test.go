@@ -50,7 +50,7 @@ func TestPythonMerger(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	cluster, err := local.Start(ctx, local.Config{
-		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py"},
+		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py", "--transforms"},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -99,6 +99,21 @@ func TestPythonMerger(t *testing.T) {
 		}
 	})
 
+	t.Run("downsamples by its transform", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		table, err := r.client.CreateTable(ctx, &tampv1.TableSpec{Name: "old", Format: "lines"})
+		r.check(err)
+		r.ingest("old", []string{"a1\t1\n", "a2\t2\n", "b1\t3\n", "b2\t4\n"})
+		r.ingest("old", []string{"a2\t5\n", "b2\n"})
+		_, err = r.client.AlterTable(ctx, &tampv1.AlterTableRequest{
+			Table: "old", Id: table.GetId(), Revision: table.GetRevision(), Downsampling: &tampv1.Downsampling{AgeSeconds: 3600, Transform: "1"},
+		})
+		r.check(err)
+		if got := r.read(r.onlyRun("old")); got != "a2\t5\nb1\t3\n" {
+			t.Fatalf("the file holds %q", got)
+		}
+	})
+
 	t.Run("gets an unsorted file quarantined", func(t *testing.T) {
 		r := rig{t, ctx, cluster.Client, store}
 		r.create("bad", &tampv1.Policy{FanIn: 2})
@@ -141,7 +156,7 @@ func (r rig) ingest(table string, lines []string) (path string) {
 		MinKey: key(lines[0]), MaxKey: key(lines[len(lines)-1]), Digest: &digest,
 	}
 	r.check(r.store.Put(r.ctx, file.GetPath(), body, body.Size()))
-	_, err = ingest.Commit(r.ctx, &tampv1.Run{Files: []*tampv1.File{file}})
+	_, err = ingest.Commit(r.ctx, &tampv1.Run{Window: 1_700_000_000, Files: []*tampv1.File{file}})
 	r.check(err)
 	return file.GetPath()
 }

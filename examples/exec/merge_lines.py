@@ -12,9 +12,9 @@ import itertools
 import json
 import sys
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import NamedTuple, TypedDict
+from typing import NamedTuple, NotRequired, TypedDict
 
 
 class Input(TypedDict):
@@ -33,6 +33,7 @@ class Job(TypedDict):
     target_file_bytes: int
     runs: list[Run]
     output_dir: str
+    transform: NotRequired[str]
 
 
 class Output(TypedDict):
@@ -52,6 +53,7 @@ class Row(NamedTuple):
 class Drops:
     overwritten: int = 0
     tombstones: int = 0
+    folded: int = 0
     digest: int = 0
 
 
@@ -99,6 +101,16 @@ def merge(job: Job, drops: Drops) -> Iterator[Row]:
             yield newest
 
 
+def thin(rows: Iterable[Row], length: int, drops: Drops) -> Iterator[Row]:
+    """Downsamples: of the rows whose keys start with the same so many bytes, it keeps the last."""
+    for _, alike in itertools.groupby(rows, key=lambda row: row.key[:length]):
+        *earlier, last = alike
+        for row in earlier:
+            drops.folded += 1
+            drops.digest = add_hash(drops.digest, row)
+        yield last
+
+
 def write(rows: Iterable[Row], folder: Path, target_bytes: int) -> Iterator[Output]:
     """Starts a new file at the target size, but never between equal keys."""
     rows = iter(rows)
@@ -126,12 +138,15 @@ def main() -> None:
     if job["protocol"] != 1:
         sys.exit(f"this merger reads protocol 1, and the job has {job['protocol']}")
     drops = Drops()
+    rows = merge(job, drops)
+    if "transform" in job:
+        rows = thin(rows, int(job["transform"]), drops)
     try:
-        files = list(write(merge(job, drops), Path(job["output_dir"]), job["target_file_bytes"]))
+        files = list(write(rows, Path(job["output_dir"]), job["target_file_bytes"]))
     except BadInput as bad:
         json.dump({"bad_input": {"path": bad.path, "reason": bad.reason}}, sys.stdout)
         return
-    counts = {"overwritten": drops.overwritten, "tombstones": drops.tombstones, "digest": str(drops.digest)}
+    counts = asdict(drops) | {"digest": str(drops.digest)}
     json.dump({"files": files, "drops": counts}, sys.stdout)
 
 

@@ -56,8 +56,21 @@ func New(command []string, timeout time.Duration) (*Merger, error) {
 	return &Merger{command: command, timeout: timeout}, nil
 }
 
+// Transforming returns the merger as one that also gets the jobs which downsample tables of a format.
+func (m *Merger) Transforming(format string) worker.Capable { return transformer{m, format} }
+
+type transformer struct {
+	*Merger
+	format string
+}
+
+func (t transformer) Capabilities() []string { return []string{t.format + "+fold"} }
+
 // Merge implements [worker.Merger].
 func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
+	if task.Job.GetRewrite().GetFold().GetStepSeconds() != 0 {
+		return worker.Result{}, errors.New("only the built-in merger downsamples a Parquet table")
+	}
 	dir, err := makeFolder()
 	if err != nil {
 		return worker.Result{}, fmt.Errorf("cannot make the job's folder; make room, or set TMPDIR: %w", err)
@@ -90,7 +103,7 @@ func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 		return worker.Result{}, err
 	}
 	merged := worker.Result{Drops: &tampv1.Drops{
-		Overwritten: result.Drops.Overwritten, Tombstones: result.Drops.Tombstones, Digest: result.Drops.Digest,
+		Overwritten: result.Drops.Overwritten, Tombstones: result.Drops.Tombstones, Folded: result.Drops.Folded, Digest: result.Drops.Digest,
 	}}
 	for _, output := range result.Files {
 		file, err := upload(ctx, task, outputs, output)

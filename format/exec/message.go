@@ -28,6 +28,7 @@ type job struct {
 	TargetFileBytes   uint64 `json:"target_file_bytes"`
 	Runs              []run  `json:"runs"`
 	OutputDir         string `json:"output_dir"`
+	Transform         string `json:"transform,omitempty"`
 }
 
 type run struct {
@@ -62,6 +63,7 @@ type result struct {
 	Drops struct {
 		Overwritten uint64 `json:"overwritten"`
 		Tombstones  uint64 `json:"tombstones"`
+		Folded      uint64 `json:"folded"`
 		Digest      uint64 `json:"digest,string"`
 	} `json:"drops"`
 	BadInput *struct {
@@ -75,7 +77,7 @@ func describe(task *worker.Task, dir string) *job {
 		Protocol: protocol, Table: task.Table.GetName(), Format: task.Table.GetFormat(), FormatOptions: task.Table.GetFormatOptions(),
 		MergeRule: "newest_wins", TargetFileBytes: task.Table.GetPolicy().GetTargetFileBytes(),
 		Job: task.Job.GetId(), Attempt: task.Job.GetAttempt(), MayDropTombstones: task.Job.GetMayDropTombstones(),
-		OutputDir: filepath.Join(dir, "out"),
+		OutputDir: filepath.Join(dir, "out"), Transform: task.Job.GetRewrite().GetFold().GetTransform(),
 	}
 	if task.Table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		j.MergeRule = "append_only"

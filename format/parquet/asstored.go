@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A merge writes the table's schema. Files that were stored as they came, by an import or by an earlier release, may
@@ -73,7 +74,8 @@ func (j *job) columnsToWrite(inputs []*input, kept habits) *columns.Schema {
 	pads := len(absent) <= maxAbsentColumns && kept.frame == nil
 	// Only a file that has an open column can tell how it is read.
 	return j.table.Only(func(c *columns.Field) bool {
-		return !absent[c.Name] || !c.Nullable || pads && !c.Open && c.MayBeAbsent()
+		counts := aggregateOf(j.task.Job.GetRewrite().GetFold(), c.Name) == tampv1.Aggregate_AGGREGATE_COUNT
+		return !absent[c.Name] || counts || !c.Nullable || pads && !c.Open && c.MayBeAbsent()
 	})
 }
 

@@ -117,17 +117,17 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		if err != nil {
 			t.Fatalf("output: %v", err)
 		}
-		if read.Path = file.Path; read.String() != file.String() || wider.FormatOptions != tb.spec.FormatOptions {
+		if read.Path, read.Bounds = file.Path, file.Bounds; read.String() != file.String() || wider.FormatOptions != tb.spec.FormatOptions {
 			t.Fatalf("the output was declared as %v, and reads as %v with %v", file, read, wider)
 		}
 		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)
 	}
-	if rows != result.Drops.GetOverwritten()+result.Drops.GetDeleted() || allDigests && digest != result.Drops.GetColumnDigest() {
+	if rows != result.Drops.GetOverwritten()+result.Drops.GetDeleted()+result.Drops.GetFolded() || allDigests && digest != result.Drops.GetColumnDigest() {
 		t.Fatalf("%d rows and digest %x are unaccounted for", rows, digest)
 	}
 	// The catalog lets only such a table's digests change.
 	converts := strings.HasPrefix(tb.spec.Schema, `{"evolved":true`) || strings.Contains(tb.spec.FormatOptions, " REPEATED")
-	if result.Drops.GetOverwritten()+result.Drops.GetDeleted() == 0 && result.Drops.GetColumnDigest() != 0 && !converts {
+	if result.Drops.GetOverwritten()+result.Drops.GetDeleted() == 0 && result.Drops.GetColumnDigest() != 0 && !converts && tb.rewrite.GetFold() == nil {
 		t.Fatalf("the merge changed the digests, and the table does not say that it may: %v", tb.spec)
 	}
 	tb.runs = slices.Replace(tb.runs, 0, n, &tampv1.Run{Files: result.Files})

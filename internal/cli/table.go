@@ -32,6 +32,7 @@ type tableCmd struct {
 	Deletions   tableDeletionsCmd   `cmd:"" help:"Show how far deletions of rows are, or cancel one."`
 	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what one had, in a backup or at some time."`
 	Bounds      tableBoundsCmd      `cmd:"" help:"Show or choose the columns by which a Parquet table's files are pruned."`
+	Downsample  tableDownsampleCmd  `cmd:"" help:"Have the workers make a table's old rows fewer."`
 	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
 	Tie         tableTieCmd         `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
@@ -274,6 +275,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	}
 	g.row("retention", describeRetention(t.Retention))
 	showJoining(g, t.Joining)
+	showDownsampling(g, t)
 	g.row("fan-in", policy.GetFanIn())
 	g.row("weight", max(1, policy.GetWeight()))
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))

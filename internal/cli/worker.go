@@ -54,6 +54,7 @@ type workerCmd struct {
 	Grace         time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
 	Format        string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec          []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
+	Transforms    bool          `help:"The program of --exec also downsamples, when its job has a transform."`
 	ExecTimeout   time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
 	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, to anyone who can connect."`
 	logFlags
@@ -61,11 +62,17 @@ type workerCmd struct {
 }
 
 func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
+	if c.Transforms && (len(c.Exec) == 0 || c.Format == "parquet") {
+		return nil, errors.New("--transforms goes with --exec, for a format other than Parquet")
+	}
 	if len(c.Exec) > 0 {
 		if c.Format == "" {
 			return nil, errors.New("--exec needs --format, to say which tables the program merges")
 		}
 		merger, err := exec.New(c.Exec, c.ExecTimeout)
+		if c.Transforms {
+			return map[string]worker.Merger{c.Format: merger.Transforming(c.Format)}, err
+		}
 		return map[string]worker.Merger{c.Format: merger}, err
 	}
 	mergers := map[string]worker.Merger{}

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/joins"
 	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/chores/rewrites"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -39,7 +40,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 		runner := chores.Runner{Env: chores.Machine{Scratch: n.DataDir()}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
 		shipping.MayClaim = (&copyWatch{hosted: hosted{n, service, id}, log: runner.Log}).mayClaim
 		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.Checks, service.OpenStore, runner.Log)
-		all = append(all, joins.Chore(id, hosted{n, service, id}, service.Clock.Now))
+		all = append(all, joins.Chore(id, hosted{n, service, id}, service.Clock.Now), rewrites.Downsampling(runner.Env, id, hosted{n, service, id}, service.Clock.Now))
 		collectors.Go(func() { runner.RepeatAll(ctx, all) })
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })

@@ -13,7 +13,7 @@ func FuzzEntry(f *testing.F) {
 		{},
 		{
 			Token: Token{Incarnation: 1 << 31, Shard: 63, Counter: 1 << 44, Table: 64, Revision: 3}, Root: "root", Table: 128,
-			Runs: "\xff\x00", Fingerprint: 1 << 63, Producer: "p", Sequence: 300, Drops: Drops{9, 1, 2, 3, 1 << 63},
+			Runs: "\xff\x00", Fingerprint: 1 << 63, Producer: "p", Sequence: 300, Drops: Drops{7, 9, 1, 2, 3, 1 << 63},
 			Rare: &RareResult{Fault: "why", Replaces: "path", Replace: &tampv1.Replacement{TableId: 64}},
 		},
 		{Token: Token{Counter: 1, Table: 64}, Root: usualRoot, Table: 64, Runs: "runs"},

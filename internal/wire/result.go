@@ -34,7 +34,7 @@ type Result struct {
 }
 
 // Drops is a tampv1.Drops as a value.
-type Drops struct{ Overwritten, Tombstones, Deleted, Digest, ColumnDigest uint64 }
+type Drops struct{ Overwritten, Tombstones, Deleted, Folded, Digest, ColumnDigest uint64 }
 
 // The parts of a packed result, in their order. Each is left out where it has its usual value.
 const (
@@ -71,6 +71,7 @@ func AppendResult(b []byte, r *Result) []byte {
 	if d := r.Drops; d != (Drops{}) {
 		b[flags] |= hasDrops
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, d.Overwritten), d.Tombstones), d.Deleted)
+		b = binary.AppendUvarint(b, d.Folded)
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, d.Digest), d.ColumnDigest)
 	}
 	if r.Rare != nil {
@@ -101,7 +102,7 @@ func (x *Result) Unpack(packed string) {
 		x.Producer, x.Sequence = r.Text(), r.Uvarint()
 	}
 	if flags&hasDrops != 0 {
-		x.Drops = Drops{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Fixed64(), r.Fixed64()}
+		x.Drops = Drops{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Fixed64(), r.Fixed64()}
 	}
 	if flags&hasRare != 0 {
 		x.Rare = &RareResult{}

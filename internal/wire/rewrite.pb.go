@@ -27,6 +27,7 @@ type RewriteKind int32
 const (
 	RewriteKind_REWRITE_KIND_NONE   RewriteKind = 0
 	RewriteKind_REWRITE_KIND_DELETE RewriteKind = 1
+	RewriteKind_REWRITE_KIND_FOLD   RewriteKind = 2
 )
 
 // Enum value maps for RewriteKind.
@@ -34,10 +35,12 @@ var (
 	RewriteKind_name = map[int32]string{
 		0: "REWRITE_KIND_NONE",
 		1: "REWRITE_KIND_DELETE",
+		2: "REWRITE_KIND_FOLD",
 	}
 	RewriteKind_value = map[string]int32{
 		"REWRITE_KIND_NONE":   0,
 		"REWRITE_KIND_DELETE": 1,
+		"REWRITE_KIND_FOLD":   2,
 	}
 )
 
@@ -203,10 +206,11 @@ const file_internal_wire_rewrite_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tamp.wire.RewriteKindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x04 \x03(\x04R\tpositions*=\n" +
+	"\tpositions\x18\x04 \x03(\x04R\tpositions*T\n" +
 	"\vRewriteKind\x12\x15\n" +
 	"\x11REWRITE_KIND_NONE\x10\x00\x12\x17\n" +
-	"\x13REWRITE_KIND_DELETE\x10\x01B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x13REWRITE_KIND_DELETE\x10\x01\x12\x15\n" +
+	"\x11REWRITE_KIND_FOLD\x10\x02B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_rewrite_proto_rawDescOnce sync.Once

@@ -441,10 +441,11 @@ type TableHeader struct {
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
 	// Only in a checkpoint's root or on a shelf, in place of the records: the packed roots and totals of the table's queues.
-	StoredQueues []byte         `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
-	Retention    *v1.Retention  `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
-	Joining      *v1.Joining    `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
-	Forced       []*ForcedMerge `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
+	StoredQueues     []byte               `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
+	Retention        *v1.Retention        `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	Joining          *v1.Joining          `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	DownsamplingLeft *v1.DownsamplingLeft `protobuf:"bytes,405,opt,name=downsampling_left,json=downsamplingLeft,proto3" json:"downsampling_left,omitempty"`
+	Forced           []*ForcedMerge       `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
 	// The fingerprints of the latest alterations, oldest first.
 	RecentAlters []uint64   `protobuf:"fixed64,13,rep,packed,name=recent_alters,json=recentAlters,proto3" json:"recent_alters,omitempty"`
 	Exported     bool       `protobuf:"varint,14,opt,name=exported,proto3" json:"exported,omitempty"`
@@ -664,6 +665,13 @@ func (x *TableHeader) GetRetention() *v1.Retention {
 func (x *TableHeader) GetJoining() *v1.Joining {
 	if x != nil {
 		return x.Joining
+	}
+	return nil
+}
+
+func (x *TableHeader) GetDownsamplingLeft() *v1.DownsamplingLeft {
+	if x != nil {
+		return x.DownsamplingLeft
 	}
 	return nil
 }
@@ -1110,7 +1118,7 @@ var File_internal_wire_snapshot_proto protoreflect.FileDescriptor
 
 const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
+	"\x1cinternal/wire/snapshot.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a\x17internal/wire/job.proto\x1a\x19internal/wire/lease.proto\x1a\x17internal/wire/log.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xe3\a\n" +
 	"\rCatalogHeader\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
@@ -1151,7 +1159,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x86\v\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xcf\v\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1179,7 +1187,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +
 	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
-	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12.\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
+	"\x11downsampling_left\x18\x95\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +
 	"\rrecent_alters\x18\r \x03(\x06R\frecentAlters\x12\x1a\n" +
 	"\bexported\x18\x0e \x01(\bR\bexported\x123\n" +
@@ -1233,28 +1242,29 @@ func file_internal_wire_snapshot_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_snapshot_proto_goTypes = []any{
-	(*CatalogHeader)(nil),     // 0: tamp.wire.CatalogHeader
-	(*Starts)(nil),            // 1: tamp.wire.Starts
-	(*Totals)(nil),            // 2: tamp.wire.Totals
-	(*TableHeader)(nil),       // 3: tamp.wire.TableHeader
-	(*EmptiedCell)(nil),       // 4: tamp.wire.EmptiedCell
-	(*ForcedMerge)(nil),       // 5: tamp.wire.ForcedMerge
-	(*SavedMark)(nil),         // 6: tamp.wire.SavedMark
-	(*Producer)(nil),          // 7: tamp.wire.Producer
-	(*HeldGarbage)(nil),       // 8: tamp.wire.HeldGarbage
-	(*v1.Settings)(nil),       // 9: tamp.v1.Settings
-	(*v1.CredentialList)(nil), // 10: tamp.v1.CredentialList
-	(*Backups)(nil),           // 11: tamp.wire.Backups
-	(*Chain)(nil),             // 12: tamp.wire.Chain
-	(*SavedMerge)(nil),        // 13: tamp.wire.SavedMerge
-	(*SavedBlock)(nil),        // 14: tamp.wire.SavedBlock
-	(*Divergence)(nil),        // 15: tamp.wire.Divergence
-	(*v1.TableSpec)(nil),      // 16: tamp.v1.TableSpec
-	(*Condemned)(nil),         // 17: tamp.wire.Condemned
-	(*v1.Retention)(nil),      // 18: tamp.v1.Retention
-	(*v1.Joining)(nil),        // 19: tamp.v1.Joining
-	(*Deletions)(nil),         // 20: tamp.wire.Deletions
-	(*v1.Cells)(nil),          // 21: tamp.v1.Cells
+	(*CatalogHeader)(nil),       // 0: tamp.wire.CatalogHeader
+	(*Starts)(nil),              // 1: tamp.wire.Starts
+	(*Totals)(nil),              // 2: tamp.wire.Totals
+	(*TableHeader)(nil),         // 3: tamp.wire.TableHeader
+	(*EmptiedCell)(nil),         // 4: tamp.wire.EmptiedCell
+	(*ForcedMerge)(nil),         // 5: tamp.wire.ForcedMerge
+	(*SavedMark)(nil),           // 6: tamp.wire.SavedMark
+	(*Producer)(nil),            // 7: tamp.wire.Producer
+	(*HeldGarbage)(nil),         // 8: tamp.wire.HeldGarbage
+	(*v1.Settings)(nil),         // 9: tamp.v1.Settings
+	(*v1.CredentialList)(nil),   // 10: tamp.v1.CredentialList
+	(*Backups)(nil),             // 11: tamp.wire.Backups
+	(*Chain)(nil),               // 12: tamp.wire.Chain
+	(*SavedMerge)(nil),          // 13: tamp.wire.SavedMerge
+	(*SavedBlock)(nil),          // 14: tamp.wire.SavedBlock
+	(*Divergence)(nil),          // 15: tamp.wire.Divergence
+	(*v1.TableSpec)(nil),        // 16: tamp.v1.TableSpec
+	(*Condemned)(nil),           // 17: tamp.wire.Condemned
+	(*v1.Retention)(nil),        // 18: tamp.v1.Retention
+	(*v1.Joining)(nil),          // 19: tamp.v1.Joining
+	(*v1.DownsamplingLeft)(nil), // 20: tamp.v1.DownsamplingLeft
+	(*Deletions)(nil),           // 21: tamp.wire.Deletions
+	(*v1.Cells)(nil),            // 22: tamp.v1.Cells
 }
 var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	9,  // 0: tamp.wire.CatalogHeader.settings:type_name -> tamp.v1.Settings
@@ -1272,17 +1282,18 @@ var file_internal_wire_snapshot_proto_depIdxs = []int32{
 	17, // 12: tamp.wire.TableHeader.condemned:type_name -> tamp.wire.Condemned
 	18, // 13: tamp.wire.TableHeader.retention:type_name -> tamp.v1.Retention
 	19, // 14: tamp.wire.TableHeader.joining:type_name -> tamp.v1.Joining
-	5,  // 15: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
-	20, // 16: tamp.wire.TableHeader.deletions:type_name -> tamp.wire.Deletions
-	6,  // 17: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
-	4,  // 18: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
-	21, // 19: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
-	21, // 20: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 15: tamp.wire.TableHeader.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
+	5,  // 16: tamp.wire.TableHeader.forced:type_name -> tamp.wire.ForcedMerge
+	21, // 17: tamp.wire.TableHeader.deletions:type_name -> tamp.wire.Deletions
+	6,  // 18: tamp.wire.TableHeader.marks:type_name -> tamp.wire.SavedMark
+	4,  // 19: tamp.wire.TableHeader.emptied:type_name -> tamp.wire.EmptiedCell
+	22, // 20: tamp.wire.ForcedMerge.cells:type_name -> tamp.v1.Cells
+	22, // 21: tamp.wire.SavedMark.cells:type_name -> tamp.v1.Cells
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_snapshot_proto_init() }

@@ -436,6 +436,30 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DownsamplingLeft != nil {
+		if vtmsg, ok := interface{}(m.DownsamplingLeft).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.DownsamplingLeft)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.Stored) > 0 {
 		i -= len(m.Stored)
 		copy(dAtA[i:], m.Stored)
@@ -1451,6 +1475,16 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	l = len(m.Stored)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DownsamplingLeft != nil {
+		if size, ok := interface{}(m.DownsamplingLeft).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.DownsamplingLeft)
+		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3626,6 +3660,50 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 			m.Stored = append(m.Stored[:0], dAtA[iNdEx:postIndex]...)
 			if m.Stored == nil {
 				m.Stored = []byte{}
+			}
+			iNdEx = postIndex
+		case 405:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownsamplingLeft", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DownsamplingLeft == nil {
+				m.DownsamplingLeft = &v1.DownsamplingLeft{}
+			}
+			if unmarshal, ok := interface{}(m.DownsamplingLeft).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.DownsamplingLeft); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

@@ -40,7 +40,7 @@ def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa
 def seconds_in(what: str, length: dt.timedelta) -> int:
     seconds, rest = divmod(instance(what, length, dt.timedelta, "a datetime.timedelta"), dt.timedelta(seconds=1))
     if seconds < 1 or rest:
-        raise ValueError(f"{what} is {length}, and a window is a whole number of seconds long")
+        raise ValueError(f"{what} is {length}, and must be a whole number of seconds, above 0")
     return seconds
 
 

@@ -13,6 +13,7 @@ from ._arguments import instance, name, names, seconds, text, whole_number
 from ._cells import Partitions, Windows, seconds_in
 from ._deleting import Deletion, delete_rows, deletions
 from ._describing import readers_metadata
+from ._downsampling import Aggregate, downsampling
 from ._errors import Error, NoVerdictError, RefusedError
 from ._flush import Append, Appended, FlushError, flush
 from ._follow import Follower
@@ -181,6 +182,24 @@ class Client:
     def deletions(self, table: str) -> list[Deletion]:
         """Returns the table's open deletions, and the latest that have ended."""
         return deletions(self._nodes, name("table", table))
+
+    def downsample(
+        self,
+        table: str,
+        *,
+        after: dt.timedelta | None,
+        step: dt.timedelta | None = None,
+        columns: Mapping[str, Aggregate] | None = None,
+    ) -> None:
+        """Has the workers make one row of each step's, once their cell is old, which cannot be undone.
+
+        columns gives their aggregates, such as {"value": "sum", "samples": "count"}. Rows that differ in any other
+        column stay apart. What is left out stays as the table has it, and after=None downsamples nothing more.
+        """
+        path = table_path(name("table", table))
+        seen = self._nodes.call("GET", path)["table"]
+        rule = downsampling(seen["spec"].get("downsampling"), after, step, columns)
+        self._nodes.call("PATCH", path, {"downsampling": rule, "id": seen["id"], "revision": seen["revision"]})
 
     def choose_bounds(self, table: str, columns: Sequence[str]) -> None:
         """Has new files record the bounds of up to eight columns, beside those of times, so that filters skip files."""

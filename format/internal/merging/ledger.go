@@ -39,6 +39,8 @@ const (
 	Overwritten
 	Purged
 	Deleted
+	// Folded stands for the rows that downsampling makes fewer.
+	Folded
 )
 
 // Fate judges a row. hasNewer says that the merge has a newer row of the same key.
@@ -93,7 +95,7 @@ type Ledger struct {
 	open           Sum
 	minKey, maxKey []byte
 	// dropped is indexed by Fate.
-	dropped [Deleted + 1]Sum
+	dropped [Folded + 1]Sum
 }
 
 // NewLedger starts with no rows. job is nil for an ingest.
@@ -147,8 +149,8 @@ func (l *Ledger) EndFile() *tampv1.File {
 
 // Drops returns what a commit declares of the rows that were dropped.
 func (l *Ledger) Drops() *tampv1.Drops {
-	drops := &tampv1.Drops{Overwritten: l.dropped[Overwritten].Rows, Tombstones: l.dropped[Purged].Rows, Deleted: l.dropped[Deleted].Rows}
-	digest := l.dropped[Overwritten].Digest + l.dropped[Purged].Digest + l.dropped[Deleted].Digest
+	drops := &tampv1.Drops{Overwritten: l.dropped[Overwritten].Rows, Tombstones: l.dropped[Purged].Rows, Deleted: l.dropped[Deleted].Rows, Folded: l.dropped[Folded].Rows}
+	digest := l.dropped[Overwritten].Digest + l.dropped[Purged].Digest + l.dropped[Deleted].Digest + l.dropped[Folded].Digest
 	if l.kind == ByColumn {
 		drops.ColumnDigest = digest
 	} else {

@@ -70,8 +70,8 @@ func CheckWindows(r *tampv1.Retention, table *tampv1.Table) error {
 		table.GetUntimedRuns(), table.GetRuns(), table.GetSpec().GetName(), runstore.MinTimedWindow, runstore.MaxTimedWindow)
 }
 
-// next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.
-func next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
+// Next returns the retention to log, or nil. Steps are a hundredth of the retention, to keep the log quiet.
+func Next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
 	step := min(max(1, int64(r.GetSeconds()/100)), maxStepSeconds)
 	if Stalled(r, now) || r.GetCutoff() > Cutoff(r, now)-step {
 		return nil
@@ -146,7 +146,7 @@ func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, e
 					break
 				}
 				seen, after = seen+1, t.ID()
-				if r := next(t.Retention(), limit); r != nil && !t.Tidying() { // Otherwise drops could pile up.
+				if r := Next(t.Retention(), limit); r != nil && !t.Tidying() { // Otherwise drops could pile up.
 					requests = append(requests, &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: uint64(t.ID()), Revision: t.Info().GetRevision(), Retention: r})
 				}
 				if Stalled(t.Retention(), now) {

@@ -96,7 +96,7 @@ func TestAPeriodCountsFromAWindowsEnd(t *testing.T) {
 	if cutoff := Cutoff(r, start.Add(2*day)); cutoff != start.Unix() {
 		t.Errorf("two days after a window's start the cutoff is %d s past it", cutoff-start.Unix())
 	}
-	if moved := next(At(r, start), start.Add(time.Hour)); moved.GetWindowSeconds() != aDay || moved.GetCutoff() != start.Unix()+3600-2*aDay {
+	if moved := Next(At(r, start), start.Add(time.Hour)); moved.GetWindowSeconds() != aDay || moved.GetCutoff() != start.Unix()+3600-2*aDay {
 		t.Errorf("an hour on, the retention is {%v}", moved)
 	}
 }

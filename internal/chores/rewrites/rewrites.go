@@ -27,6 +27,10 @@ type Shard interface {
 
 // start logs those of some rewrites that no job is in the way of.
 func start(ctx context.Context, shard Shard, id uint32, table catalog.TableID, starts []*wire.RewriteStart) error {
+	return startUpTo(ctx, shard, id, table, starts, len(starts))
+}
+
+func startUpTo(ctx context.Context, shard Shard, id uint32, table catalog.TableID, starts []*wire.RewriteStart, most int) error {
 	if len(starts) == 0 {
 		return nil
 	}
@@ -38,7 +42,7 @@ func start(ctx context.Context, shard Shard, id uint32, table catalog.TableID, s
 		return err
 	}
 	var commands []*wire.Command
-	for some := range slices.Chunk(starts, startsPerCommand) {
+	for some := range slices.Chunk(starts[:min(most, len(starts))], startsPerCommand) {
 		commands = append(commands, &wire.Command{Op: &wire.Command_StartRewrites{StartRewrites: &wire.StartRewrites{Table: uint64(table), Starts: some}}})
 	}
 	_, err = shard.Log(ctx, id, commands...)

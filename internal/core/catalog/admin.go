@@ -81,7 +81,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	}
 	t := c.Table(spec.GetName())
 	switch {
-	case t != nil && !proto.Equal(t.spec, overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})):
+	case t != nil && !proto.Equal(t.spec, t.asCreated(spec)):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:
@@ -90,13 +90,21 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "tables already have %d formats, which is the limit", maxShardFormats)
 	case t == nil:
 		c.lastTable++
-		t = c.addTable(c.tableID(c.lastTable), spec)
+		t = c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(spec))
+		c.indexDownsampling(t)
 		if importName != "" {
 			t.importing, t.importName = true, importName
 		}
 		c.name(t)
 	}
 	return &wire.Outcome{Table: t.Info()}
+}
+
+// asCreated gives the spec of a repeated creation what Tamp has since set in the table's.
+func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
+	spec = overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})
+	spec.Downsampling = t.spec.GetDownsampling()
+	return spec
 }
 
 func (c *Catalog) name(t *Table) {
@@ -175,6 +183,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 			t.retention = clone(t.retention)
 			t.retention.Paused = true
 		}
+		t.spec = withDownsamplingPaused(t.spec)
 		t.revision++
 	})
 	if req.GetSuspendCredentials() {

@@ -37,6 +37,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	fingerprint := fingerprintOf(req)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
 	spec.Iceberg = t.published(req.GetIceberg())
+	spec = withDownsampling(spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}
@@ -65,7 +66,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
-	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req)); refusal != nil {
+	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), judgeDownsampling(spec)); refusal != nil {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)
@@ -92,9 +93,12 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 		c.epoch++
 	}
 	c.noteOptions(t, spec.GetFormatOptions(), extended)
-	needed := t.cached.needs
+	needed, downsampling := t.cached.needs, t.spec.GetDownsampling()
 	t.setSpec(spec)
 	c.noteNeeds(t, needed)
+	if req.GetDownsampling() != nil {
+		c.noteDownsampling(t, downsampling)
+	}
 	if !routine {
 		t.rememberAlter(fingerprint)
 	}
@@ -129,6 +133,10 @@ func fingerprintOf(req *tampv1.AlterTableRequest) uint64 {
 	if req.GetRemove().GetIn() != nil {
 		req = clone(req)
 		req.Remove.In = nil
+	}
+	if req.GetDownsampling() != nil {
+		req = clone(req)
+		req.Downsampling.Before, req.FormatOptions, req.Schema = 0, "", "" // A node fills these in too.
 	}
 	encoded, _ := req.MarshalVT() // It came out of an entry.
 	return xxhash.Sum64(encoded)

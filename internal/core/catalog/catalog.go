@@ -98,6 +98,7 @@ type Catalog struct {
 	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
 	keeping        btree.Set[TableID]   // Tables that keep files for backups.
 	retaining      btree.Set[TableID]   // Tables with a retention.
+	downsampling   btree.Set[TableID]   // Tables with an age of downsampling.
 	joiningTables  btree.Set[TableID]   // Tables with steps that join windows.
 	tidying        btree.Set[TableID]   // Tables with marks.
 	tidyPaused     tidyPause

@@ -55,8 +55,9 @@ func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 
 func (c *Catalog) cloneTable(old *Table) (err error) {
 	c.lastTable++
-	t, image := c.addTable(c.tableID(c.lastTable), old.spec), old.Image()
+	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.spec)), old.Image()
 	c.name(t)
+	c.indexDownsampling(t)
 	c.setJoining(t, old.joining)
 	c.raiseSequences(t, slices.Collect(image.Producers))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {

@@ -53,15 +53,19 @@ func (sum *contents) count(run *Run, visit *leavingRuns) {
 
 // checkConservation catches a skipped, cut or repeated input. It cannot catch a worker that lies.
 func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcome {
-	droppedRows := drops.Overwritten + drops.Tombstones + drops.Deleted
+	rewritten := drops.Deleted + drops.Folded
+	droppedRows := drops.Overwritten + drops.Tombstones + rewritten
+	folds := j.RewriteKind() == wire.RewriteKind_REWRITE_KIND_FOLD
 	switch {
 	case drops.Deleted > 0 && j.RewriteKind() != wire.RewriteKind_REWRITE_KIND_DELETE:
 		return invalid("rows are said to be deleted, and the job deletes none")
-	case drops != (wire.Drops{}) && !j.Table.NewestWins() && (droppedRows > drops.Deleted || drops.Deleted == 0 && !mayRehash(j.Table.spec, in, drops)):
+	case drops.Folded > 0 && !folds:
+		return invalid("rows are said to be folded, and the job does not downsample")
+	case drops != (wire.Drops{}) && !j.Table.NewestWins() && (droppedRows > rewritten || rewritten == 0 && !folds && !mayRehash(j.Table.spec, in, drops)):
 		return invalid("an append-only table drops no rows")
 	case drops.Tombstones > 0 && !j.mayDropTombstones:
 		return invalid("the job does not hold its cell's oldest run, so it must keep tombstones")
-	case drops.Overwritten > 0 && out.rows+drops.Tombstones+drops.Deleted == 0:
+	case drops.Overwritten > 0 && out.rows+drops.Tombstones+rewritten == 0:
 		return invalid("rows are said to be overwritten, but no newer row is left to have overwritten them")
 	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
 		return invalid("the outputs have keys outside the inputs' range")

@@ -181,7 +181,7 @@ func (p *deletionPlanner) see(run *Run) {
 	case !p.NewestWins() && seen.wanted:
 		p.start(wire.RewriteKind_REWRITE_KIND_DELETE, []plannedRun{seen})
 	case !p.NewestWins():
-	case n < maxRewriteRuns*maxOpenRewrites:
+	case n < maxRewriteRuns*MaxOpenRewrites:
 		p.runs = append(p.runs, seen)
 	default:
 		p.runs[n-1].wanted = p.runs[n-1].wanted || seen.wanted

@@ -101,6 +101,8 @@ func (t *tableState) RefuseDeletion(req *wire.DeleteRows) *wire.Outcome {
 		return wire.Refuse(conflict, "%s", cmp.Or(t.Phase().NoReads(t.spec.GetName()), t.noWrites()))
 	case t.CutBy(req.Deletion.GetCells()) != "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.CutBy(req.Deletion.GetCells()))
+	case t.undeletable(req) != "":
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.undeletable(req))
 	case len(open) >= maxOpenDeletions || bytes > maxOpenDeletionBytes:
 		return wire.Refuse(conflict, "with this, table %q would have %d open deletions of %d bytes, and the limits are %d and %d: "+
 			"wait for some, and name many values or keys in one", t.spec.GetName(), len(open)+1, bytes, maxOpenDeletions, maxOpenDeletionBytes)

@@ -31,6 +31,7 @@
 //   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go say what may be deleted.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
 //   - joining.go says how a table may join its windows, join.go does that, and joined.go has what follows for the rest.
+//   - downsampling.go says how a table is downsampled and what it then refuses, and folds.go finds and stamps the jobs.
 //   - image.go, listing.go and history.go serve readers.
 //   - checkpoint.go and shed.go keep the bulk on disk, needs.go fetches it, and idle.go packs unused tables.
 //   - snapshot.go and load.go save and load the state. A part of it in parts.go does so by itself.

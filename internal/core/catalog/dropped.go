@@ -105,6 +105,8 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t.spec.FormatOptions, t.spec.Schema = "", ""
 	c.setRetention(t, nil)
 	c.setJoining(t, nil)
+	t.spec.Downsampling = nil
+	c.indexDownsampling(t)
 	c.formats[t.spec.GetFormat()]--
 	if c.formats[t.spec.GetFormat()] == 0 {
 		delete(c.formats, t.spec.GetFormat())

@@ -34,7 +34,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 			return invalid("a run has no files")
 		}
 		// A replayed step is a duplicate, even if its windows have expired since.
-		if reason := cmp.Or(t.expired(run.Window), t.impossibleWindow(run.Window)); reason != "" && !replay {
+		if reason := cmp.Or(t.expired(run.Window), t.impossibleWindow(run.Window), t.uncorrectable(run.Cell, req.Rare.GetReplace())); reason != "" && !replay {
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}

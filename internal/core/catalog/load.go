@@ -138,6 +138,7 @@ func (c *Catalog) indexTable(t *Table) {
 	}
 	c.setRetention(t, t.retention)
 	c.setJoining(t, t.joining)
+	c.indexDownsampling(t)
 	if name := t.spec.GetName(); t.dropped {
 		c.droppedIDs.add(name, t.table)
 	} else {
@@ -182,6 +183,7 @@ func (t *tableState) load(h *wire.TableHeader, of common) {
 	t.setSpec(h.GetSpec())
 	t.openQueues(h, of.pager)
 	t.condemned, t.retention, t.joining = h.GetCondemned(), h.GetRetention(), h.GetJoining()
+	t.unfolded = h.GetDownsamplingLeft()
 	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
 	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
 	t.revision, t.builds = h.GetRevision(), of.builds

@@ -269,6 +269,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 		}
 	}
 	target.Inserts = outputs
+	c.noteFolded(j, &target.facts)
 	c.saveEdits(m.Table, changed, edits)
 	if m.BetweenRounds() {
 		c.observer.RoundEnded(m)

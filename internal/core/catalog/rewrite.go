@@ -10,8 +10,8 @@ import (
 // A rewrite is a Merge that also changes rows. It is reserved, cut, retried and narrowed as any other. But a chore finds its
 // runs, it takes only the files that its kind wants, and its jobs go only to workers that declare a capability.
 
-// No rewrite starts in a table with this many merges in parts. Their runs stay in memory.
-const maxOpenRewrites = 1024
+// MaxOpenRewrites is how many merges in parts keep a table from starting a rewrite. Their runs stay in memory.
+const MaxOpenRewrites = 1024
 
 // A rewriteKind is all that differs between rewrites.
 type rewriteKind struct {
@@ -51,7 +51,7 @@ func (t *Table) RoomForRewrites() int {
 	if !t.Merging() {
 		return 0
 	}
-	return max(0, maxOpenRewrites-len(t.merges))
+	return max(0, MaxOpenRewrites-len(t.merges))
 }
 
 func (c *Catalog) needsOfRewrites(req *wire.StartRewrites) {
@@ -154,6 +154,7 @@ func (j *Job) describeRewrite() *tampv1.Rewrite {
 // stampOutputs notes in a job's outputs what has been done to their rows.
 func (j *Job) stampOutputs(outputs []File) {
 	j.inheritCleared(outputs)
+	j.inheritFolded(outputs)
 	if kind := j.rewrite(); kind != nil {
 		kind.stamp(j, outputs)
 	}

@@ -185,7 +185,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, Released: t.unneeded.Collected(),
 		Kept: t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),
-		Retention: t.retention, Joining: t.joining, Forced: t.forced, RecentAlters: t.recentAlters,
+		Retention: t.retention, Joining: t.joining, DownsamplingLeft: t.unfolded, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
 		WritesSum: t.writesSum, IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
 		Level1Version: uint64(t.emptied.level1),

@@ -47,10 +47,11 @@ type tableState struct {
 	lastPosition Position
 	// The revision at which the format options last changed, other than by added columns.
 	optionsRevision uint64
-	lowestWindow    int64             // While the table is not tidying, no run has a lower one.
-	retention       *tampv1.Retention // Nil if it is off. Replaced, never changed.
-	joining         *tampv1.Joining   // The same.
-	incarnation     uint32            // The catalog's.
+	lowestWindow    int64                    // While the table is not tidying, no run has a lower one.
+	retention       *tampv1.Retention        // Nil if it is off. Replaced, never changed.
+	joining         *tampv1.Joining          // The same.
+	unfolded        *tampv1.DownsamplingLeft // The same.
+	incarnation     uint32                   // The catalog's.
 	dropped         bool
 	mergingPaused   bool
 	deletingPaused  bool
@@ -218,7 +219,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
 		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
-		Joining: t.joining,
+		Joining: t.joining, DownsamplingLeft: t.unfolded,
 	}
 }
 

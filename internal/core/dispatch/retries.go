@@ -123,6 +123,7 @@ const (
 	hasCutKeys jobKind = 1 << iota
 	isFailing
 	deletesRows
+	foldsRows
 	jobKinds
 )
 

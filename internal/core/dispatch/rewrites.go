@@ -17,7 +17,7 @@ import (
 // that lacks their capability finds nothing else there, the table is set aside and offered under that capability's name.
 
 // rewriteJobs gives each kind of rewrite its kind of job.
-var rewriteJobs = [...]jobKind{wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows}
+var rewriteJobs = [...]jobKind{wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows, wire.RewriteKind_REWRITE_KIND_FOLD: foldsRows}
 
 func kindOfRewrite(j *catalog.Job) jobKind { return rewriteJobs[j.RewriteKind()] }
 

@@ -40,7 +40,7 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 		atMost("the number of files", files, MaxCommitFiles),
 		checkText("the path to replace", req.GetReplaces(), maxPathBytes),
 		checkText("the producer", req.GetProducer(), maxLabelBytes),
-		atMost("the count of dropped rows", max(req.GetDrops().GetOverwritten(), req.GetDrops().GetTombstones(), req.GetDrops().GetDeleted()), maxDrops))
+		atMost("the count of dropped rows", max(req.GetDrops().GetOverwritten(), req.GetDrops().GetTombstones(), req.GetDrops().GetDeleted(), req.GetDrops().GetFolded()), maxDrops))
 }
 
 func checkFile(f *tampv1.File) error {
@@ -109,7 +109,7 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 	d := req.GetDrops()
 	r := wire.Result{
 		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(), InputsHash: req.GetInputsHash(),
-		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Deleted: d.GetDeleted(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
+		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Deleted: d.GetDeleted(), Folded: d.GetFolded(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
 	}
 	prefix, err := checkOutputs(req.GetRuns(), &r)
 	if err != nil {

@@ -18,7 +18,7 @@ func CheckSpec(spec *tampv1.TableSpec) error {
 		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
 	}
 	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
-		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()), checkIceberg(spec.GetIceberg()),
+		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()), checkIceberg(spec.GetIceberg()), CheckDownsampling(spec.GetDownsampling()),
 		checkText("the restoring producer", spec.GetRestoring(), maxLabelBytes))
 }
 
@@ -40,7 +40,7 @@ func checkPolicy(p *tampv1.Policy) error {
 }
 
 func removesRows(req *tampv1.AlterTableRequest) bool {
-	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil
+	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil || req.GetDownsampling() != nil
 }
 
 // CheckCreateTable checks a request for a new table.
@@ -57,7 +57,7 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 		return errors.New("the retention has a cutoff and no length")
 	}
 	return cmp.Or(CheckTableName(req.GetTable()), checkPolicy(req.GetPolicy()),
-		CheckSchemaSize(req), checkIceberg(req.GetIceberg()),
+		CheckSchemaSize(req), checkIceberg(req.GetIceberg()), CheckDownsampling(req.GetDownsampling()),
 		atMost("the retention in seconds", req.GetRetention().GetSeconds(), maxRetentionSeconds),
 		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),

@@ -32,6 +32,7 @@ type Optional struct {
 	Digest       uint64
 	Checksum     uint32
 	Cleared      uint64 // The file has no row of its table's deletions up to this number.
+	Folded       uint64 // Its rows have been downsampled by this edition of its table's rule.
 	ColumnDigest uint64
 	Tombstones   uint64
 	Bounds       string // Package predicate reads them.
@@ -47,6 +48,7 @@ const (
 	HasTombstones   FileFlags = 4
 	HasDigest       FileFlags = 8
 	HasCleared      FileFlags = 256
+	HasFolded       FileFlags = 512
 	hasMaker        FileFlags = 16
 	// Whatever the file declares, it hides no row: its job could drop tombstones, or was given none.
 	Purged FileFlags = 32
@@ -124,6 +126,9 @@ func appendOptional(b []byte, o *Optional) []byte {
 	if o.Has(HasTombstones) {
 		b = binary.AppendUvarint(b, o.Tombstones)
 	}
+	if o.Has(HasFolded) {
+		b = binary.AppendUvarint(b, o.Folded)
+	}
 	if o.Has(hasBounds) {
 		b = AppendString(b, o.Bounds)
 	}
@@ -171,6 +176,9 @@ func (r *FileReader) Next(f *File) {
 	}
 	if f.Has(HasTombstones) {
 		f.Tombstones = r.Uvarint()
+	}
+	if f.Has(HasFolded) {
+		f.Folded = r.Uvarint()
 	}
 	if f.Has(hasBounds) {
 		f.Bounds = r.Text()

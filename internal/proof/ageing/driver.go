@@ -58,6 +58,8 @@ type Kind struct {
 	NewestWins bool
 	// A tied table is Parquet, with its windows tied to its rows' times. Any other has tombstones, and no filter but on its keys.
 	Tied bool
+	// With Downsamples, a scan gives each row that a stored one stands for, at that one's time.
+	Downsamples bool
 }
 
 // A Driver is the only writer and operator of its table.
@@ -83,8 +85,9 @@ type State struct {
 	// The driver keeps its own time, long ago, and moves it on by lowering the table's ages.
 	now int64
 	// The requests of the deletions that were open when last seen.
-	open              []uint64
-	downsampledBefore int64
+	open []uint64
+	// The least age of downsampling that it has set, or 0.
+	leastAge int64
 }
 
 // Clone returns a copy that later steps do not change.
@@ -142,6 +145,9 @@ func (d *Driver) Finish(ctx context.Context) error {
 func (d *Driver) unfinished(listing *tampv1.Listing) string {
 	if len(d.open) > 0 {
 		return fmt.Sprintf("%d deletions are open", len(d.open))
+	}
+	if left := listing.GetTable().GetDownsamplingLeft(); d.Downsamples && (left == nil || left.Files > 0) {
+		return fmt.Sprintf("files are left to downsample: %v", left)
 	}
 	for _, run := range listing.GetRuns() {
 		if !isJoined(run, joinSteps, d.now) {

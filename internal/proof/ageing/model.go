@@ -136,7 +136,7 @@ func (m model) check(chosen Choice, got []Row, downsampledBefore int64) error {
 			faults = append(faults, fmt.Sprintf("%+v comes twice", r))
 		case !chosen.has(e.Row):
 			faults = append(faults, fmt.Sprintf("%+v was not asked for", r))
-		case r != e.Row && (r != e.identity() || e.Time >= downsampledBefore):
+		case r != e.Row && (r.Time < e.Time || e.Window() >= downsampledBefore):
 			faults = append(faults, fmt.Sprintf("%+v was written at %d", r, e.Time))
 		}
 		seen[r.identity()] = true

@@ -20,7 +20,7 @@ import (
 )
 
 // ParquetKinds are those of the tables that a real cluster gets.
-var ParquetKinds = []Kind{{Tied: true}, {Tied: true, NewestWins: true}}
+var ParquetKinds = []Kind{{Tied: true}, {Tied: true, NewestWins: true}, {Tied: true, Downsamples: true}, {Tied: true, NewestWins: true, Downsamples: true}}
 
 // A ParquetTable is a Table in a real cluster. Its client must declare parquet.TiedCells.
 type ParquetTable struct {

@@ -83,8 +83,11 @@ func (d *Driver) commit(ctx context.Context, rows []Row, replaced *tampv1.Replac
 
 func (d *Driver) write(ctx context.Context) error {
 	rows := d.newRows()
-	d.model.write(rows, d.NewestWins)
-	return d.excuse("writes", d.commit(ctx, rows, nil))
+	err := d.commit(ctx, rows, nil)
+	if err == nil {
+		d.model.write(rows, d.NewestWins)
+	}
+	return d.excuse("writes", err, d.mayBeUncorrectable(rows))
 }
 
 // scan returns no listing if it was rightly refused.
@@ -104,8 +107,11 @@ func (d *Driver) scan(ctx context.Context, q Query) (listing *tampv1.Listing, ro
 	if slices.ContainsFunc(listing.Runs, func(run *tampv1.Run) bool { return run.WindowSeconds > 0 }) {
 		d.Counts["scans of joined cells"]++
 	}
+	if slices.ContainsFunc(rows, func(r Row) bool { return r != d.model[r.identity()].Row }) {
+		d.Counts["scans of folded rows"]++
+	}
 	d.model.expire(listing.Table.Retention)
-	return listing, rows, d.model.check(q.Choice, rows, d.downsampledBefore)
+	return listing, rows, d.model.check(q.Choice, rows, d.downsampledBefore())
 }
 
 func (d *Driver) scanSome(ctx context.Context) error {
@@ -130,7 +136,7 @@ func (d *Driver) advance(ctx context.Context) error {
 	for _, step := range joinSteps {
 		joining.Steps = append(joining.Steps, &tampv1.JoinStep{Seconds: step.Seconds, AgeSeconds: step.AgeSeconds + d.behind()})
 	}
-	return d.excuse("new ages", d.alter(ctx, &tampv1.AlterTableRequest{Joining: joining, MergingPaused: new(false)}))
+	return d.excuse("new ages", d.alter(ctx, &tampv1.AlterTableRequest{Joining: joining, Downsampling: d.downsampling(), MergingPaused: new(false)}))
 }
 
 func (d *Driver) retain(ctx context.Context) error {
@@ -187,7 +193,7 @@ func (d *Driver) deleteRows(ctx context.Context) error {
 		d.model.doom(rows, request)
 		d.open = append(d.open, request)
 	}
-	return d.excuse("deletions", err, mayCut(rows.Cells))
+	return d.excuse("deletions", err, mayCut(rows.Cells), d.mayBeFolded(rows.Cells.GetMinWindow()))
 }
 
 func (d *Driver) cancelDeletion(ctx context.Context) error {

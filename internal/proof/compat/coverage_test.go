@@ -40,7 +40,7 @@ var leftOut = []protoreflect.FullName{
 	// So it is with these.
 	"tamp.wire.DiskState.voucher", "tamp.wire.DiskState.kept_vouchers", "tamp.wire.DiskState.growth",
 	"tamp.wire.DiskState.never_ran", "tamp.wire.DiskState.unclaimed",
-	"runstore.Facts.Stacked", "runstore.Facts.Probed", "runstore.Optional.Bounds", "runstore.Optional.Cleared",
+	"runstore.Facts.Stacked", "runstore.Facts.Probed", "runstore.Optional.Bounds", "runstore.Optional.Cleared", "runstore.Optional.Folded",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }

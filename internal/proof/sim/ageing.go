@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,11 +24,22 @@ import (
 
 // RunAgeing is Run with package ageing in the place of the writers, the reader and the checker.
 func RunAgeing(seed uint64, trace io.Writer) Result {
+	return newAgeingWorld(seed, trace).result(seed, "TestAgeing")
+}
+
+// RunDownsampling is RunAgeing with tables that are downsampled too, so that most deletions and some corrections are refused.
+func RunDownsampling(seed uint64, trace io.Writer) Result {
+	w := newAgeingWorld(seed, trace)
+	w.plan.downsampling = true
+	return w.result(seed, "TestDownsampling")
+}
+
+func newAgeingWorld(seed uint64, trace io.Writer) *world {
 	w := newWorld(seed, trace)
 	p := w.plan
 	p.ageing, p.erasing, p.cutting = true, true, true
 	p.curated, p.replacing, p.writers, p.tables, w.checker = false, false, 0, p.tables[:min(2, len(p.tables))], nil
-	return w.result(seed, "TestAgeing")
+	return w
 }
 
 // Each driver takes at least this many steps, however little the faults let it do.
@@ -47,7 +59,7 @@ func startAgers(c *client) {
 	for _, spec := range c.plan.tables {
 		c.weather.ageing++
 		c.spawn(func(ctx context.Context) {
-			kind := ageing.Kind{NewestWins: spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS}
+			kind := ageing.Kind{NewestWins: spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, Downsamples: c.plan.downsampling}
 			d := ageing.NewDriver(&ager{client: c, spec: spec}, kind, rand.New(rand.NewPCG(c.Uint64(), 0)))
 			var err error
 			for steps := 0; err == nil && (!c.weather.drained || steps < leastAgeingSteps) && c.sleep(c.between(0, 30*ms)) == nil; steps++ {
@@ -66,7 +78,7 @@ func startAgers(c *client) {
 	}
 }
 
-// A key is a series and a tick of the longest cell, so within a cell it decides its window. A value starts with its user.
+// A key is a series and a tick of the longest cell, so within a cell it decides its window. A value is a user, a tick and a bit for each serial.
 const (
 	keysPerSeries = ageing.LongJoin / ageing.Tick
 	userShift     = 56
@@ -78,12 +90,18 @@ func keysOfSeries(series int) (first, last []byte) {
 
 func storedRow(r ageing.Row) *check.Row {
 	key := byte(1 + r.Series*keysPerSeries + int(r.Time/ageing.Tick%keysPerSeries))
-	return &check.Row{Key: []byte{key}, Value: uint64(r.User)<<userShift | uint64(r.Time)<<8 | uint64(r.Serial), Tombstone: r.Tombstone}
+	return &check.Row{Key: []byte{key}, Value: uint64(r.User)<<userShift | uint64(r.Time/ageing.Tick)<<32 | 1<<r.Serial, Tombstone: r.Tombstone}
 }
 
-func agedRow(partition string, r *check.Row) ageing.Row {
-	v := r.GetValue()
-	return ageing.Row{Partition: partition, Series: int(r.GetKey()[0]-1) / keysPerSeries, User: int(v >> userShift), Time: int64(v << 8 >> 16), Serial: int(byte(v))}
+// agedRows returns those that a stored row stands for.
+func agedRows(partition string, stored *check.Row) (rows []ageing.Row) {
+	v := stored.GetValue()
+	r := ageing.Row{Partition: partition, Series: int(stored.GetKey()[0]-1) / keysPerSeries, User: int(v >> userShift), Time: int64(v<<8>>40) * ageing.Tick}
+	for serials := uint32(v); serials != 0; serials &= serials - 1 {
+		r.Serial = bits.TrailingZeros32(serials)
+		rows = append(rows, r)
+	}
+	return rows
 }
 
 func (a *ager) Now() time.Time { return a.storeClock() }
@@ -236,8 +254,8 @@ func (a *ager) readRows(runs []*tampv1.Run) (rows []ageing.Row, err error) {
 		}
 		merged, _ := merge(reading, cell)
 		for _, row := range merged {
-			r := agedRow(run.GetPartition(), row)
-			if rows = append(rows, r); r.Window() < run.GetWindow() || r.Window() > run.LastWindow() {
+			rows = append(rows, agedRows(run.GetPartition(), row)...)
+			if r := rows[len(rows)-1]; r.Window() < run.GetWindow() || r.Window() > run.LastWindow() {
 				return nil, ageing.Violation{Text: fmt.Sprintf("%+v is in the cell of the windows from %d to %d", r, run.GetWindow(), run.LastWindow())}
 			}
 		}

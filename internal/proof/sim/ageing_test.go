@@ -10,3 +10,12 @@ func TestAgeing(t *testing.T) {
 		})
 	}
 }
+
+func TestDownsampling(t *testing.T) {
+	if summary := runSeeds(t, "1-24", RunDownsampling); summary != nil {
+		demandStates(t, summary, []string{
+			"ageing: scans of folded rows", "ageing: scans of joined cells", "ageing: refused writes", "ageing: refused deletions",
+			"ageing: finished deletions", "ageing: replacements", "a cold read",
+		})
+	}
+}

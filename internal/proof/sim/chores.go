@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/joins"
+	"github.com/quarrystone/tamp/internal/chores/rewrites"
 	"github.com/quarrystone/tamp/internal/chores/roster"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -30,8 +31,12 @@ func startChores(h *host) {
 	config := h.plan.shipping
 	config.Writer, config.MayClaim, config.Replaying = h.String(), c.refuseCopy, &h.refereeing
 	all := roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log)
+	confirmed := func(context.Context) (time.Time, error) { return h.storeClock(), nil }
 	if h.plan.ageing {
-		all = append(all, joins.Chore(h.group.id, c, func(context.Context) (time.Time, error) { return h.storeClock(), nil }))
+		all = append(all, joins.Chore(h.group.id, c, confirmed))
+	}
+	if h.plan.downsampling {
+		all = append(all, rewrites.Downsampling(c, h.group.id, c, confirmed))
 	}
 	for _, chore := range all {
 		h.spawn(func(ctx context.Context) { chores.Runner{Env: c, Shard: c, Log: log}.Repeat(ctx, chore) })

@@ -192,7 +192,7 @@ func (c *client) capabilities() []string {
 	if c.name == "worker2" {
 		return []string{"rows+delete"}
 	}
-	return []string{"rows+delete", "columns+delete"}
+	return []string{"rows+delete", "columns+delete", "rows+fold", "columns+fold"}
 }
 
 // rewrite is merge for any job. It follows the API's description of deletes to the letter.
@@ -204,6 +204,9 @@ func (h *holder) rewrite(rows []*check.Row) ([]*check.Row, *tampv1.Drops) {
 	deletes := job.GetRewrite().GetDeletes()
 	if h.reach("rewrite attempted"); h.capabilities() == nil {
 		h.fail("%s got a rewrite, which it has not declared: %v", h.name, h.lease)
+	}
+	if job.GetRewrite().GetFold() != nil {
+		return h.fold(rows)
 	}
 	if len(deletes) > 1 {
 		h.reach("deletions share a rewrite")

@@ -47,7 +47,7 @@ type plan struct {
 	// In an erasing run, an operator deletes rows.
 	erasing bool
 	// In an ageing run, package ageing writes, ages and reads each table.
-	ageing bool
+	ageing, downsampling bool
 	// If set, many outputs that commit were never stored.
 	losingOutputs bool
 	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.

@@ -57,6 +57,9 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}
+	if err := s.completeDownsampling(ctx, req, cmd); err != nil {
+		return nil, err
+	}
 	s.locateRemoval(ctx, req, cmd)
 	outcome, err := s.command(ctx, cmd)
 	if err == nil && req.Exported != nil {

@@ -271,6 +271,7 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 			c.explainWait(f, d.Table)
 		}
 	}
+	explainDownsampling(d)
 	slices.SortStableFunc(d.Findings, func(a, b *tampv1.Finding) int { return cmp.Compare(a.Kind, b.Kind) })
 	return d
 }

@@ -111,6 +111,8 @@ const (
 	FindingKind_FINDING_KIND_JOINING FindingKind = 30
 	// A deletion of rows is open, or its rows are still in the store.
 	FindingKind_FINDING_KIND_DELETING_ROWS FindingKind = 14
+	// Old files wait to be downsampled.
+	FindingKind_FINDING_KIND_DOWNSAMPLING FindingKind = 40
 )
 
 // Enum value maps for FindingKind.
@@ -132,6 +134,7 @@ var (
 		13: "FINDING_KIND_NO_ANSWER",
 		30: "FINDING_KIND_JOINING",
 		14: "FINDING_KIND_DELETING_ROWS",
+		40: "FINDING_KIND_DOWNSAMPLING",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -150,6 +153,7 @@ var (
 		"FINDING_KIND_NO_ANSWER":        13,
 		"FINDING_KIND_JOINING":          30,
 		"FINDING_KIND_DELETING_ROWS":    14,
+		"FINDING_KIND_DOWNSAMPLING":     40,
 	}
 )
 
@@ -2919,7 +2923,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
 	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xd3\x03\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xf2\x03\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -2937,7 +2941,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x18FINDING_KIND_OWN_PLANNER\x10\f\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_ANSWER\x10\r\x12\x18\n" +
 	"\x14FINDING_KIND_JOINING\x10\x1e\x12\x1e\n" +
-	"\x1aFINDING_KIND_DELETING_ROWS\x10\x0eB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x1aFINDING_KIND_DELETING_ROWS\x10\x0e\x12\x1d\n" +
+	"\x19FINDING_KIND_DOWNSAMPLING\x10(B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once

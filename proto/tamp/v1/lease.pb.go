@@ -986,6 +986,8 @@ type Drops struct {
 	Tombstones  uint64 `protobuf:"varint,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// Rows that the job's rewrite deletes.
 	Deleted uint64 `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// How many fewer rows the job's fold made. The digests then also have what the hashes lose by it.
+	Folded uint64 `protobuf:"varint,6,opt,name=folded,proto3" json:"folded,omitempty"`
 	// The sum of the hashes of all kinds.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The same, of the hashes that make a file's column_digest. In a Parquet table, both sums also have what the
@@ -1042,6 +1044,13 @@ func (x *Drops) GetTombstones() uint64 {
 func (x *Drops) GetDeleted() uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return 0
+}
+
+func (x *Drops) GetFolded() uint64 {
+	if x != nil {
+		return x.Folded
 	}
 	return 0
 }
@@ -1637,13 +1646,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05polls\x18\x02 \x03(\x04R\x05polls\"P\n" +
 	"\fRenewRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xa0\x01\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\"\xb8\x01\n" +
 	"\x05Drops\x12 \n" +
 	"\voverwritten\x18\x01 \x01(\x04R\voverwritten\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18\x02 \x01(\x04R\n" +
 	"tombstones\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
+	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
 	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xc0\x02\n" +
 	"\rCommitRequest\x12$\n" +

@@ -28,7 +28,10 @@ type Rewrite struct {
 	//
 	// The outputs must be as if each had been carried out in turn, on the merge of the runs that it covers. So in a
 	// newest-wins table it tests the row that wins among those, and the rows which that one hides go too.
-	Deletes       []*RowFilter `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	Deletes []*RowFilter `protobuf:"bytes,1,rep,name=deletes,proto3" json:"deletes,omitempty"`
+	// For the capability "FORMAT+fold". The outputs are the merge of the inputs, downsampled. They have no more rows than that, and no key
+	// outside the inputs' range. The result counts the difference in Drops.folded. The inputs may have the outputs of earlier folds.
+	Fold          *Downsampling `protobuf:"bytes,2,opt,name=fold,proto3" json:"fold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +69,13 @@ func (*Rewrite) Descriptor() ([]byte, []int) {
 func (x *Rewrite) GetDeletes() []*RowFilter {
 	if x != nil {
 		return x.Deletes
+	}
+	return nil
+}
+
+func (x *Rewrite) GetFold() *Downsampling {
+	if x != nil {
+		return x.Fold
 	}
 	return nil
 }
@@ -190,9 +200,10 @@ var File_proto_tamp_v1_rewrite_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_rewrite_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/rewrite.proto\x12\atamp.v1\x1a\x1dproto/tamp/v1/predicate.proto\"7\n" +
+	"\x1bproto/tamp/v1/rewrite.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1dproto/tamp/v1/predicate.proto\"b\n" +
 	"\aRewrite\x12,\n" +
-	"\adeletes\x18\x01 \x03(\v2\x12.tamp.v1.RowFilterR\adeletes\"~\n" +
+	"\adeletes\x18\x01 \x03(\v2\x12.tamp.v1.RowFilterR\adeletes\x12)\n" +
+	"\x04fold\x18\x02 \x01(\v2\x15.tamp.v1.DownsamplingR\x04fold\"~\n" +
 	"\tRowFilter\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12%\n" +
 	"\x04keys\x18\x02 \x03(\v2\x11.tamp.v1.KeyRangeR\x04keys\x120\n" +
@@ -219,20 +230,22 @@ func file_proto_tamp_v1_rewrite_proto_rawDescGZIP() []byte {
 
 var file_proto_tamp_v1_rewrite_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_proto_tamp_v1_rewrite_proto_goTypes = []any{
-	(*Rewrite)(nil),   // 0: tamp.v1.Rewrite
-	(*RowFilter)(nil), // 1: tamp.v1.RowFilter
-	(*KeyRange)(nil),  // 2: tamp.v1.KeyRange
-	(*Condition)(nil), // 3: tamp.v1.Condition
+	(*Rewrite)(nil),      // 0: tamp.v1.Rewrite
+	(*RowFilter)(nil),    // 1: tamp.v1.RowFilter
+	(*KeyRange)(nil),     // 2: tamp.v1.KeyRange
+	(*Downsampling)(nil), // 3: tamp.v1.Downsampling
+	(*Condition)(nil),    // 4: tamp.v1.Condition
 }
 var file_proto_tamp_v1_rewrite_proto_depIdxs = []int32{
 	1, // 0: tamp.v1.Rewrite.deletes:type_name -> tamp.v1.RowFilter
-	2, // 1: tamp.v1.RowFilter.keys:type_name -> tamp.v1.KeyRange
-	3, // 2: tamp.v1.RowFilter.condition:type_name -> tamp.v1.Condition
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: tamp.v1.Rewrite.fold:type_name -> tamp.v1.Downsampling
+	2, // 2: tamp.v1.RowFilter.keys:type_name -> tamp.v1.KeyRange
+	4, // 3: tamp.v1.RowFilter.condition:type_name -> tamp.v1.Condition
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_rewrite_proto_init() }
@@ -240,6 +253,7 @@ func file_proto_tamp_v1_rewrite_proto_init() {
 	if File_proto_tamp_v1_rewrite_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_downsampling_proto_init()
 	file_proto_tamp_v1_predicate_proto_init()
 	file_proto_tamp_v1_rewrite_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

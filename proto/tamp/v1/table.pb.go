@@ -265,7 +265,9 @@ type TableSpec struct {
 	// and listings are refused, so that a part cannot be taken for the whole.
 	Restoring string `protobuf:"bytes,120,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Set if the table is published to Iceberg engines.
-	Iceberg       *Iceberg `protobuf:"bytes,450,opt,name=iceberg,proto3" json:"iceberg,omitempty"`
+	Iceberg *Iceberg `protobuf:"bytes,450,opt,name=iceberg,proto3" json:"iceberg,omitempty"`
+	// Unset if the table has never been downsampled. It is set by AlterTable: a table that is created with one has it paused.
+	Downsampling  *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *TableSpec) GetIceberg() *Iceberg {
 	return nil
 }
 
+func (x *TableSpec) GetDownsampling() *Downsampling {
+	if x != nil {
+		return x.Downsampling
+	}
+	return nil
+}
+
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused.
@@ -396,6 +405,8 @@ type Table struct {
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Unset if the table has never joined windows.
 	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	// Unset if downsampling is off, or its files are not yet counted.
+	DownsamplingLeft *DownsamplingLeft `protobuf:"bytes,400,opt,name=downsampling_left,json=downsamplingLeft,proto3" json:"downsampling_left,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
 	// Ids and versions may be given again after a restore or an override, which changes this.
@@ -595,6 +606,13 @@ func (x *Table) GetRetention() *Retention {
 func (x *Table) GetJoining() *Joining {
 	if x != nil {
 		return x.Joining
+	}
+	return nil
+}
+
+func (x *Table) GetDownsamplingLeft() *DownsamplingLeft {
+	if x != nil {
+		return x.DownsamplingLeft
 	}
 	return nil
 }
@@ -1378,7 +1396,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1391,7 +1409,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\x9d\x02\n" +
+	"\f_own_planner\"\xd9\x02\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
@@ -1401,7 +1419,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0eformat_options\x18\x05 \x01(\tR\rformatOptions\x12\x16\n" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
-	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\"\x8a\t\n" +
+	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xd3\t\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1426,7 +1445,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\bborrowed\x18\x18 \x01(\bR\bborrowed\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
 	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
-	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12\x1a\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
+	"\x11downsampling_left\x18\x90\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +
 	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
@@ -1536,38 +1556,42 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
-	(MergeRule)(0),     // 0: tamp.v1.MergeRule
-	(RunState)(0),      // 1: tamp.v1.RunState
-	(*Policy)(nil),     // 2: tamp.v1.Policy
-	(*TableSpec)(nil),  // 3: tamp.v1.TableSpec
-	(*Table)(nil),      // 4: tamp.v1.Table
-	(*Retention)(nil),  // 5: tamp.v1.Retention
-	(*Sequence)(nil),   // 6: tamp.v1.Sequence
-	(*Cells)(nil),      // 7: tamp.v1.Cells
-	(*File)(nil),       // 8: tamp.v1.File
-	(*Run)(nil),        // 9: tamp.v1.Run
-	(*Sketch)(nil),     // 10: tamp.v1.Sketch
-	(*CellSketch)(nil), // 11: tamp.v1.CellSketch
-	(*RunSketch)(nil),  // 12: tamp.v1.RunSketch
-	(*Iceberg)(nil),    // 13: tamp.v1.Iceberg
-	(*Joining)(nil),    // 14: tamp.v1.Joining
+	(MergeRule)(0),           // 0: tamp.v1.MergeRule
+	(RunState)(0),            // 1: tamp.v1.RunState
+	(*Policy)(nil),           // 2: tamp.v1.Policy
+	(*TableSpec)(nil),        // 3: tamp.v1.TableSpec
+	(*Table)(nil),            // 4: tamp.v1.Table
+	(*Retention)(nil),        // 5: tamp.v1.Retention
+	(*Sequence)(nil),         // 6: tamp.v1.Sequence
+	(*Cells)(nil),            // 7: tamp.v1.Cells
+	(*File)(nil),             // 8: tamp.v1.File
+	(*Run)(nil),              // 9: tamp.v1.Run
+	(*Sketch)(nil),           // 10: tamp.v1.Sketch
+	(*CellSketch)(nil),       // 11: tamp.v1.CellSketch
+	(*RunSketch)(nil),        // 12: tamp.v1.RunSketch
+	(*Iceberg)(nil),          // 13: tamp.v1.Iceberg
+	(*Downsampling)(nil),     // 14: tamp.v1.Downsampling
+	(*Joining)(nil),          // 15: tamp.v1.Joining
+	(*DownsamplingLeft)(nil), // 16: tamp.v1.DownsamplingLeft
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
 	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
 	13, // 2: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
-	3,  // 3: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	5,  // 4: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	14, // 5: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
-	8,  // 6: tamp.v1.Run.files:type_name -> tamp.v1.File
-	11, // 7: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	12, // 8: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
-	1,  // 9: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 3: tamp.v1.TableSpec.downsampling:type_name -> tamp.v1.Downsampling
+	3,  // 4: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
+	5,  // 5: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	15, // 6: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
+	16, // 7: tamp.v1.Table.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
+	8,  // 8: tamp.v1.Run.files:type_name -> tamp.v1.File
+	11, // 9: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	12, // 10: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	1,  // 11: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -1575,6 +1599,7 @@ func file_proto_tamp_v1_table_proto_init() {
 	if File_proto_tamp_v1_table_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_downsampling_proto_init()
 	file_proto_tamp_v1_iceberg_proto_init()
 	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}

@@ -1183,7 +1183,9 @@ type AlterTableRequest struct {
 	// Ends the table's restore, so that anyone may read and write it.
 	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Replaces the steps by which the table joins its windows. What is joined stays so.
-	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	// Replaces how the table is downsampled. It needs the id and the revision.
+	Downsampling  *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *AlterTableRequest) GetRestored() bool {
 func (x *AlterTableRequest) GetJoining() *Joining {
 	if x != nil {
 		return x.Joining
+	}
+	return nil
+}
+
+func (x *AlterTableRequest) GetDownsampling() *Downsampling {
+	if x != nil {
+		return x.Downsampling
 	}
 	return nil
 }
@@ -2457,7 +2466,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
@@ -2553,7 +2562,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xdc\x05\n" +
+	"\v_dropped_id\"\x98\x06\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2572,7 +2581,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +
 	"\bexported\x18\f \x01(\bH\x03R\bexported\x88\x01\x01\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestored\x12+\n" +
-	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x11\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12:\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsamplingB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
@@ -2789,61 +2799,62 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Retention)(nil),               // 54: tamp.v1.Retention
 	(*Cells)(nil),                   // 55: tamp.v1.Cells
 	(*Joining)(nil),                 // 56: tamp.v1.Joining
-	(*Job)(nil),                     // 57: tamp.v1.Job
-	(*Genesis)(nil),                 // 58: tamp.v1.Genesis
-	(*Settings)(nil),                // 59: tamp.v1.Settings
-	(*ClaimKeyRequest)(nil),         // 60: tamp.v1.ClaimKeyRequest
-	(*CheckOutputsRequest)(nil),     // 61: tamp.v1.CheckOutputsRequest
-	(*BeginEditionRequest)(nil),     // 62: tamp.v1.BeginEditionRequest
-	(*GetSchemaRequest)(nil),        // 63: tamp.v1.GetSchemaRequest
-	(*PruneFilesRequest)(nil),       // 64: tamp.v1.PruneFilesRequest
-	(*DeclareSchemaRequest)(nil),    // 65: tamp.v1.DeclareSchemaRequest
-	(*DeleteRowsRequest)(nil),       // 66: tamp.v1.DeleteRowsRequest
-	(*ListDeletionsRequest)(nil),    // 67: tamp.v1.ListDeletionsRequest
-	(*CancelDeletionRequest)(nil),   // 68: tamp.v1.CancelDeletionRequest
-	(*ImportRequest)(nil),           // 69: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 70: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 71: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 72: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 73: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 74: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 75: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 76: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 77: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 78: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 79: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 80: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 81: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 82: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 83: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 84: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 85: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 86: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 87: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 88: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 89: tamp.v1.CheckOutputsResponse
-	(*Edition)(nil),                 // 90: tamp.v1.Edition
-	(*TableSchema)(nil),             // 91: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 92: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 93: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 94: tamp.v1.DeletionList
-	(*ImportResponse)(nil),          // 95: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 96: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 97: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 98: tamp.v1.Credential
-	(*CredentialList)(nil),          // 99: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 100: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 101: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 102: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 103: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 104: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 105: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 106: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 107: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 108: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 109: tamp.v1.Placement
-	(*AddressList)(nil),             // 110: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 111: tamp.v1.ClusterStatus
+	(*Downsampling)(nil),            // 57: tamp.v1.Downsampling
+	(*Job)(nil),                     // 58: tamp.v1.Job
+	(*Genesis)(nil),                 // 59: tamp.v1.Genesis
+	(*Settings)(nil),                // 60: tamp.v1.Settings
+	(*ClaimKeyRequest)(nil),         // 61: tamp.v1.ClaimKeyRequest
+	(*CheckOutputsRequest)(nil),     // 62: tamp.v1.CheckOutputsRequest
+	(*BeginEditionRequest)(nil),     // 63: tamp.v1.BeginEditionRequest
+	(*GetSchemaRequest)(nil),        // 64: tamp.v1.GetSchemaRequest
+	(*PruneFilesRequest)(nil),       // 65: tamp.v1.PruneFilesRequest
+	(*DeclareSchemaRequest)(nil),    // 66: tamp.v1.DeclareSchemaRequest
+	(*DeleteRowsRequest)(nil),       // 67: tamp.v1.DeleteRowsRequest
+	(*ListDeletionsRequest)(nil),    // 68: tamp.v1.ListDeletionsRequest
+	(*CancelDeletionRequest)(nil),   // 69: tamp.v1.CancelDeletionRequest
+	(*ImportRequest)(nil),           // 70: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 71: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 72: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 73: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 74: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 75: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 76: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 77: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 78: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 79: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 80: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 81: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 82: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 83: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 84: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 85: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 86: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 87: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 88: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 89: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 90: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 91: tamp.v1.Edition
+	(*TableSchema)(nil),             // 92: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 93: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 94: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 95: tamp.v1.DeletionList
+	(*ImportResponse)(nil),          // 96: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 97: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 98: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 99: tamp.v1.Credential
+	(*CredentialList)(nil),          // 100: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 101: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 102: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 103: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 104: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 105: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 106: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 107: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 108: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 109: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 110: tamp.v1.Placement
+	(*AddressList)(nil),             // 111: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 112: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -2878,124 +2889,125 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	14,  // 29: tamp.v1.AlterTableRequest.remove:type_name -> tamp.v1.FileRemoval
 	55,  // 30: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
 	56,  // 31: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
-	55,  // 32: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	45,  // 33: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	57,  // 34: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,   // 35: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	19,  // 36: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	58,  // 37: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	59,  // 38: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	1,   // 39: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	33,  // 40: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	34,  // 41: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	35,  // 42: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	36,  // 43: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	37,  // 44: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	60,  // 45: tamp.v1.Tamp.ClaimKey:input_type -> tamp.v1.ClaimKeyRequest
-	38,  // 46: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,   // 47: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	61,  // 48: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
-	7,   // 49: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	62,  // 50: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
-	10,  // 51: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12,  // 52: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13,  // 53: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	63,  // 54: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	64,  // 55: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
-	65,  // 56: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	66,  // 57: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
-	67,  // 58: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
-	68,  // 59: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
-	15,  // 60: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16,  // 61: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18,  // 62: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21,  // 63: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24,  // 64: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22,  // 65: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	69,  // 66: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	70,  // 67: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	71,  // 68: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	72,  // 69: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	73,  // 70: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	74,  // 71: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	75,  // 72: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	76,  // 73: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	77,  // 74: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	78,  // 75: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	79,  // 76: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26,  // 77: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29,  // 78: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27,  // 79: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30,  // 80: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	80,  // 81: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	81,  // 82: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	82,  // 83: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	83,  // 84: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	84,  // 85: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	85,  // 86: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	86,  // 87: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	87,  // 88: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	88,  // 89: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31,  // 90: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32,  // 91: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 92: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41,  // 93: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41,  // 94: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41,  // 95: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42,  // 96: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42,  // 97: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42,  // 98: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	42,  // 99: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 100: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	89,  // 101: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 102: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	90,  // 103: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	11,  // 104: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	45,  // 105: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	45,  // 106: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	91,  // 107: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	92,  // 108: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	91,  // 109: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	93,  // 110: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	94,  // 111: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	93,  // 112: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	45,  // 113: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17,  // 114: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20,  // 115: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	45,  // 116: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25,  // 117: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23,  // 118: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	95,  // 119: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	96,  // 120: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	45,  // 121: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	97,  // 122: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	98,  // 123: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	98,  // 124: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	99,  // 125: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	100, // 126: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	101, // 127: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	100, // 128: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	100, // 129: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	102, // 130: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	59,  // 131: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28,  // 132: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	102, // 133: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	103, // 134: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	104, // 135: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	105, // 136: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	106, // 137: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	107, // 138: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	108, // 139: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	109, // 140: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	109, // 141: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	110, // 142: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	102, // 143: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	111, // 144: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	92,  // [92:145] is the sub-list for method output_type
-	39,  // [39:92] is the sub-list for method input_type
-	39,  // [39:39] is the sub-list for extension type_name
-	39,  // [39:39] is the sub-list for extension extendee
-	0,   // [0:39] is the sub-list for field type_name
+	57,  // 32: tamp.v1.AlterTableRequest.downsampling:type_name -> tamp.v1.Downsampling
+	55,  // 33: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	45,  // 34: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	58,  // 35: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,   // 36: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	19,  // 37: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	59,  // 38: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	60,  // 39: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	1,   // 40: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	33,  // 41: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	34,  // 42: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	35,  // 43: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	36,  // 44: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	37,  // 45: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	61,  // 46: tamp.v1.Tamp.ClaimKey:input_type -> tamp.v1.ClaimKeyRequest
+	38,  // 47: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,   // 48: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	62,  // 49: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,   // 50: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	63,  // 51: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
+	10,  // 52: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12,  // 53: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13,  // 54: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	64,  // 55: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	65,  // 56: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	66,  // 57: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	67,  // 58: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	68,  // 59: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	69,  // 60: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	15,  // 61: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16,  // 62: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18,  // 63: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21,  // 64: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24,  // 65: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	22,  // 66: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	70,  // 67: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	71,  // 68: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	72,  // 69: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	73,  // 70: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	74,  // 71: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	75,  // 72: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	76,  // 73: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	77,  // 74: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	78,  // 75: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	79,  // 76: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	80,  // 77: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 78: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 79: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 80: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 81: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	81,  // 82: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	82,  // 83: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	83,  // 84: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	84,  // 85: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	85,  // 86: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	86,  // 87: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	87,  // 88: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	88,  // 89: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	89,  // 90: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 91: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 92: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 93: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 94: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 95: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 96: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 97: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 98: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 99: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	42,  // 100: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 101: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	90,  // 102: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 103: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	91,  // 104: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	11,  // 105: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 106: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 107: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	92,  // 108: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	93,  // 109: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	92,  // 110: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	94,  // 111: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	95,  // 112: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	94,  // 113: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	45,  // 114: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 115: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 116: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 117: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 118: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	23,  // 119: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	96,  // 120: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	97,  // 121: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 122: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	98,  // 123: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	99,  // 124: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	99,  // 125: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	100, // 126: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	101, // 127: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	102, // 128: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	101, // 129: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	101, // 130: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	103, // 131: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	60,  // 132: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 133: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	103, // 134: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	104, // 135: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	105, // 136: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	106, // 137: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	107, // 138: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	108, // 139: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	109, // 140: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	110, // 141: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	110, // 142: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	111, // 143: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	103, // 144: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	112, // 145: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	93,  // [93:146] is the sub-list for method output_type
+	40,  // [40:93] is the sub-list for method input_type
+	40,  // [40:40] is the sub-list for extension type_name
+	40,  // [40:40] is the sub-list for extension extendee
+	0,   // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
@@ -3010,6 +3022,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_clone_proto_init()
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_deletion_proto_init()
+	file_proto_tamp_v1_downsampling_proto_init()
 	file_proto_tamp_v1_iceberg_proto_init()
 	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_lease_proto_init()

@@ -7,7 +7,7 @@ const PAGE_CELLS = 32;
 
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
-  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", "deleting rows": "accent",
+  paused: "warn", throttled: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", downsampling: "accent", "deleting rows": "accent",
 };
 
 const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
@@ -18,6 +18,12 @@ const joins = (joining) => Object.fromEntries([
   ...(joining?.steps ?? []).map((step) => [`Joins to ${seconds(step.seconds)} after`, seconds(step.age_seconds)]),
   ...(joining?.joined ?? []).filter((done) => done.before > 0).map((done) => [`Joined to ${seconds(done.seconds)} before`, utc(done.before)]),
 ]);
+
+const downsampling = (rule, left) => rule && {
+  "Downsamples after": rule.paused ? "paused" : rule.age_seconds > 0 ? seconds(rule.age_seconds) : "off",
+  "Downsampled before": utc(rule.before),
+  ...(left && { "Left to downsample": bytes(left.bytes) }),
+};
 
 const describe = (table, slots) => facts({
   Backlog: count(table.backlog_runs),
@@ -39,6 +45,7 @@ const describe = (table, slots) => facts({
   "Full run": bytes(table.spec.policy.full_run_bytes),
   "Quiet time": seconds(table.spec.policy.quiet_ms / 1000),
   ...joins(table.joining),
+  ...downsampling(table.spec.downsampling, table.downsampling_left),
 });
 
 // The whole table from left to right. Each bar is a link to its cells.

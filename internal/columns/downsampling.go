@@ -1,0 +1,93 @@
+package columns
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/predicate"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// WithCounts returns the schema with any columns that a downsampling counts rows in, or s itself if it has them.
+func (s *Schema) WithCounts(d *tampv1.Downsampling) (*Schema, error) {
+	var added []*Field
+	has := byName(s.Columns)
+	for _, c := range d.GetColumns() {
+		if c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT && has[c.GetColumn()] == nil {
+			added = append(added, &Field{Name: c.GetColumn(), ID: NoID, Nullable: true, Type: Type{Physical: "INT64"}})
+		}
+	}
+	if len(added) == 0 || len(s.Columns) == 0 {
+		return s, nil
+	}
+	rows, err := Describe(added, nil)
+	if err != nil {
+		return nil, err
+	}
+	rows.Columns = slices.Concat(s.Columns, rows.Columns)
+	wider, err := s.Admit(rows, Converted)
+	if err != nil {
+		return nil, err
+	}
+	return wider.Numbered(), nil
+}
+
+// CheckDownsampling refuses a rule that the table's columns do not allow, or that would misread the rows which an earlier one,
+// if there is any, has folded.
+func (s *Schema) CheckDownsampling(d, earlier *tampv1.Downsampling) error {
+	has, listed := byName(s.Columns), map[string]tampv1.Aggregate{}
+	for _, c := range d.GetColumns() {
+		name := c.GetColumn()
+		switch _, again := listed[name]; {
+		case has[name] == nil:
+			return fmt.Errorf("it has no column %q", name)
+		case again:
+			return fmt.Errorf("column %q is listed twice; for two aggregates of one value, write it to two columns", name)
+		case slices.Contains(s.SortBy, name), s.ties(name):
+			return fmt.Errorf("column %q gives rows their order or their cell, so it takes no aggregate", name)
+		}
+		if err := has[name].CheckAggregate(c.GetAggregate()); err != nil {
+			return err
+		}
+		listed[name] = c.GetAggregate()
+	}
+	for _, c := range earlier.GetColumns() {
+		if has[c.GetColumn()] != nil && listed[c.GetColumn()] != c.GetAggregate() {
+			return fmt.Errorf("column %q may already hold the %s of several rows, so it must keep that aggregate", c.GetColumn(), AggregateNames[c.GetAggregate()])
+		}
+	}
+	if step := earlier.GetStepSeconds(); step > 0 && d.GetStepSeconds()%step != 0 {
+		return fmt.Errorf("its rows may already stand for %d s, so the step must be a multiple of that", step)
+	}
+	return nil
+}
+
+// AggregateNames are as people write them.
+var AggregateNames = map[tampv1.Aggregate]string{
+	tampv1.Aggregate_AGGREGATE_SUM: "sum", tampv1.Aggregate_AGGREGATE_COUNT: "count", tampv1.Aggregate_AGGREGATE_MIN: "min",
+	tampv1.Aggregate_AGGREGATE_MAX: "max", tampv1.Aggregate_AGGREGATE_LAST: "last",
+}
+
+// CheckAggregate refuses one that the column's type does not allow.
+func (f *Field) CheckAggregate(aggregate tampv1.Aggregate) error {
+	kind, fits, wanted := f.ValueType().Kind, true, ""
+	switch bits, _ := f.Type.Integer(); aggregate {
+	case tampv1.Aggregate_AGGREGATE_SUM:
+		fits, wanted = kind == predicate.Exact || kind == predicate.Duration || f.Type.FloatBits() == 64, "integers, decimals, durations or doubles"
+	case tampv1.Aggregate_AGGREGATE_COUNT:
+		fits, wanted = bits > 0, "integers"
+	case tampv1.Aggregate_AGGREGATE_MIN, tampv1.Aggregate_AGGREGATE_MAX:
+		fits, wanted = kind != 0, "values that have an order"
+	case tampv1.Aggregate_AGGREGATE_LAST:
+		return nil
+	default:
+		return fmt.Errorf("column %q has no aggregate", f.Name)
+	}
+	switch {
+	case !fits:
+		return fmt.Errorf("column %q is %s, and a %s takes %s", f.Name, f.ArrowName(), AggregateNames[aggregate], wanted)
+	case f.mark != "":
+		return fmt.Errorf("column %q has the mark %q, so a %s of its stored values would mean something else", f.Name, shorten(f.mark), AggregateNames[aggregate])
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// withOldRuns has a newest-wins table that is downsampled, and a fold of the first so many of a cell's two runs.
+func withOldRuns(t *testing.T, positions string) *Catalog {
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, `begin_ingest {table: "t"}`,
+		`commit {#1 runs {window: 1000000000 file(1, a, 3, a, c)} runs {window: 1000000000 file(1, b, 1, b, b)}}`,
+		`alter_table {table: "t" id: 64 downsampling {age_seconds: 5 before: 1000000001 transform: "x"}}`,
+		`start_rewrites {table: 64 starts {kind: REWRITE_KIND_FOLD window: 1000000000 positions: [`+positions+`]}}`)
+	return c
+}
+
+func TestAFoldOfANewestWinsCellTakesAllItsRunsOrNone(t *testing.T) {
+	for positions, want := range map[string]bool{"1": false, "2": false, "1, 2": true} {
+		m := withOldRuns(t, positions).Merges()[0]
+		if got := slices.ContainsFunc(m.Islands(m.Runs())[0].Files, func(f FileOutline) bool { return f.Wanted }); got != want {
+			t.Errorf("a fold of the runs at %s wants files: %t", positions, got)
+		}
+	}
+}
+
+func TestAFoldEndsWithItsRule(t *testing.T) {
+	for rule, goesOn := range map[string]bool{`age_seconds: 9 transform: "x"`: true, `age_seconds: 5 transform: "y"`: false, ``: false} {
+		c := withOldRuns(t, "1, 2")
+		applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {`+rule+`}}`)
+		if before := c.Table("t").Spec().GetDownsampling().GetBefore(); (len(c.Merges()) == 1) != goesOn || before != 1000000001 {
+			t.Errorf("after {%s} there are %d merges, and cells are folded before %d", rule, len(c.Merges()), before)
+		}
+	}
+}
+
+func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
+	c := withOldRuns(t, "1, 2")
+	for _, age := range []int64{4, 5} {
+		applyOne(c, &wire.Command{Op: &wire.Command_DownsamplingStep{DownsamplingStep: &wire.DownsamplingStep{Table: 64, AgeSeconds: age, Before: 1000000009}}})
+		if reason := reloaded(t, c).Table("t").uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
+			t.Errorf("after a step of age %d, a correction gets %q", age, reason)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+"""Workers fold old rows, and every aggregate over whole steps stays what it was."""
+
+import datetime as dt
+import random
+import time
+from collections.abc import Callable
+from decimal import Decimal
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+import pytest
+
+import tamp
+
+Command = Callable[..., str]
+STEP, HOUR, DAY = dt.timedelta(minutes=10), dt.timedelta(hours=1), dt.timedelta(days=1)
+OLD = dt.datetime(2024, 3, 1, tzinfo=dt.UTC)
+COLUMNS: dict[str, Any] = {"value": "sum", "cost": "sum", "n": "count", "low": "min", "high": "max", "state": "last"}
+BY_STEP = """SELECT tenant, host, epoch_us(time) // 600000000, sum(value), sum(cost), sum(coalesce(n, 1)), min(low),
+    max(high), arg_max(state, time), epoch_us(max(time)) FROM {} GROUP BY ALL ORDER BY ALL"""
+
+
+def samples(start: dt.datetime, seconds: range) -> pa.Table:
+    draw = random.Random(seconds.start)
+    rows = [
+        {"tenant": tenant, "host": host, "time": start + dt.timedelta(seconds=second), "value": draw.randrange(99) / 2}
+        | {"cost": Decimal(draw.randrange(-999, 999)) / 100, "state": str(second)}
+        | {"low": draw.random(), "high": Decimal(draw.randrange(-999, 999))}
+        for tenant in "ab"
+        for host in ("x", "y")
+        for second in seconds
+    ]
+    table = pa.Table.from_pylist(rows)
+    return table.cast(
+        pa.schema(f.with_type(pa.decimal128(20, 2)) if f.name in ("cost", "high") else f for f in table.schema)
+    )
+
+
+def create(client: tamp.Client, table: str, rows: pa.Table, **more: Any) -> None:
+    ties: dict[str, Any] = {"partition_by": "tenant", "window_by": "time", "window_length": HOUR}
+    client.create_table(table, rows.schema, **{"sort_by": ["host", "time"]} | ties | more)
+    client.append(table, rows)
+
+
+def until_folded(client: tamp.Client, table: str, written: pa.Table, rows: int) -> None:
+    """Checks every snapshot on the way."""
+    model = duckdb.connect(config={"autoinstall_known_extensions": False})
+    model.from_arrow(written.append_column("n", pa.nulls(len(written), pa.int64()))).create("written")
+    expected, deadline = model.sql(BY_STEP.format("written")).fetchall(), time.monotonic() + 120
+    while True:
+        with client.snapshot(table) as snapshot:
+            assert snapshot.duckdb().sql(BY_STEP.format(table)).fetchall() == expected
+            if (stored := sum(file.rows for file in snapshot.files)) == rows:
+                return
+        assert time.monotonic() < deadline, stored
+        time.sleep(0.1)
+
+
+def test_old_and_late_rows_count_once(client: tamp.Client, table: str, command: Command) -> None:
+    recent = samples(dt.datetime.now(dt.UTC), range(5))
+    written = pa.concat_tables([samples(OLD, range(0, 7200, 30)), recent])
+    create(client, table, written)
+    with client.snapshot(table, max_window=int(OLD.timestamp())) as raw:
+        client.downsample(table, after=DAY, step=STEP, columns=COLUMNS)
+        until_folded(client, table, written, 4 * 12 + len(recent))
+        with pytest.raises(tamp.ConflictError):
+            client.replace(raw, written[:1])
+
+    late = samples(OLD, range(7, 7200, 295))
+    client.append(table, late)
+    until_folded(client, table, written := pa.concat_tables([written, late]), 4 * 12 + len(recent))
+
+    for where, cause in ("value > 5", "own values"), ("time < '2024-03-01 00:05'", "a step of 600 s"):
+        assert cause in command("table", "delete-rows", table, "--where", where, "--yes")
+    where = "host = 'x' AND time < '2024-03-01 00:20' OR value < 0 AND time > '2100-01-01'"
+    assert "failed" not in command("table", "delete-rows", table, "--where", where, "--yes", "--wait")
+    gone = (pa.compute.field("host") == "x") & (pa.compute.field("time") < OLD + 2 * STEP)
+    until_folded(client, table, written.filter(~gone), 4 * 12 - 4 + len(recent))
+
+    assert "failed" not in command("backup", "create")
+    assert "failed" not in command("table", "restore", table, "--backup", "latest", "--as", "copy")
+    assert "STALLED" in command("table", "show", "copy")
+    assert "Nothing more is downsampled" in command("status", "copy")
+    assert "own values" in command("table", "delete-rows", "copy", "--where", "value > 5", "--yes")
+    assert "add --yes" in command("table", "downsample", "copy", "--after", "2d")
+    resumed = command("table", "downsample", "copy", "--after", "2d", "--yes")
+    assert "after 2d, to steps of 10m" in resumed
+    assert "STALLED" not in resumed
+
+
+def test_corrections_count_until_their_window_is_folded(client: tamp.Client, table: str) -> None:
+    written = samples(OLD, range(0, 3600, 60))
+    create(client, table, written.set_column(3, "value", pa.repeat(1e6, len(written))), newest_wins=True)
+    client.append(table, written)
+    client.downsample(table, after=DAY, step=STEP, columns=COLUMNS)
+    with pytest.raises(tamp.Error, match="could not overwrite"):
+        client.append(table, written[:1])
+    until_folded(client, table, written, 4 * 6)
+    with client.snapshot(table, partition="a") as read:
+        client.replace(read, written[1 : len(written) // 2])
+    until_folded(client, table, written[1:], 4 * 6)
+    client.downsample(table, after=None)
+    with pytest.raises(tamp.Error, match="could not overwrite"):
+        client.append(table, written[:1])
+
+
+def test_a_bad_rule_changes_nothing(client: tamp.Client, table: str) -> None:
+    rows = samples(OLD, range(3))
+    create(client, table, rows)
+    create(client, "by_time", rows, sort_by=["time", "host"])
+
+    def refused(cause: str, of: str = table, step: dt.timedelta = STEP, **columns: Any) -> None:
+        with pytest.raises(tamp.RefusedError, match=cause):
+            client.downsample(of, after=DAY, step=step, columns=columns)
+
+    refused("last sort column", "by_time", n="count")
+    refused("no multiple of the step", step=dt.timedelta(minutes=7), n="count")
+    refused("a step and some columns")
+    refused('no column "other"', n="count", other="sum")
+    refused("a sum takes", n="count", state="sum")
+    refused("their order or their cell", tenant="last")
+    refused("case", VALUE="count")
+    with client.snapshot(table) as snapshot:
+        assert snapshot.schema.names == rows.column_names
+    client.downsample(table, after=DAY, step=STEP, columns={"value": "sum"})
+    refused("must keep that aggregate", value="max")
+    refused("must be a multiple", step=STEP * 1.5, value="sum")
+    # The other columns kept every row apart until now.
+    client.downsample(table, after=DAY, columns=COLUMNS)
+    until_folded(client, table, rows, 4)
