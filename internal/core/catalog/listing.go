@@ -7,7 +7,7 @@ import (
 
 // Encode yields the runs that a listing's filters select, without their files outside the key range, a few at a
 // time as a marshalled tampv1.Listing. The bytes are reused. If the update has only changes, it yields each span
-// that changed and that the filters touch, and then the runs now in it.
+// that changed and that the filters touch, and then the runs now in it. With a pruner, it yields no bytes for each run that it leaves out.
 func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Span) bool, yield func([]byte) bool) {
 	const runsField = 2
 	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter), pruner: u.Pruner}, cellsOf(filter)
@@ -17,7 +17,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 		buffer = e.appendRuns(buffer[:0], runsField, packed)
 		return buffer
 	}
-	give := func(runs []byte) bool { return len(runs) == 0 || yield(runs) }
+	give := func(runs []byte) bool { return len(runs) == 0 && u.Pruner == nil || yield(runs) }
 	if !u.ChangesOnly {
 		u.packedIn(cells, func(packed string) bool { return give(encode(packed)) })
 		return

@@ -32,7 +32,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 	return read[tampv1.Listing]{
 		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,
 		send: func(part *tampv1.Listing) error {
-			if part.Table == nil && len(part.Runs)+len(part.Replaced) == 0 {
+			if part.Table == nil && len(part.Runs)+len(part.Replaced) == 0 && req.Filter == nil && req.Where == "" {
 				return nil // A sign of life from a replica that waits.
 			}
 			return stream.Send(part)
@@ -149,9 +149,15 @@ type listingWriter struct {
 	size    int    // Of its runs and spans.
 	release func() // Set once the listing has a second part, and so counts against the limit.
 	err     error
+	// How many runs a filter has left out, and when it last began to.
+	passedOver int
+	quietSince time.Time
 }
 
 func (w *listingWriter) addRuns(runs []byte) bool {
+	if len(runs) == 0 {
+		return w.passOver()
+	}
 	if w.makeRoom(len(runs)) {
 		w.part = append(w.part, runs...)
 	}
@@ -170,6 +176,25 @@ func (w *listingWriter) makeRoom(size int) bool {
 		w.size += size
 		return true
 	}
+	return w.endPart(size)
+}
+
+// passOver ends a part now and then, though it may be empty. So the reader of a long search does not take the node for dead,
+// the search ends if the reader has left, and it counts as a long listing.
+func (w *listingWriter) passOver() bool {
+	const runsPerLook, longestSilence = 256, 250 * time.Millisecond
+	if w.passedOver++; w.passedOver == 1 {
+		w.quietSince = time.Now()
+	}
+	if w.passedOver%runsPerLook != 0 || time.Since(w.quietSince) < longestSilence {
+		return true
+	}
+	w.passedOver = 0
+	return w.endPart(0)
+}
+
+// endPart sends one. The next begins with so many bytes.
+func (w *listingWriter) endPart(size int) bool {
 	if w.release == nil {
 		w.release, w.err = w.shares.acquire(w.table, clientOf(w.stream.Context()))
 		if w.err != nil {
