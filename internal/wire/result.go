@@ -44,6 +44,7 @@ const (
 	hasDrops                  // The counts, and then the digests in 8 bytes each.
 	hasRare                   // Marshalled.
 	hasInputsHash             // 8 bytes.
+	hasRewritten              // The counts of deleted and folded rows, which follow the other drops.
 )
 
 const usualRoot = "tamp"
@@ -70,9 +71,12 @@ func AppendResult(b []byte, r *Result) []byte {
 	}
 	if d := r.Drops; d != (Drops{}) {
 		b[flags] |= hasDrops
-		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, d.Overwritten), d.Tombstones), d.Deleted)
-		b = binary.AppendUvarint(b, d.Folded)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, d.Overwritten), d.Tombstones)
 		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, d.Digest), d.ColumnDigest)
+	}
+	if d := r.Drops; d.Deleted|d.Folded != 0 {
+		b[flags] |= hasRewritten
+		b = binary.AppendUvarint(binary.AppendUvarint(b, d.Deleted), d.Folded)
 	}
 	if r.Rare != nil {
 		b[flags] |= hasRare
@@ -102,7 +106,10 @@ func (x *Result) Unpack(packed string) {
 		x.Producer, x.Sequence = r.Text(), r.Uvarint()
 	}
 	if flags&hasDrops != 0 {
-		x.Drops = Drops{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Fixed64(), r.Fixed64()}
+		x.Drops = Drops{Overwritten: r.Uvarint(), Tombstones: r.Uvarint(), Digest: r.Fixed64(), ColumnDigest: r.Fixed64()}
+	}
+	if flags&hasRewritten != 0 {
+		x.Drops.Deleted, x.Drops.Folded = r.Uvarint(), r.Uvarint()
 	}
 	if flags&hasRare != 0 {
 		x.Rare = &RareResult{}
