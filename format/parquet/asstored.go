@@ -53,7 +53,7 @@ func (j *job) outputSchema() (*schema, error) {
 	}
 	for _, in := range j.inputs {
 		run := j.task.Job.GetInputs()[0]
-		if err := p.checkCell(table.Ties.Joined(j.task.Job.GetWindowSeconds()), in, Cell{run.GetPartition(), run.GetWindow()}); err != nil {
+		if err := p.checkCell(table.Joined(j.task.Job.GetWindowSeconds()), in, Cell{run.GetPartition(), run.GetWindow()}); err != nil {
 			return nil, err
 		}
 	}

@@ -165,7 +165,7 @@ func cellOfFile(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, 
 	if err != nil {
 		return given, err
 	}
-	return (&pass{ctx: ctx}).cellOf(c.table.Ties.Joined(joinedSeconds), in, given)
+	return (&pass{ctx: ctx}).cellOf(c.table.Joined(joinedSeconds), in, given)
 }
 
 // CheckCell fails unless all of a file's rows belong in a cell.
