@@ -16,7 +16,7 @@ import (
 // Producer is the name under which a driver commits.
 const Producer = "ageing"
 
-// A Table is a driver's way to a real or a simulated one. A call that fails with neither a Refusal nor a Violation has
+// A Table is a driver's way to a real or a simulated one. A call that fails with neither a RefusedError nor a WrongAnswerError has
 // an unknown outcome, and is made again.
 type Table interface {
 	Get(context.Context) (*tampv1.Table, error)
@@ -42,14 +42,14 @@ type Query struct {
 	Backup     string
 }
 
-// A Refusal says that a call has changed nothing.
-type Refusal struct{ Reason string }
+// A RefusedError says that a call has changed nothing.
+type RefusedError struct{ Reason string }
 
-func (r Refusal) Error() string { return r.Reason }
+func (r RefusedError) Error() string { return r.Reason }
 
-// refusedFor reports whether an error is a Refusal with one of some texts.
+// refusedFor reports whether an error is a RefusedError with one of some texts.
 func refusedFor(err error, texts ...string) bool {
-	r, refused := errors.AsType[Refusal](err)
+	r, refused := errors.AsType[RefusedError](err)
 	return refused && slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(r.Reason, text) })
 }
 
@@ -181,7 +181,7 @@ func (d *Driver) CheckBackup(ctx context.Context, id string, then State) error {
 func (d *Driver) insist(ctx context.Context, call func() error) error {
 	for {
 		err := call()
-		if err == nil || errors.As(err, new(Refusal)) || errors.As(err, new(Violation)) || !d.Rest(ctx) {
+		if err == nil || errors.As(err, new(RefusedError)) || errors.As(err, new(WrongAnswerError)) || !d.Rest(ctx) {
 			return err
 		}
 	}
@@ -216,7 +216,7 @@ func (d *Driver) excuse(step string, err error, causes ...string) error {
 	case refusedFor(err, causes...):
 		d.Counts["refused "+step]++
 		return nil
-	case errors.As(err, new(Refusal)):
+	case errors.As(err, new(RefusedError)):
 		return violation("one of the %s was refused: %v", step, err)
 	}
 	return err

@@ -75,12 +75,12 @@ func (c Choice) String() string {
 	return fmt.Sprintf("{%v}, series %d, user %d, times %d to %d", c.Cells, *cmp.Or(c.Series, new(-1)), *cmp.Or(c.User, new(-1)), c.From, c.Until)
 }
 
-// A Violation is a wrong answer.
-type Violation struct{ Text string }
+// A WrongAnswerError is a wrong answer.
+type WrongAnswerError struct{ Text string }
 
-func (v Violation) Error() string { return v.Text }
+func (v WrongAnswerError) Error() string { return v.Text }
 
-func violation(format string, args ...any) error { return Violation{fmt.Sprintf(format, args...)} }
+func violation(format string, args ...any) error { return WrongAnswerError{fmt.Sprintf(format, args...)} }
 
 // A model has the rows that a scan may return, by identity.
 type model map[Row]entry

@@ -66,11 +66,11 @@ func (t *ParquetTable) Create(ctx context.Context, kind Kind) (*tampv1.Table, er
 	return table, err
 }
 
-// definite makes a Refusal of the errors that no fault explains.
+// definite makes a RefusedError of the errors that no fault explains.
 func definite(err error) error {
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) ||
 		client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID) || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_CONFLICT) {
-		return Refusal{err.Error()}
+		return RefusedError{err.Error()}
 	}
 	return err
 }

@@ -147,7 +147,7 @@ func (a *ager) perform(cmd *wire.Command) error {
 	case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
 		return errors.New(refusal.GetReason())
 	case refusal != nil:
-		return ageing.Refusal{Reason: refusal.GetReason()}
+		return ageing.RefusedError{Reason: refusal.GetReason()}
 	}
 	return err
 }
@@ -181,7 +181,7 @@ func (a *ager) Commit(_ context.Context, sequence uint64, rows []ageing.Row, rep
 		a.weather.changedAt, a.weather.ingested = a.now, a.weather.healed
 		return nil
 	case kind == tampv1.VerdictKind_VERDICT_KIND_INVALID || kind == tampv1.VerdictKind_VERDICT_KIND_CONFLICT:
-		return ageing.Refusal{Reason: verdict.GetReason()}
+		return ageing.RefusedError{Reason: verdict.GetReason()}
 	}
 	return cmp.Or(err, errors.New(verdict.GetReason()))
 }
@@ -224,7 +224,7 @@ func (a *ager) Scan(_ context.Context, q ageing.Query) (*tampv1.Listing, []agein
 		return nil, nil, err
 	}
 	if err := update.CheckRangeStart(list); err != nil {
-		return nil, nil, ageing.Refusal{Reason: err.Error()}
+		return nil, nil, ageing.RefusedError{Reason: err.Error()}
 	}
 	listing := &tampv1.Listing{Table: update.Info(), Runs: updated(a.runs, *update, list)}
 	if q.Follow {
@@ -245,7 +245,7 @@ func (a *ager) readRows(runs []*tampv1.Run) (rows []ageing.Row, err error) {
 			// The ledger says whether a file may be absent, and its rows are judged all the same.
 			o := a.uploaded[f.GetPath()]
 			if o == nil {
-				return nil, ageing.Violation{Text: fmt.Sprintf("%s is listed, and was never uploaded", f.GetPath())}
+				return nil, ageing.WrongAnswerError{Text: fmt.Sprintf("%s is listed, and was never uploaded", f.GetPath())}
 			}
 			cell = append(cell, o.rows...)
 		}
@@ -256,7 +256,7 @@ func (a *ager) readRows(runs []*tampv1.Run) (rows []ageing.Row, err error) {
 		for _, row := range merged {
 			rows = append(rows, agedRows(run.GetPartition(), row)...)
 			if r := rows[len(rows)-1]; r.Window() < run.GetWindow() || r.Window() > run.LastWindow() {
-				return nil, ageing.Violation{Text: fmt.Sprintf("%+v is in the cell of the windows from %d to %d", r, run.GetWindow(), run.LastWindow())}
+				return nil, ageing.WrongAnswerError{Text: fmt.Sprintf("%+v is in the cell of the windows from %d to %d", r, run.GetWindow(), run.LastWindow())}
 			}
 		}
 		cell = nil
