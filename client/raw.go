@@ -75,15 +75,9 @@ func (s *session) await(ctx context.Context, b *call) (*tampv1.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, unknownError(ctx.Err(), nil)
 	}
-	s.ask(b)
-	var answer *tampv1.Answer
-	select {
-	case answer = <-b.answers:
-	case <-s.client.waits.done(ctx):
-		if s.cancel(b, ignore) {
-			return nil, s.cancelledError(b, ctx.Err())
-		}
-		answer = <-b.answers
+	answer, answered := s.wait(ctx, b)
+	if !answered {
+		return nil, s.cancelledError(b, ctx.Err())
 	}
 	if answer == nil {
 		return nil, answerError(nil)

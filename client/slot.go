@@ -33,8 +33,7 @@ type Slot struct {
 // invalid or refused has by then been released as failed. settled must not block.
 func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
 	s := &Slot{client: c, settled: settled, answers: make(chan *tampv1.Answer, 1)}
-	s.poll = newPatientCall(pollCall(poll), nil)
-	s.poll.answers = s.answers
+	s.poll = newCall(pollCall(poll), nil)
 	return s
 }
 
@@ -113,7 +112,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		session.ask(result...)
 		return nil, err
 	}
-	poll := new(*s.poll)
+	poll := &call{kind: pollKind, encoded: s.poll.encoded, tooLarge: s.poll.tooLarge, pollWait: s.poll.pollWait, patient: true, answers: s.answers}
 	session.ask(append(result, poll)...)
 	var answer *tampv1.Answer
 	select {

@@ -130,8 +130,7 @@ func (r *restingCalls) firstOf(k crowd) *call {
 	return nil
 }
 
-// takeAll leaves it empty.
-func (r *restingCalls) takeAll() (all []*call) {
+func (r *restingCalls) all() (all []*call) {
 	for _, c := range r.asleep {
 		all = append(all, c.call)
 	}
