@@ -137,7 +137,6 @@ func (r *restingCalls) all() (all []*call) {
 	for _, calls := range r.awake {
 		all = append(all, calls...)
 	}
-	*r = restingCalls{}
 	return all
 }
 
