@@ -7,6 +7,10 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
+func init() {
+	register[*wire.Command_Result]((*wire.Command).GetResult, command[string]{})
+}
+
 // commit judges one result. Nothing changes unless all of it is sound. It then returns nil, and sets committedAt.
 func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	l, earlier, answer := c.findLease(owner, result.Token)
