@@ -36,7 +36,7 @@ func (w *world) publishTables() {
 }
 
 func (w *world) load(ctx context.Context, by agent) error {
-	name, granted := w.anyTable().GetName(), w.now
+	name, granted, jumped := w.anyTable().GetName(), w.now, w.jumped
 	shard := rules.ShardOf(name, w.plan.genesis.GetShards())
 	outcome, err := by.Log(ctx, shard, &wire.Command{Op: &wire.Command_BeginEdition{BeginEdition: &tampv1.BeginEditionRequest{Table: name}}})
 	if err == nil {
@@ -76,13 +76,20 @@ func (w *world) load(ctx context.Context, by agent) error {
 	if err := (bucket{store: in, w: w}).Put(ctx, manifest, strings.NewReader("m"), 1); err != nil {
 		return err
 	}
-	if until := asked + time.Duration(edition.GetKeepMs())*ms; until > w.now {
-		w.later(until-w.now, func() { in.checkLoad(w, granted, manifest, paths) })
+	// Like the delete delay, the time is short by what a clock that runs fast has gained, beyond an edition's slack.
+	const slack = 2 * time.Second
+	until := asked + time.Duration(edition.GetKeepMs())*ms
+	for at := until; at > w.now; at -= 100 * ms {
+		w.later(at-w.now, func() {
+			if at+max(0, w.jumped-jumped-slack) <= until {
+				in.checkLoad(w, granted, manifest, paths)
+			}
+		})
 	}
 	return nil
 }
 
-// checkLoad comes at the last moment for which a load was promised.
+// checkLoad comes at a moment for which a load was promised.
 func (s *store) checkLoad(by *world, granted time.Duration, manifest string, paths []string) {
 	if s.rolledBackAt >= granted {
 		return

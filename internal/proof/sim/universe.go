@@ -29,6 +29,8 @@ type universe struct {
 	stores []*store
 	// wasFull is set once any of them has been.
 	wasFull bool
+	// jumped is the most that jumps of monotonic clocks can have added to shard time.
+	jumped time.Duration
 	ledger
 	// outputsOf holds, for each file that a job has read, the outputs of all its attempts. It spans the histories,
 	// since one may delete the inputs of a job that another committed.
