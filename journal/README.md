@@ -44,6 +44,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | --- | --- |
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
 | [A deep backlog merges wider](merging-wider.md) | When does a job take more runs than the fan-in? |
+| [Deleting rows](deleting-rows.md) | How is a user erased beside writers, with no later row lost and no older one back? |
 | [Joining windows](joining-windows.md) | How do hours become days, beside writers, with one rewrite? |
 | [The first merge policy](merge-policy.md) | Which runs did the first release merge? |
 | [Sharing slots by time](sharing-slots-by-time.md) | Which table gets the next slot? |

@@ -35,6 +35,7 @@ var mayCall = map[string]string{
 	"ListFiles": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"PruneFiles": "reader writer", "BeginEdition": "reader writer", "ClaimKey": "writer", "GetSchema": "reader writer", "DeclareSchema": "writer",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
+	"DeleteRows": "", "ListDeletions": "", "CancelDeletion": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
 	"Overview": "reader writer", "FindUnknown": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
@@ -170,7 +171,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject Pin ListFiles PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
+	ownTables = "BeginIngest FindObject Pin ListFiles PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"

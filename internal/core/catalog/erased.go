@@ -28,7 +28,8 @@ func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 
 // keeperOf says what may keep a deletion's rows in the store for longest, or "", and for about how long. That is 0 if it takes an operator.
 func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, forMs int64) {
-	settings, delayMs := c.Settings(), int64(c.deleteDelayMs())
+	// A published table's editions keep files for up to twice their time.
+	settings, delayMs := c.Settings(), int64(c.deleteDelayMs()+2*t.spec.GetIceberg().GetKeepMs())
 	n, _ := findHold(c.backups.Holds, d.LastHold+1)
 	older, newer := c.backups.Holds[:n], c.backups.Holds[n:]
 	isKept := d.LastHold != 0 && (t.kept.files > 0 || d.LastMark != 0)
