@@ -76,8 +76,8 @@ func (w *world) awaitSalvage() {
 func (w *world) removeEarlierUploads() {
 	var removing *task
 	w.await(resumeWithin, func() string {
-		if slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
-			return "a shard lacks a leader"
+		if what := w.leaderless(); what != "" {
+			return what
 		}
 		left := w.leftovers(true)
 		if len(left) == 0 && removing.underWay() {
@@ -96,9 +96,16 @@ func (w *world) removeEarlierUploads() {
 	})
 }
 
+func (w *world) leaderless() string {
+	if slices.ContainsFunc(w.groups, func(g *group) bool { return w.leaderOf(g) == nil }) {
+		return "a shard lacks a leader"
+	}
+	return ""
+}
+
 // checkRowsAtTheEnd demands that the last history has each row that it has acknowledged itself, and no row twice.
 func (w *world) checkRowsAtTheEnd() {
-	if w.err != nil {
+	if w.await(catchUpWithin, w.leaderless); w.err != nil {
 		return
 	}
 	live := map[string]uint64{}
