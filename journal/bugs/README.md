@@ -17,6 +17,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A bad run was never quarantined if each worker did one job](one-job-workers-never-got-a-run-quarantined.md)
 - [A merge started late after its input's fourth attempt](a-late-merge-after-a-fourth-attempt.md)
 - [A bit that flipped in a garbage record had a live file deleted](a-flipped-bit-in-garbage-deleted-a-live-file.md)
+- [An image acknowledged an ingest just before its epoch began](acknowledged-before-the-epoch.md)
 - [An importer deleted its source's live files](an-importer-deleted-its-sources-live-files.md)
 - [A bit that flipped in a log entry was written to disk and sent to peers](a-flipped-log-entry-was-written-and-sent.md)
 - [A bit that flipped in a producer's record was never noticed](a-flipped-producer-was-never-noticed.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -151,6 +152,23 @@ func TestAnIngestAtTheEndOfAnEarlierEpochsLogIsAcknowledgedOnlyOnceSettled(t *te
 		time.Sleep(20 * time.Second)
 		if outcome := c.Ask(upload.Commit); outcome.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
 			t.Errorf("with the store back, it heard %v", outcome)
+		}
+	})
+}
+
+// A new leader has applied that entry a moment before the one that begins its epoch.
+func TestSuchAnIngestIsNotAcknowledgedJustBeforeTheEpochBegins(t *testing.T) {
+	inCluster(t, threeMembers, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Store.Before(down)
+		c.Do(upload.Commit)
+		c.Stop()
+		c = c.Image().Start(c.T).Table("t")
+		ctx, cancel := context.WithTimeout(c.T.Context(), 20*time.Second)
+		defer cancel()
+		// The call is waiting when the leader is elected.
+		if outcome := c.Try(ctx, 0, upload.Commit); outcome != nil {
+			c.T.Errorf("with the store down, it heard %v", outcome)
 		}
 	})
 }
@@ -403,5 +421,30 @@ func TestAnUploadForATableOfAnImageIsCountedAndRemovedWithTheEarlierOnes(t *test
 			c.T.Fatal(err)
 		}
 		c.WantFiles(deleted, upload.Path)
+	})
+}
+
+func TestNoReplicaTellsASequenceJustBeforeTheEpochBegins(t *testing.T) {
+	inCluster(t, threeMembers, func(c onebox.Table) {
+		tells := func(member uint64) (told bool) {
+			c.On(member, 0, func(s *shard.Shard) { told = s.Readable().MayTellSequences() })
+			return told
+		}
+		c.Store.Before(down)
+		c.Ingest(2)
+		if time.Sleep(time.Second); !tells(1) {
+			c.T.Error("it tells none in its own epoch")
+		}
+		c.Stop()
+		c = c.Image().Start(c.T).Table("t")
+		for range 1000 {
+			if time.Sleep(time.Millisecond); tells(1) || tells(2) || tells(3) {
+				c.T.Fatal("it tells one with the store down")
+			}
+		}
+		c.Store.Before(nil)
+		if time.Sleep(20 * time.Second); !tells(1) {
+			c.T.Error("it tells none with the store back")
+		}
 	})
 }

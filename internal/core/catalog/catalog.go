@@ -123,6 +123,7 @@ type Catalog struct {
 
 	adopting    *Catalog // The state of those pieces, once it has been opened.
 	adoptions   uint64   // See Adoptions.
+	ownLife     uint64   // See SetOwnLife.
 	entries     uint64   // Applied by this process.
 	followed    followed
 	observer    Observer

@@ -26,6 +26,9 @@ func (c *Catalog) KnowsLives(lives []uint64) bool {
 	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
 }
 
+// KnowsLife reports whether one generation is among those.
+func (c *Catalog) KnowsLife(life uint64) bool { return slices.Contains(c.starts.GetLives(), life) }
+
 // KnowsOnlySomeLives reports whether some replicas have recovered since the last record, but not all.
 func (c *Catalog) KnowsOnlySomeLives(lives []uint64) bool {
 	return c.starts != nil && c.starts.GetIncarnation() == c.Incarnation() && !c.KnowsLives(lives) && !c.isColdStart(lives)
@@ -57,7 +60,7 @@ func (c *Catalog) isColdStart(lives []uint64) bool {
 		// A restore or an override has made all its paths new, and its takeover begins the epoch.
 		return false
 	}
-	return !slices.ContainsFunc(lives, func(life uint64) bool { return slices.Contains(c.starts.GetLives(), life) })
+	return !slices.ContainsFunc(lives, c.KnowsLife)
 }
 
 // beginEpoch follows a cold start or a takeover.
@@ -66,7 +69,7 @@ func (c *Catalog) beginEpoch(random uint64) {
 	c.chain = c.chain.BeginEpoch(c.lastCounter+1, random)
 	c.tagsAtEpoch()
 	// The log may end with ingests that a twin never committed, and whose writers have yet to hear of them.
-	if u := unsettled.of(c); u.count > u.settled && c.HasStore() {
+	if c.hasUnsettledIngests() {
 		c.chain = c.chain.Inherit()
 	}
 }
@@ -90,6 +93,22 @@ func (c *Catalog) noteIngest(counter uint64) {
 
 // SequencesInDoubt reports whether such an ingest is unsettled. A producer that is told its sequence takes that for an acknowledgement.
 func (c *Catalog) SequencesInDoubt() bool { return !c.chain.IsSettled(c.chain.GetInherited()) }
+
+// MayTellSequences is the reverse, for a read. That may come before the entry which notices a cold start.
+func (c *Catalog) MayTellSequences() bool { return !c.SequencesInDoubt() && !c.mayInheritSoon() }
+
+// SetOwnLife gives the generation of this replica, or 0 if it has no vote. It is no part of the replicated state.
+func (c *Catalog) SetOwnLife(life uint64) { c.ownLife = life }
+
+// mayInheritSoon reports whether an epoch may be about to begin, and put the log's last ingests in doubt.
+func (c *Catalog) mayInheritSoon() bool {
+	return c.ownLife != 0 && !c.KnowsLife(c.ownLife) && c.hasUnsettledIngests()
+}
+
+func (c *Catalog) hasUnsettledIngests() bool {
+	u := unsettled.of(c)
+	return u.count > u.settled && c.HasStore()
+}
 
 // issuedTokens says which counters the shard has given out in this epoch.
 type issuedTokens struct{ first, last uint64 }

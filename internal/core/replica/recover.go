@@ -24,6 +24,14 @@ type copying struct {
 	askedAt, heardAt, wait uint64
 }
 
+// Generation returns this replica's own among Generations, or 0 if it has no vote.
+func (r *Replica) Generation() uint64 {
+	if r.self >= len(r.log.voters()) {
+		return 0
+	}
+	return r.generations[r.self].GetNonce()
+}
+
 // Generations returns the random name of each voting member's latest generation, as far as this replica knows.
 func (r *Replica) Generations() []uint64 {
 	nonces := make([]uint64, len(r.log.voters()))

@@ -146,7 +146,8 @@ func (l *leader) takeWarm(r request) {
 
 // takeResult needs no admission, since overload never refuses a result.
 func (l *leader) takeResult(r request) {
-	if earlier := l.catalog.Committed(r.Result); earlier != nil {
+	// Until its generation is recorded, an epoch may be about to begin, and the answer then waits for a link.
+	if earlier := l.catalog.Committed(r.Result); earlier != nil && l.catalog.KnowsLife(l.replica.Generation()) {
 		// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
 		l.answer(r, earlier)
 		return

@@ -126,8 +126,15 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 			done(nil, err)
 			return
 		}
-		done(s.Current(), nil)
+		done(s.Readable(), nil)
 	})
+}
+
+// Readable returns the catalog as a read sees it.
+func (s *Shard) Readable() *catalog.Catalog {
+	c := s.Current()
+	c.SetOwnLife(s.replica.Generation())
+	return c
 }
 
 // HandOver asks a leader to hand over to another member. It does nothing unless that one is caught up.

@@ -39,7 +39,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			var described catalog.Descriptions
 			var inDoubt bool
 			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
-				inDoubt = c.SequencesInDoubt()
+				inDoubt = !c.MayTellSequences()
 				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer)}
 				if req.Sketch {
 					image = t.JobImage()

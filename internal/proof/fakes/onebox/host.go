@@ -43,6 +43,7 @@ type host struct {
 	folder folder
 	shard  *shard.Shard
 	down   bool
+	ledIn  uint64
 }
 
 func (h *host) later(f func()) {

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -65,6 +67,8 @@ type Cluster struct {
 	events   []func()
 	calls    map[uint64]chan *wire.Outcome
 	lastCall uint64
+	// senders send each waiting call again. A new leader gets them at once, as from a door.
+	senders map[uint64]func()
 }
 
 // An Image is a copy of all of a cluster's data folders.
@@ -120,7 +124,7 @@ func (im Image) Start(t *testing.T) *Cluster {
 	t.Helper()
 	c := &Cluster{
 		T: t, Genesis: im.genesis, Store: im.options.Stores[Endpoint], options: im.options, began: time.Now(),
-		hosts: make([][]*host, len(im.folders)), calls: map[uint64]chan *wire.Outcome{},
+		hosts: make([][]*host, len(im.folders)), calls: map[uint64]chan *wire.Outcome{}, senders: map[uint64]func(){},
 	}
 	for id, group := range im.folders {
 		for i, f := range group {
@@ -226,6 +230,9 @@ func (c *Cluster) turn(f func()) {
 		c.eachUp(func(h *host) {
 			h.shard.AllowCut()
 			more = h.shard.Advance(c.now()) || more
+			if term := h.shard.Outbox().Term; h.leads() && term != h.ledIn {
+				h.ledIn, c.events = term, slices.AppendSeq(c.events, maps.Values(c.senders))
+			}
 		})
 		more = more || len(c.events) > 0
 	}
@@ -276,15 +283,20 @@ func (c *Cluster) Status(id uint32) (status *tampv1.ShardStatus) {
 // Try returns a command's outcome, which may be a refusal, or nil if ctx ends first.
 func (c *Cluster) Try(ctx context.Context, id uint32, cmd *wire.Command) *wire.Outcome {
 	answer, call := make(chan *wire.Outcome, 1), uint64(0)
+	send := func() {
+		c.lastCall++
+		if call == 0 {
+			call, c.calls[c.lastCall] = c.lastCall, answer
+		}
+		if h := c.leaderOf(id); h != nil && c.calls[call] != nil {
+			h.shard.Forward(c.now(), h.member, &wire.Forward{Shard: id, Door: 1, Number: c.lastCall, Ids: []uint64{call}, Commands: []*wire.Command{cmd}})
+		}
+	}
+	defer c.turn(func() { delete(c.senders, call) })
 	for {
 		c.turn(func() {
-			c.lastCall++
-			if call == 0 {
-				call, c.calls[c.lastCall] = c.lastCall, answer
-			}
-			if h := c.leaderOf(id); h != nil && c.calls[call] != nil {
-				h.shard.Forward(c.now(), h.member, &wire.Forward{Shard: id, Door: 1, Number: c.lastCall, Ids: []uint64{call}, Commands: []*wire.Command{cmd}})
-			}
+			send()
+			c.senders[call] = send
 		})
 		select {
 		case outcome := <-answer:
