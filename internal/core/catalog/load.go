@@ -104,7 +104,9 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 	if TableID(h.GetId()) <= r.lastTable || TableID(h.GetId()) > c.tableID(c.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
-	c.ShedAtOnce(loadingBytes)
+	if !r.isRoot { // A root's tables must stay awake until its shelves are loaded, which have their older headers.
+		c.ShedAtOnce(loadingBytes)
+	}
 	t := c.addSavedTable(h)
 	r.lastTable = t.table
 	if r.isRoot {

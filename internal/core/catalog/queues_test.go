@@ -235,6 +235,24 @@ func TestARemovalThatADoorHasLocatedReadsLittleOfADeepCell(t *testing.T) {
 	}
 }
 
+// Loading once put some of them to sleep, and their shelves were then replaced by the older ones of the root.
+func TestARootWithManyChangedTablesLosesNone(t *testing.T) {
+	t.Parallel()
+	const tables = 3 * loadingBytes / awakeTableBytes
+	c := newBackedUp()
+	r := onDisk(t, c.Catalog)
+	r.sweep()
+	r.sweep()
+	c.do(c.beginIngest(1))
+	for i := range tables {
+		c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
+	}
+	before := c.Digest()
+	if r.restart(); r.Table("t0") == nil || r.Table("t").Files() != 1 || r.Digest() != before {
+		t.Fatal("the state is not that of the checkpoint")
+	}
+}
+
 // One of 24 shards' part in ten minutes of 20,000 jobs/s, with a checkpoint every 5 s. The heap has the tables, and not the segments.
 func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 	const checkpoints, jobsEach, tables = 120, 4167, 2000
