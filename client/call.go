@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -93,10 +91,6 @@ func (c *call) encode(request *tampv1.Call) {
 
 func (c *call) encodeCommit(commit *tampv1.CommitRequest) {
 	c.hasShard, c.shard = true, commit.GetToken().GetShard()
-	if commit.GetToken().GetTableId() != 0 && len(commit.Runs) == 1 {
-		c.kind, c.encoded = commitKind, runstore.Frame(rules.AppendPacked(append(c.encoded[:0], 15<<3|2), commit), 1)
-		return
-	}
 	c.kind, c.encoded = commitKind, codec.AppendCommit(c.encoded[:0], commit)
 	c.tooLarge = len(c.encoded) > maxCallBytes || len(c.encoded) > frameBytes && partsOf(commit) > codec.MaxParts/4
 }

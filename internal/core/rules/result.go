@@ -239,24 +239,3 @@ func Work(packed string) int {
 	}
 	return max(bulkRunWork*runs, 1)
 }
-func AppendPacked(b []byte, req *tampv1.CommitRequest) []byte {
-	d := req.GetDrops()
-	r := wire.Result{
-		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(), InputsHash: req.GetInputsHash(),
-		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Deleted: d.GetDeleted(), Folded: d.GetFolded(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
-	}
-	prefix, err := checkOutputs(req.GetRuns(), &r)
-	if err != nil {
-		r.Rare = &wire.RareResult{Fault: err.Error()}
-		return b
-	}
-	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() {
-		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged()}
-	}
-	// These hold a result of one file, so nothing is allocated for it.
-	var runsSpace [512]byte
-	runs := appendRuns(runsSpace[:0], req.GetRuns(), prefix)
-	// The fingerprint is stored, so how it is made must never change.
-	r.Fingerprint = xxhash.Sum64String(prefix) + 3*xxhash.Sum64(runs)
-	return append(wire.AppendResult(b, &r), runs...)
-}

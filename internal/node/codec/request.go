@@ -16,7 +16,6 @@ const (
 // stream, and decodes its commits without allocating.
 type Request struct {
 	encoded []byte
-	Packed  []byte
 
 	call     tampv1.Call
 	oneof    tampv1.Call_Commit
@@ -50,12 +49,10 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 }
 
 func (r *Request) decodeCall(b []byte) error {
-	r.call, r.Packed = tampv1.Call{}, nil
+	r.call = tampv1.Call{}
 	s := scanner{message: b}
 	for s.next() {
 		switch {
-		case s.tag == 15<<3|2:
-			r.Packed = s.bytes()
 		case s.tag == tagCallID:
 			r.call.Id = s.number
 		case s.tag == tagCallCommit && r.call.Request == nil:

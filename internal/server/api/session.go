@@ -162,14 +162,6 @@ func (se *session) receive() (req request, err error) {
 		if len(req.calls)+len(req.refused) == maxRequestCalls {
 			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
 		}
-		if se.encoded.Packed != nil {
-			result, ok := se.packer.Take(se.encoded.Packed)
-			if !ok {
-				return errors.New("unsound")
-			}
-			req.calls = append(req.calls, checkedCall{Call: door.Call{ID: c.Id, Shard: wire.TokenOfResult(result).Shard % se.shards, Result: result}})
-			return nil
-		}
 		if call, refusal := se.service.checkCall(&se.caller, c, se.shards, &se.packer); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
