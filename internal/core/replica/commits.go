@@ -19,19 +19,6 @@ func (r *Replica) sendRaft(p *peer, m *pb.Message) {
 			return
 		}
 		r.lightenProbe(p, m)
-		if len(r.peers) == 2 && p == r.peers[r.self%2] && len(m.GetEntries()) > 0 {
-			if h := p.lazy; h != nil && h.GetTerm() == m.GetTerm() && h.Entries[len(h.Entries)-1].GetIndex() == m.GetIndex() {
-				h.Entries, h.Commit = append(h.Entries[:len(h.Entries):len(h.Entries)], m.Entries...), m.Commit
-			} else {
-				r.releaseLazy(p)
-				p.lazy = m
-			}
-			if len(p.lazy.Entries) >= 8 {
-				r.releaseLazy(p)
-			}
-			return
-		}
-		r.releaseLazy(p)
 	case pb.MsgHeartbeat:
 		// A heartbeat commits only as far as the follower has acknowledged.
 		if m.GetCommit() >= p.notice.GetCommit() {
@@ -43,15 +30,7 @@ func (r *Replica) sendRaft(p *peer, m *pb.Message) {
 	r.send(p, r.toWire(m))
 }
 
-func (r *Replica) releaseLazy(p *peer) {
-	if m := p.lazy; m != nil {
-		p.lazy = nil
-		r.send(p, r.toWire(m))
-	}
-}
-
 func (r *Replica) releaseNotice(p *peer) {
-	r.releaseLazy(p)
 	if m := p.notice; m != nil {
 		p.notice = nil
 		r.send(p, r.toWire(m))

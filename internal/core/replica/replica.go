@@ -60,7 +60,6 @@ type Replica struct {
 
 // peer is what a replica knows of another seat, or of a member outside the group.
 type peer struct {
-	lazy *pb.Message
 	// id is the seat's, and member is where its messages go.
 	id, member uint64
 	place      int
