@@ -58,6 +58,7 @@ type config struct {
 	rows            int
 	uploadFirst     bool
 	restore         bool
+	ship            bool
 	noFaults        bool
 	killLeaderAfter time.Duration
 	gap             time.Duration
@@ -83,7 +84,7 @@ func defaults(s scenario) config {
 }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"tls", "coordinator", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes", "store"}
+var ownClusterFlags = []string{"tls", "coordinator", "dir", "nodes", "shards", "replicas", "sync-delay", "delete-delay", "lease", "snapshot-bytes", "store", "ship"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload (default: a fresh one)")
