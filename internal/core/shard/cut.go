@@ -63,3 +63,20 @@ func (l *leader) mayCut() bool {
 	idle := l.now-l.clock.readAt >= backlogPatience && !l.replica.HasUnapplied()
 	return idle && !inFlight.Reaches(batcher.Size{Items: backlogEntries * entryLimit.Items, Bytes: backlogEntries * entryLimit.Bytes})
 }
+
+// A leader keeps the requests' memory of about as many entries as are usually in flight.
+const spareEntries = 4
+
+func (l *leader) takeSpare() (requests []request) {
+	if last := len(l.spare) - 1; last >= 0 {
+		requests, l.spare = l.spare[last], l.spare[:last]
+	}
+	return requests
+}
+
+func (l *leader) keepSpare(requests []request) {
+	if len(l.spare) < spareEntries && cap(requests) <= 2*entryLimit.Items {
+		clear(requests)
+		l.spare = append(l.spare, requests[:0])
+	}
+}

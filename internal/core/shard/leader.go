@@ -53,7 +53,7 @@ type leader struct {
 	withheld   []withheld
 	jury       jury
 	replies    []wire.Reply // Scratch.
-	spare      []request    // Of the last proposal that was applied, for the next.
+	spare      [][]request  // Of proposals that were applied, for later ones.
 	spareData  []byte
 }
 
@@ -220,6 +220,7 @@ func (l *leader) cut() *proposal {
 	}
 	needsTime := l.catalog.HasDeadline()
 	if len(requests) == 0 && !l.owesEntry && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
+		l.keepSpare(requests)
 		return nil
 	}
 	l.owesEntry = false
@@ -249,8 +250,7 @@ func (l *leader) gather() []request {
 	for bytes := 0; renewals < min(len(l.renewals), entryRenewals) && bytes < entryRenewalBytes; renewals++ {
 		bytes += l.renewals[renewals].Size()
 	}
-	requests := slices.Grow(l.spare, renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
-	l.spare = nil
+	requests := slices.Grow(l.takeSpare(), renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
 	requests = l.appendLives(requests)
 	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
@@ -369,8 +369,7 @@ func (l *leader) applyNext() {
 	}
 	l.settle(p)
 	clear(l.replies)
-	clear(p.requests)
-	l.spare = p.requests[:0]
+	l.keepSpare(p.requests)
 	if l.catalog.Chain().GetSettled() != settled {
 		l.releaseWithheld()
 	}

@@ -58,8 +58,7 @@ func (s Server) Unmarshal(data mem.BufferSlice, v any) error {
 		}
 	}
 	if request != nil {
-		request.encoded = grow(request.encoded[:0], data.Len())
-		data.CopyTo(request.encoded)
+		request.encoded = data.MaterializeToBuffer(Buffers)
 		return nil
 	}
 	return s.Codec.Unmarshal(data, v)

@@ -1,21 +1,18 @@
 package codec
 
 import (
+	"google.golang.org/grpc/mem"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A Request keeps little memory for the next, so that one large request does not make an idle session large.
-const (
-	keptRequestBytes = 64 << 10
-	// These hold even while the requests stay large.
-	mostKeptBytes = 1 << 20
-	mostKeptParts = 2048
-)
+// A Request keeps nothing of one that is larger, which would make an idle session large.
+const mostKeptBytes, mostKeptParts = 64 << 10, 2048
 
 // A Request is a tampv1.SessionRequest that a node has received and not yet decoded. One serves a whole
 // stream, and decodes its commits without allocating.
 type Request struct {
-	encoded []byte
+	encoded mem.Buffer
 
 	call     tampv1.Call
 	oneof    tampv1.Call_Commit
@@ -26,11 +23,12 @@ type Request struct {
 	decoder  runDecoder
 }
 
-// Each passes on the request's calls in order, with their encoded sizes, and returns its session number.
+// Each follows each receipt, once. It passes on the request's calls in order, with their encoded sizes, and returns its session number.
 // A commit, with all its strings and keys, is good only until visit returns. Any other request may be kept.
 func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session uint64, err error) {
 	var head tampv1.SessionRequest
-	s := scanner{message: r.encoded}
+	defer r.encoded.Free()
+	s := scanner{message: r.encoded.ReadOnlyData()}
 	for s.next() {
 		if s.tag != tagRequestCalls {
 			s.err = head.UnmarshalVT(s.field())
@@ -41,8 +39,7 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 			s.err = visit(&r.call, len(s.bytes()))
 		}
 	}
-	shrunk := cap(r.encoded) > keptRequestBytes && len(r.encoded) < cap(r.encoded)/8
-	if shrunk || cap(r.encoded) > mostKeptBytes || cap(r.pointers)+cap(r.decoder.pointers) > mostKeptParts {
+	if len(s.message) > mostKeptBytes || cap(r.pointers)+cap(r.decoder.pointers) > mostKeptParts {
 		*r = Request{}
 	}
 	return head.GetSession(), s.err

@@ -113,12 +113,13 @@ func BenchmarkDecode(b *testing.B) {
 		commit := &tampv1.CommitRequest{Token: &tampv1.Token{Counter: 1 << 30, TableId: 64}, Runs: []*tampv1.Run{run}}
 		request.Calls = append(request.Calls, &tampv1.Call{Id: 1 << 20, Request: &tampv1.Call_Commit{Commit: commit}})
 	}
-	listing, commits := marshal(b, listingOf(files, 1)), &Request{encoded: marshal(b, request)}
+	listing, encoded, commits := marshal(b, listingOf(files, 1)), marshal(b, request), &Request{}
 	for name, decode := range map[string]func() error{
 		"listing/generated": func() error { return new(tampv1.Listing).UnmarshalVT(listing) },
 		"listing/by hand":   func() error { return unmarshal(bytes.Clone(listing), new(tampv1.Listing)) },
-		"commits/generated": func() error { return new(tampv1.SessionRequest).UnmarshalVT(commits.encoded) },
+		"commits/generated": func() error { return new(tampv1.SessionRequest).UnmarshalVT(encoded) },
 		"commits/by hand": func() error {
+			commits.encoded = mem.SliceBuffer(encoded)
 			_, err := commits.Each(func(*tampv1.Call, int) error { return nil })
 			return err
 		},
