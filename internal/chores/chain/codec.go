@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -59,7 +60,8 @@ func frameAs(version uint32, magic string, header, plainBody []byte) (object, ha
 	b = append(binary.BigEndian.AppendUint32(b, uint32(len(header))), header...)
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	if len(plainBody) > 0 {
-		b = encoder().EncodeAll(plainBody, b)
+		// The encoder would grow it in small steps.
+		b = encoder().EncodeAll(plainBody, slices.Grow(b, encoder().MaxEncodedSize(len(plainBody))+sha256.Size))
 	}
 	sum := sha256.Sum256(b)
 	return append(b, sum[:]...), sum[:]
