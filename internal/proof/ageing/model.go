@@ -80,7 +80,9 @@ type WrongAnswerError struct{ Text string }
 
 func (v WrongAnswerError) Error() string { return v.Text }
 
-func violation(format string, args ...any) error { return WrongAnswerError{fmt.Sprintf(format, args...)} }
+func violation(format string, args ...any) error {
+	return WrongAnswerError{fmt.Sprintf(format, args...)}
+}
 
 // A model has the rows that a scan may return, by identity.
 type model map[Row]entry
