@@ -217,12 +217,13 @@ func merge(lease *tampv1.Lease, rows []*check.Row) (kept []*check.Row, drops *ta
 
 func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops, InputsHash: h.lease.GetJob().InputsHash()}
-	if h.plan.erasing && h.findsNoDeletedRow() && h.oneIn(2) {
+	switch {
+	case h.plan.erasing && h.findsNoDeletedRow() && h.oneIn(2):
 		h.reach("a rewrite leaves its inputs")
 		request.Drops, request.Unchanged = nil, true
-	} else if len(rows) == 0 {
+	case len(rows) == 0:
 		h.reach("job without outputs")
-	} else {
+	default:
 		request.Runs = []*tampv1.Run{u.run(rows)}
 		h.noteOutputs(h.lease.GetJob(), u.paths)
 		u.lost = h.misbehaves() && h.oneIn(6) && !h.followsRows || h.plan.losingOutputs && !h.weather.healed && h.oneIn(4)
