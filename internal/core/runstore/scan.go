@@ -1,16 +1,54 @@
 package runstore
 
-import tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+import (
+	"slices"
 
-// PackedIn yields the packed runs of some cells, at most a page at a time, and seeks past the others.
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// PackedIn yields the packed runs of some cells, at most a page or a slab at a time, and seeks past the others.
 // It is for a frozen list.
 func (l *List) PackedIn(cells *tampv1.Cells, yield func(string) bool) {
-	yield = l.unmarked(yield)
+	// Reading a few slabs in their places costs far less than putting them in a copy of the tree.
+	const fewSlabs = 8
+	if yield = l.unmarked(yield); len(l.unsettled) > fewSlabs || cells.MinWindow == nil {
+		l.tree().packedIn(cells, yield)
+		return
+	}
+	slabs := make([]slabRuns, 0, fewSlabs)
+	for _, s := range l.unsettled {
+		if s.first.In(cells) {
+			checkSum(sumRecords(s.packed), s.sum)
+			slabs = append(slabs, s)
+		}
+	}
+	slices.SortFunc(slabs, func(a, b slabRuns) int { return a.first.Compare(b.first.Cell) })
+	more := true
+	give := func(packed string) { more = more && (packed == "" || yield(packed)) }
+	l.pages.packedIn(cells, func(packed string) bool {
+		for ; len(slabs) > 0; slabs = slabs[1:] {
+			later := skipBefore(packed, &slabs[0].first)
+			if later == "" {
+				break
+			}
+			give(packed[:len(packed)-len(later)])
+			give(slabs[0].packed)
+			packed = later
+		}
+		give(packed)
+		return more
+	})
+	for _, s := range slabs {
+		give(s.packed)
+	}
+}
+
+func (t *tree) packedIn(cells *tampv1.Cells, yield func(string) bool) {
 	minWindow, maxWindow := WindowsOf(cells)
 	for next, seek := (Place{Cell: Cell{cells.GetPartition(), minWindow}}), true; seek; {
 		first := true
 		seek = false
-		l.tree().ascend(next, func(p page) bool {
+		t.ascend(next, func(p page) bool {
 			p.check()
 			if first {
 				p.data, first = p.from(next), false
