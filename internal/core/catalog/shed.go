@@ -29,6 +29,7 @@ type shedding struct {
 	after TableID
 	// How many of that table's slabs it has yet to read the pages of.
 	slabsLeft int
+	steps     int
 	// The memory that was left by the last one.
 	floor  uint64
 	sweeps uint64
@@ -80,8 +81,9 @@ func (c *Catalog) Shed() (more bool) {
 	if !s.underWay {
 		return false
 	}
-	// The steps grow with what is unsaved, so that no rate of change outruns them.
-	for work := workPerStep + int(c.pager.DirtyBytes()>>16); work > 0; {
+	// A commit waits for several steps, and a large catalog's pages are slow to save. So they start small, and grow until no rate of change outruns them.
+	s.steps++
+	for work := workPerStep/8 + s.steps; work > 0; {
 		if last := c.tables.Get(s.after); last != nil && s.slabsLeft > 0 {
 			s.slabsLeft, work = last.runs.TouchSlabs(s.slabsLeft, work), work-s.slabsLeft
 			continue
