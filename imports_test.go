@@ -24,7 +24,7 @@ var core = map[string][]string{
 	"internal/core/segment":    {},
 	"internal/core/pager":      {"internal/core/flatmap", "internal/core/segment"},
 	"internal/core/runstore":   {"internal/core/pager", "internal/core/segment", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap"},
-	"internal/core/rules":      {"internal/core/runstore"},
+	"internal/core/rules":      {"internal/core/predicate", "internal/core/runstore"},
 	"internal/core/hashtrie":   {"internal/core/segment", "internal/core/pager"},
 	"internal/core/queue":      {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore", "internal/core/segment", "internal/core/pager"},
 	"internal/core/garbage":    {"internal/core/intact", "internal/core/runstore", "internal/core/pager", "internal/core/queue"},

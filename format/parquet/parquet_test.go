@@ -117,7 +117,10 @@ func (tb *table) merge(t fataler, n int) (outputs [][]byte) {
 		if err != nil {
 			t.Fatalf("output: %v", err)
 		}
-		if read.Path, read.Bounds = file.Path, file.Bounds; read.String() != file.String() || wider.FormatOptions != tb.spec.FormatOptions {
+		if read.Bounds, err = parquet.BoundsOfRows(tb.spec, data); err != nil {
+			t.Fatalf("output: %v", err)
+		}
+		if read.Path = file.Path; read.String() != file.String() || wider.FormatOptions != tb.spec.FormatOptions {
 			t.Fatalf("the output was declared as %v, and reads as %v with %v", file, read, wider)
 		}
 		rows, digest, outputs = rows-file.Rows, digest-file.GetColumnDigest(), append(outputs, data)

@@ -70,7 +70,9 @@ var AggregateNames = map[tampv1.Aggregate]string{
 
 // CheckAggregate refuses one that the column's type does not allow.
 func (f *Field) CheckAggregate(aggregate tampv1.Aggregate) error {
-	kind, fits, wanted := f.ValueType().Kind, true, ""
+	var fits bool
+	var wanted string
+	kind := f.ValueType().Kind
 	switch bits, _ := f.Type.Integer(); aggregate {
 	case tampv1.Aggregate_AGGREGATE_SUM:
 		fits, wanted = kind == predicate.Exact || kind == predicate.Duration || f.Type.FloatBits() == 64, "integers, decimals, durations or doubles"

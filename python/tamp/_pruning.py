@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._dataset import UNUSED
-from ._errors import NoVerdictError, RefusedError
+from ._errors import Error
 from ._forks import refuse_a_fork
 from ._nodes import Message, Nodes, table_path
 from ._opening import File
@@ -41,7 +41,7 @@ class Pruner:
                 if size > _REQUEST_BYTES or count == len(self._files):
                     kept += (self._files[count - len(runs) + number][2] for number in self._ask(runs, predicate))
                     runs, size = [], 0
-        except (NoVerdictError, RefusedError):
+        except Error:
             return [file for *_, file in self._files]
         return kept
 

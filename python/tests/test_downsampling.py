@@ -9,6 +9,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import tamp
@@ -39,7 +40,8 @@ def samples(start: dt.datetime, seconds: range) -> pa.Table:
 
 def create(client: tamp.Client, table: str, rows: pa.Table, **more: Any) -> None:
     ties: dict[str, Any] = {"partition_by": "tenant", "window_by": "time", "window_length": HOUR}
-    client.create_table(table, rows.schema, **{"sort_by": ["host", "time"]} | ties | more)
+    more.setdefault("sort_by", ["host", "time"])
+    client.create_table(table, rows.schema, **ties | more)
     client.append(table, rows)
 
 
@@ -129,3 +131,29 @@ def test_a_bad_rule_changes_nothing(client: tamp.Client, table: str) -> None:
     # The other columns kept every row apart until now.
     client.downsample(table, after=DAY, columns=COLUMNS)
     until_folded(client, table, rows, 4)
+
+
+def test_unusual_columns_keep_their_types_and_values(client: tamp.Client, table: str) -> None:
+    levels = pa.DictionaryArray.from_arrays(
+        pa.array([1, 0, 2, 2], pa.int32()), ["warn", "error", "debug"], ordered=True
+    )
+    unusual = {
+        "level": levels,
+        "id": pa.array([bytes([n]) * 16 for n in range(4)], pa.uuid()),
+        "vector": pa.array([[n, n] for n in range(4)], pa.list_(pa.float32(), 2)),
+        "inner": pa.array([{"a": 1}, None, None, {"a": None}], pa.struct({"a": pa.int8()})),
+    }
+    labels = pa.array([[("k", "v")], [("k", "v")], None, None], pa.map_(pa.string(), pa.string()))
+    times = [OLD + STEP * n / 2 for n in range(4)]
+    rows = pa.table({"tenant": ["a"] * 4, "host": ["x"] * 4, "time": times, "labels": labels} | unusual)
+    create(client, table, rows)
+    with client.snapshot(table) as snapshot:
+        expected = snapshot.dataset().to_table().take([1, 3])
+    client.downsample(table, after=DAY, step=STEP, columns=dict.fromkeys(unusual, "last"))
+    follower = client.follow(table)
+    while (folded := follower.next(20)) and folded.files[0].rows == 4:
+        pass
+    assert folded
+    assert folded.dataset().to_table() == expected
+    stored = pq.ParquetFile(folded.files[0].path, filesystem=folded.filesystem).read()
+    assert stored["level"].chunk(0).dictionary == levels.dictionary

@@ -115,3 +115,13 @@ func TestAFilterReadsNoPageBetweenItsCells(t *testing.T) {
 		t.Errorf("%d runs took %d reads, and all of them %d", runs, few, all)
 	}
 }
+
+func TestBoundsThatWouldHideRowsAreInvalid(t *testing.T) {
+	for nulls, want := range map[int]tampv1.VerdictKind{2: tampv1.VerdictKind_VERDICT_KIND_INVALID, 3: tampv1.VerdictKind_VERDICT_KIND_COMMITTED} {
+		outcome := applyLines(t, New(0, 1, nil), `create_table {spec {name: "t" format: "f"}}`, `begin_ingest {table: "t"}`,
+			fmt.Sprintf(`commit {#1 runs {file(1, a, 3, a, c bounds: "\x01v\x20\x00\x0%d")}}`, nulls))
+		if outcome.GetVerdict().GetKind() != want {
+			t.Errorf("a file of 3 rows, with %d nulls and no values, got %v", nulls, outcome)
+		}
+	}
+}

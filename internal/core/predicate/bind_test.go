@@ -159,3 +159,14 @@ func TestWhichFilesMayMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestWhichTimesCutAStep(t *testing.T) {
+	for text, want := range map[string]bool{
+		`ts < '1970-01-03'`: false, `ts <= '1970-01-03'`: true, `ts >= '1970-01-02'`: true, `ts = '1970-01-11 00:01'`: false,
+		`day < '1970-01-03'`: false, `day <= '1970-01-02'`: false, `day = '1970-01-03'`: true,
+	} {
+		if got := CutsStep(mustBind(t, text), 2*secondsPerDay, 10*secondsPerDay); got != want {
+			t.Errorf("%s cuts a step of two days: %t", text, got)
+		}
+	}
+}

@@ -22,12 +22,16 @@ func TestsBefore(c *tampv1.Condition, second int64) (tests []*tampv1.Condition) 
 	return tests
 }
 
-// CutsStep reports whether the test of a timestamp tells apart two times that are in one step, and before a second.
+// CutsStep reports whether the test of a timestamp or a date tells apart two times that are in one step, and before a second.
 func CutsStep(test *tampv1.Condition, stepSeconds, before int64) bool {
 	perSecond := big.NewInt(int64(math.Pow10(int(min(test.GetScale(), 9)))))
 	step, end := new(big.Int).Mul(perSecond, big.NewInt(stepSeconds)), new(big.Int).Mul(perSecond, big.NewInt(before))
 	for _, edge := range test.GetEdges() {
-		if at := IntegerOf(string(edge)); at.Cmp(end) < 0 && at.Mod(at, step).Sign() != 0 {
+		at := IntegerOf(string(edge))
+		if TypeOf(test).Kind == Date {
+			at.Mul(at, big.NewInt(secondsPerDay))
+		}
+		if at.Cmp(end) < 0 && at.Mod(at, step).Sign() != 0 {
 			return true
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -210,6 +211,8 @@ func checkInRun(files []*tampv1.File, i int) error {
 		return fmt.Errorf("%q has no rows or no bytes: leave an empty file out", f.GetPath())
 	case f.GetTombstones() > f.GetRows():
 		return fmt.Errorf("%q has more tombstones than rows: a tombstone counts as a row", f.GetPath())
+	case len(f.GetBounds()) > 0 && !predicate.ValidBounds(string(f.GetBounds()), f.GetRows()):
+		return fmt.Errorf("%q has bounds that cannot be read, or cannot be those of its rows", f.GetPath())
 	case bytes.Compare(f.GetMinKey(), f.GetMaxKey()) > 0:
 		return fmt.Errorf("%q has a min key above its max key", f.GetPath())
 	case i > 0 && bytes.Compare(files[i-1].GetMaxKey(), f.GetMinKey()) >= 0:
