@@ -170,6 +170,9 @@ func (s *store) reviewChain(shard uint32) {
 	if before != nil && head != nil && head.by != before.by {
 		s.reach("another history continues a chain")
 		s.noteBeaten(before, head)
+		if before.followed && !s.includes(head, before) {
+			s.fork() // That seal never settled.
+		}
 	}
 	s.checkHead(shard)
 }

@@ -79,6 +79,8 @@ func (w *world) followSeal(req *tampv1.TakeoverRequest, from *store) bool {
 	for _, g := range w.groups {
 		if head := from.heads[g.id]; head == nil || !head.sealed {
 			w.fork()
+		} else {
+			head.followed = true
 		}
 	}
 	return true
