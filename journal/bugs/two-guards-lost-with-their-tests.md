@@ -8,3 +8,6 @@ So that shard stopped at its next claim, perhaps weeks later, and a restore was 
 **A real migration left no note.** `tamp takeover --moved-to` leaves the old store untouched, since it may be a rehearsal. Nothing could say that it was not, so a later restore from the old store went ahead. Adding `--old-store-gone` now leaves the note, as `--accept-store` once did.
 
 **Tests.** `TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn`, `TestAStoreThatACopyHasLeftForGoodGetsItsNote`.
+
+The simulator then found a third gap. A rehearsal could not move back from its own bucket, but `tamp takeover --moved-to` took it there, without the original's tables and backups that it had dropped.
+Both now make one check: `TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket`.

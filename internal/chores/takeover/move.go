@@ -194,23 +194,23 @@ func (m *move) vetArriving(ctx context.Context, v *view) error {
 		return err
 	}
 	if v.owns(head) && (head.Link.Seal() || !m.hasStrangers(ctx, v, links)) {
-		return m.refuseReturn(ctx, v, head)
+		return m.to.refuseReturn(ctx, v, head, "first copy the whole root there")
 	}
 	return refusef("a copy of this cluster has used %s. Choose another store, or stop that copy for good, empty %s there, and copy the bucket again",
 		m.to.location.GetEndpoint(), m.to.Root)
 }
 
 // refuseReturn keeps a rehearsal out of the store of an original that is only stopped. Its head is in the rehearsal's past,
-// but a move begins no epoch, so no backup there would keep what the rehearsal has dropped.
-func (m *move) refuseReturn(ctx context.Context, v *view, head *chain.Head) error {
+// and no backup there would keep what the rehearsal has dropped.
+func (p place) refuseReturn(ctx context.Context, v *view, head *chain.Head, remedy string) error {
 	if head.Link.Name == "" || string(head.Link.Name) > v.recovery.GetForkedAt() {
 		return nil
 	}
-	if left, err := m.to.OfShard(v.shard).LeftFor(ctx, head); err != nil || left != "" {
-		return cannotReadIf(m.to, err)
+	if left, err := p.OfShard(v.shard).LeftFor(ctx, head); err != nil || left != "" {
+		return cannotReadIf(p, err)
 	}
 	return refusef("%s has the history only from before a takeover in another bucket, so a copy of this cluster may still need it as it is. "+
-		"Choose another store or, if this is no rehearsal, first copy the whole root there", m.to.location.GetEndpoint())
+		"Choose another store or, if this is no rehearsal, %s", p.location.GetEndpoint(), remedy)
 }
 
 // hasStrangers finds a rehearsal's links under a bucket that was copied over them. Those that the present store has too

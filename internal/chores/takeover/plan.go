@@ -123,7 +123,10 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 			}
 		}
 	}
-	return s, cmp.Or(p.refuseLeftStore(ctx, v.shard, head), p.refuseFork(ctx, s))
+	if s.old != nil && s.owns(head) && p.req.GetMovedTo() != "" && !p.req.GetOldStoreGone() {
+		err = p.target.refuseReturn(ctx, s.view, head, "add --old-store-gone")
+	}
+	return s, cmp.Or(err, p.refuseLeftStore(ctx, v.shard, head), p.refuseFork(ctx, s))
 }
 
 // refuseFork keeps a shard whose move never sealed the old store out of the new one, if another history has gone on in the old.

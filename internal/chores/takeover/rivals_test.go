@@ -172,3 +172,28 @@ func TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn(t *testing.T)
 		wantLive(c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{}).Table(c.Name), files...)
 	})
 }
+
+// The head is in the rehearsal's past, and the takeover's backup would be from after its drops.
+func TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), "http://new.invalid"
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved: other}}, func(c onebox.Table) {
+		findCopied := func() {
+			state, err := chores.AskChain(c.T.Context(), c, 0)
+			must(c.T, err)
+			_, err = chores.LogChain(c.T.Context(), c, 0, &wire.ChainStep{Tenure: state.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.Copy}})
+			must(c.T, err)
+		}
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		findCopied()
+		other.Mount(old.Copy())
+		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: moved})
+		c.PauseDeleting(false)
+		c.Drop()
+		findCopied()
+		_, err := operatorOf(c.Cluster).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: onebox.Endpoint})
+		if !strings.Contains(fmt.Sprint(err), "a copy of this cluster may still need it") {
+			c.T.Errorf("the takeover gave %v", err)
+		}
+	})
+}
