@@ -48,13 +48,20 @@ func TestPackage(t *testing.T) {
 		t.Fatalf("pytest found no tests:\n%s", out)
 	}
 	clusters := make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
-	for _, file := range slices.Compact(files) {
-		t.Run(path.Base(file), func(t *testing.T) {
+	run := func(name, file string, env ...string) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			clusters <- struct{}{}
 			defer func() { <-clusters }()
-			runFile(t, file)
+			runFile(t, file, env)
 		})
+	}
+	for _, file := range slices.Compact(files) {
+		run(path.Base(file), file)
+	}
+	// These hold whether a small file is kept in memory or read through the relay.
+	for _, name := range []string{"test_readable.py", "test_readers.py", "test_values.py"} {
+		run(name+"-kept", "tests/"+name, "KEEP_SMALL_FILES=1")
 	}
 }
 
@@ -64,7 +71,7 @@ func pytest(t *testing.T, args ...string) *exec.Cmd {
 	return exec.CommandContext(t.Context(), "python3", append([]string{"-m", "pytest", "-q", "--tb=short", "-p", "no:cacheprovider"}, args...)...)
 }
 
-func runFile(t *testing.T, file string) {
+func runFile(t *testing.T, file string, env []string) {
 	cluster, err := local.Start(t.Context(), local.Config{TLS: true, Shards: 1, Workers: 1, Settings: &tampv1.Settings{LeaseMs: 5000}})
 	if err != nil {
 		t.Fatal(err)
@@ -75,7 +82,7 @@ func runFile(t *testing.T, file string) {
 		t.Fatal(err)
 	}
 	cmd := pytest(t, "--durations=3", file)
-	cmd.Env = slices.Concat(os.Environ(), cluster.Credentials.Env(), []string{
+	cmd.Env = slices.Concat(os.Environ(), cluster.Credentials.Env(), env, []string{
 		"RUN_AS_TAMP=" + self, "AWS_EC2_METADATA_DISABLED=true", "TAMP_CLUSTER=" + strings.Join(cluster.Addresses(), ","),
 		"TAMP_CREDENTIAL=" + cluster.Admin.Credential, "TAMP_CA=" + cluster.Admin.CA,
 	})

@@ -18,8 +18,9 @@ def client() -> Iterator[tamp.Client]:
 
 @pytest.fixture
 def relayed(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Has small files read as large ones are."""
-    monkeypatch.setattr("tamp._dataset._KEPT_BYTES", 0)
+    """Has small files read as large ones are. python_test.go runs some files both ways."""
+    if not os.environ.get("KEEP_SMALL_FILES"):
+        monkeypatch.setattr("tamp._dataset._KEPT_BYTES", 0)
 
 
 @pytest.fixture

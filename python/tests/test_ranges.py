@@ -254,6 +254,7 @@ fragment = store.open(test_ranges.sealed_file(store, pa.table({"k": range(200_00
 def test_a_table_is_written_and_read_once_the_main_thread_has_ended() -> None:
     code = """
 import atexit, threading, pyarrow as pa, tamp
+tamp._dataset._KEPT_BYTES = 0
 client, rows = tamp.Client(), pa.table({"k": [1, 2], "p": ["a", "b"]})
 client.create_table("at-exit", rows.schema, sort_by=["k"])
 def use():

@@ -21,6 +21,8 @@ from test_values import create
 
 import tamp
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 BIG, NAN = 2**60 + 1, float("nan")
 
 

@@ -21,6 +21,8 @@ from test_types import SAMPLES, TYPED, merged
 import tamp
 from tamp._rows import as_table
 
+pytestmark = pytest.mark.usefixtures("relayed")
+
 Command = Callable[..., str]
 NAN = float("nan")
 

@@ -16,14 +16,22 @@ import (
 
 // RunDeletions is Run with an operator who deletes rows, by their keys and by their values.
 func RunDeletions(seed uint64, trace io.Writer) Result {
+	return erasingWorld(seed, trace).result(seed, "TestDeletions")
+}
+
+// RunDeletionsBesideDamage has damaged files as its only fault, so that deletions surely meet quarantined runs.
+func RunDeletionsBesideDamage(seed uint64, trace io.Writer) Result {
+	w := erasingWorld(seed, trace)
+	w.plan.faults = slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return kind.name != "damaged file" })
+	w.plan.faultGap = 500 * ms
+	return w.result(seed, "TestDeletionsBesideDamage")
+}
+
+func erasingWorld(seed uint64, trace io.Writer) *world {
 	w := newWorld(seed, trace)
 	// Without a worker that honours cuts, a large rewrite waits ten minutes for one.
 	w.plan.erasing, w.plan.cutting = true, true
-	if seed%4 == 0 {
-		w.plan.faults = slices.DeleteFunc(faultKinds(), func(kind faultKind) bool { return kind.name != "damaged file" })
-		w.plan.faultGap = 500 * ms
-	}
-	return w.result(seed, "TestDeletions")
+	return w
 }
 
 // A row's value is its only column.

@@ -6,7 +6,13 @@ func TestDeletions(t *testing.T) {
 	if summary := runSeeds(t, "1-60", RunDeletions); summary != nil {
 		demandStates(t, summary, []string{
 			"rewrite attempted", "deletions share a rewrite", "a rewrite crosses a fence", "checked: deleted rows", "checked: erased files",
-			"deletion: DELETION_STATE_DONE", "deletion: DELETION_STATE_CANCELLED", "checked: conflicts", "run quarantined", "a rewrite leaves its inputs",
+			"deletion: DELETION_STATE_DONE", "deletion: DELETION_STATE_CANCELLED", "checked: conflicts", "a rewrite leaves its inputs",
 		})
+	}
+}
+
+func TestDeletionsBesideDamage(t *testing.T) {
+	if summary := runSeeds(t, "1-20", RunDeletionsBesideDamage); summary != nil {
+		demandStates(t, summary, []string{"rewrite attempted", "run quarantined", "checked: deleted rows"})
 	}
 }
