@@ -37,7 +37,6 @@ type call struct {
 	// client is closed. The channel has room for it.
 	answered func(*tampv1.Answer)
 	answers  chan *tampv1.Answer
-	parking
 	// A patient call waits out throttling, and a patient poll lasts until it gets a job.
 	patient bool
 	asked   time.Time // Set only for an observer.
@@ -96,12 +95,9 @@ func (c *call) encodeCommit(commit *tampv1.CommitRequest) {
 }
 
 func (c *call) deliver(answer *tampv1.Answer) {
-	switch {
-	case c.inUse():
-		c.parking.deliver(answer)
-	case c.answers != nil:
+	if c.answers != nil {
 		c.answers <- answer
-	default:
+	} else {
 		c.answered(answer)
 	}
 }

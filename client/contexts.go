@@ -20,8 +20,6 @@ const (
 type sharedContexts struct {
 	copies  sync.Map // From a context's Done channel to its *doneChannels.
 	sampled atomic.Value
-	// ended is told the Done channel of each that ends.
-	ended func(<-chan struct{})
 }
 
 type doneChannels struct {
@@ -31,25 +29,18 @@ type doneChannels struct {
 
 // done returns a channel that closes when ctx ends.
 func (s *sharedContexts) done(ctx context.Context) <-chan struct{} {
-	if copies := s.shared(ctx); copies != nil {
-		return copies.channels[rand.Uint32()%doneCopies]
-	}
-	return ctx.Done()
-}
-
-// shared returns nil unless ctx is.
-func (s *sharedContexts) shared(ctx context.Context) *doneChannels {
 	done := ctx.Done()
 	if done == nil {
 		return nil
 	}
+	random := rand.Uint32()
 	if copies, shared := s.copies.Load(done); shared {
-		return copies.(*doneChannels)
+		return copies.(*doneChannels).channels[random%doneCopies]
 	}
-	if rand.Uint32()%sampleEvery == 0 && s.sampled.Swap(done) == done {
+	if random%sampleEvery == 0 && s.sampled.Swap(done) == done {
 		s.share(ctx)
 	}
-	return nil
+	return done
 }
 
 func (s *sharedContexts) share(ctx context.Context) {
@@ -62,7 +53,6 @@ func (s *sharedContexts) share(ctx context.Context) {
 		for _, c := range copies.channels {
 			close(c)
 		}
-		s.ended(ctx.Done())
 	})
 	if _, raced := s.copies.LoadOrStore(ctx.Done(), copies); raced {
 		copies.stop()

@@ -75,9 +75,15 @@ func (s *session) await(ctx context.Context, b *call) (*tampv1.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, unknownError(ctx.Err(), nil)
 	}
-	answer, answered := s.wait(ctx, b)
-	if !answered {
-		return nil, s.cancelledError(b, ctx.Err())
+	s.ask(b)
+	var answer *tampv1.Answer
+	select {
+	case answer = <-b.answers:
+	case <-s.client.waits.done(ctx):
+		if s.cancel(b, ignore) {
+			return nil, s.cancelledError(b, ctx.Err())
+		}
+		answer = <-b.answers
 	}
 	if answer == nil {
 		return nil, answerError(nil)

@@ -324,26 +324,21 @@ func (s *session) close() {
 	s.answerAll(nil)
 }
 
-// calls has every call that is waiting, at least once. It needs the lock.
-func (s *session) calls() []*call {
-	all := slices.AppendSeq(slices.Concat(s.renewals, s.ahead, s.queue, s.resting.all()), maps.Keys(s.detours))
-	for _, sent := range s.sent.all {
-		all = append(all, sent.call)
-	}
-	return all
-}
-
 // answerAll ends every call that is waiting.
 func (s *session) answerAll(answer *tampv1.Answer) {
 	s.mu.Lock()
+	all := slices.AppendSeq(slices.Concat(s.renewals, s.ahead, s.queue, s.resting.takeAll()), maps.Keys(s.detours))
+	for _, sent := range s.sent.all {
+		all = append(all, sent.call)
+	}
 	var open []*call
-	for _, c := range s.calls() {
+	for _, c := range all {
 		if !c.over {
 			c.over = true
 			open = append(open, c)
 		}
 	}
-	s.queue, s.ahead, s.renewals, s.resting = nil, nil, nil, restingCalls{}
+	s.queue, s.ahead, s.renewals = nil, nil, nil
 	s.sent = sentCalls{}
 	s.owed, s.renewing = owing{}, 0
 	s.mu.Unlock()

@@ -33,7 +33,8 @@ type Slot struct {
 // invalid or refused has by then been released as failed. settled must not block.
 func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, version uint64, err error)) *Slot {
 	s := &Slot{client: c, settled: settled, answers: make(chan *tampv1.Answer, 1)}
-	s.poll = newCall(pollCall(poll), nil)
+	s.poll = newPatientCall(pollCall(poll), nil)
+	s.poll.answers = s.answers
 	return s
 }
 
@@ -112,7 +113,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 		session.ask(result...)
 		return nil, err
 	}
-	poll := &call{kind: pollKind, encoded: s.poll.encoded, tooLarge: s.poll.tooLarge, pollWait: s.poll.pollWait, patient: true, answers: s.answers}
+	poll := new(*s.poll)
 	session.ask(append(result, poll)...)
 	var answer *tampv1.Answer
 	select {

@@ -130,13 +130,15 @@ func (r *restingCalls) firstOf(k crowd) *call {
 	return nil
 }
 
-func (r *restingCalls) all() (all []*call) {
+// takeAll leaves it empty.
+func (r *restingCalls) takeAll() (all []*call) {
 	for _, c := range r.asleep {
 		all = append(all, c.call)
 	}
 	for _, calls := range r.awake {
 		all = append(all, calls...)
 	}
+	*r = restingCalls{}
 	return all
 }
 

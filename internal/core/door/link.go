@@ -16,8 +16,6 @@ const (
 	watchResentClaim = 5 * time.Second
 	// A Forward ends once it has this many bytes of commands.
 	maxForwardBytes = 1 << 20
-	// So many ops of results that were answered are kept for reuse.
-	maxSpareOps = 8 << 10
 )
 
 // A link is the door's end of its exchange with one shard's leader.
@@ -67,16 +65,6 @@ type op struct {
 	asksForLease bool // It counts in the link's requests.
 	sentAt       time.Duration
 	askedAt      time.Duration
-}
-
-// newOp returns one to overwrite.
-func (d *Door) newOp() (o *op) {
-	last := len(d.spareOps) - 1
-	if last < 0 {
-		return new(op)
-	}
-	o, d.spareOps = d.spareOps[last], d.spareOps[:last]
-	return o
 }
 
 func (l *link) add(o *op) {
@@ -168,14 +156,9 @@ func (d *Door) settle(l *link, o *op, reply wire.Reply) {
 		reply.Outcome.Doubtful = o.sends > 1 && mayRefuseItsCopy(o.Request)
 	}
 	d.conclude(o, reply)
-	if o.Result == "" {
-		return
-	}
-	d.rationing.answered++
-	d.commitTimes.Add(d.now - o.askedAt)
-	if !o.queued && len(d.spareOps) < maxSpareOps {
-		o.Result, o.session = "", nil
-		d.spareOps = append(d.spareOps, o)
+	if o.Result != "" {
+		d.rationing.answered++
+		d.commitTimes.Add(d.now - o.askedAt)
 	}
 }
 

@@ -39,10 +39,3 @@ func After(s string, bytes int) {
 		lines(unsafe.Pointer(unsafe.StringData(s)), uintptr(len(s)), uintptr(bytes))
 	}
 }
-
-// Callers fetches the frames that a goroutine is about to return through, after a long sleep.
-func Callers() {
-	const bytes = 1 << 10
-	var here byte
-	lines(unsafe.Pointer(&here), 0, bytes)
-}

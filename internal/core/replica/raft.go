@@ -191,13 +191,7 @@ func (r *Replica) store(m *pb.Message) {
 }
 
 func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
-	whole := new(struct {
-		message wire.ReplicaMessage
-		body    wire.ReplicaMessage_Raft
-		raft    wire.RaftMessage
-	})
-	out := &whole.raft
-	*out = wire.RaftMessage{
+	out := &wire.RaftMessage{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Entries: entriesToWire(m.GetEntries()), Context: m.GetContext(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(),
 	}
@@ -208,6 +202,5 @@ func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
 		out.Snapshot, out.Offer, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.offer(), r.log.base.Index
 		r.peer(m.GetTo()).offeredAt = r.ticks
 	}
-	whole.message.Body, whole.body.Raft = &whole.body, out
-	return &whole.message
+	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: out}}
 }
