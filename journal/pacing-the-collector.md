@@ -28,6 +28,20 @@ The first run had shared its cores with a load of about 150. So we did not build
 Without a store, at 20,000 jobs/s of 8 inputs and a 2 s delay, garbage stayed level at 410,000 to 480,000 files, which is under 3 s of it.
 That held for 4,000 skewed tables and for 100,000 even ones.
 
+## Garbage that waits for a link
+
+A busy shard's garbage waited up to 5 s for a link, and then went all at once. The shard now asks for one when 300 removals wait.
+`burst --tables 1 --jobs 12000 --delete-delay 1s` ran on the model of S3, with ranges that split in 0.2 s, on four cores. There were three alternating runs, and other work shared the third's cores.
+
+| | Files left at the last commit | Seconds until they were gone | Jobs/s until then |
+| --- | --- | --- | --- |
+| Before | 34,340; 46,090; 17,200 | 4.5; 7.1; 3.0 | 382; 312; 285 |
+| An early link (chosen) | 21,350; 20,420; 16,800 | 2.5; 2.7; 2.5 | 339; 351; 296 |
+| And 256 checks and 8 deletes in flight | 12,180; 12,140; 10,940 | 2.2; 2.5; 2.2 | 358; 350; 161 |
+
+So garbage goes sooner, but no gain in jobs/s shows, since those cores are the limit. The last row was left out until a larger machine shows that it does not crowd out writers.
+Before, the last garbage went at 5,700 to 8,800 files a second, wait included, and 1,000 jobs/s make 10,000. So a round's checks and deletes, which do not overlap, may be the next limit on one table.
+
 ## A file that will not go
 
 The log of garbage is trimmed from the front, so one object that the store refuses to delete would block its table for ever. Skipping it

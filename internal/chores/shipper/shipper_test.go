@@ -138,6 +138,23 @@ func TestAPromiseIsShippedAtOnce(t *testing.T) {
 	})
 }
 
+func TestOnlyMuchGarbageGetsALinkBeforeItsTime(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}}, func(c onebox.Table) {
+		for c.Shard == 0 {
+			c = c.Create(c.Name + "t")
+		}
+		first := c.Ingest(1)
+		for _, state := range []bool{kept, deleted} {
+			for range 200 {
+				c.Ingest(1)
+				c.Merge()
+			}
+			time.Sleep(10 * time.Second)
+			c.WantFiles(state, first...)
+		}
+	})
+}
+
 func TestAWriteWhoseAnswerIsLostDoesNoHarm(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: func(cfg *shipper.Config) { cfg.CheckpointLinks = 3 }}, func(c onebox.Table) {
 		var files []string

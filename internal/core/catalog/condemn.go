@@ -70,6 +70,16 @@ func (c *Catalog) AllCondemned() bool {
 	return all
 }
 
+// AwaitingLink counts the removals that are condemned, and cannot go until a link has that, in the tables of some condemnations.
+func (c *Catalog) AwaitingLink(condemnations []*wire.Command) (removals uint64) {
+	for _, cmd := range condemnations {
+		if t := c.wakeBriefly(TableID(cmd.GetCondemn().GetTable())); t != nil {
+			removals += t.condemned.GetThrough() - min(t.condemned.GetThrough(), c.deletableThrough(t))
+		}
+	}
+	return removals
+}
+
 // mayCondemnMore is false while an earlier condemnation's link is on its way. Adding to that would keep it waiting for ever.
 func (c *Catalog) mayCondemnMore(t *Table) bool {
 	link := t.condemned.GetLink()
