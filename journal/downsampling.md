@@ -15,6 +15,8 @@ So no state decides whether a row counts. A crash, a restore or an import can at
 Rows that differ in a column with no aggregate stay apart, and so do rows whose sum might overflow. The first plan was to demand an aggregate for each column. But writers add columns,
 and downsampling would then either stop or discard their values.
 
+A wrong guess: that any aggregate could then be added later. Rows that were alike in the column had already become one, so ten rows of 100 summed to 200. A later sum or count is now refused.
+
 ## What is refused
 
 The time before which cells are folded is logged before any is. From then on the catalog refuses a deletion that could take part of a folded row, and a correction of a newest-wins table.

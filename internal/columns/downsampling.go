@@ -49,6 +49,11 @@ func (s *Schema) CheckDownsampling(d, earlier *tampv1.Downsampling) error {
 		if err := has[name].CheckAggregate(c.GetAggregate()); err != nil {
 			return err
 		}
+		// Rows that were alike in a column have become one, which no sum or count of it would show.
+		adds := c.GetAggregate() == tampv1.Aggregate_AGGREGATE_SUM || c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT
+		if adds && earlier != nil && !slices.ContainsFunc(earlier.Columns, func(old *tampv1.FoldedColumn) bool { return old.GetColumn() == name }) {
+			return fmt.Errorf("rows may already be folded with no %s in column %q, so it would be too low; only min, max and last can be added", AggregateNames[c.GetAggregate()], name)
+		}
 		listed[name] = c.GetAggregate()
 	}
 	for _, c := range earlier.GetColumns() {

@@ -19,7 +19,7 @@ STEP, HOUR, DAY = dt.timedelta(minutes=10), dt.timedelta(hours=1), dt.timedelta(
 OLD = dt.datetime(2024, 3, 1, tzinfo=dt.UTC)
 COLUMNS: dict[str, Any] = {"value": "sum", "cost": "sum", "n": "count", "low": "min", "high": "max", "state": "last"}
 BY_STEP = """SELECT tenant, host, epoch_us(time) // 600000000, sum(value), sum(cost), sum(coalesce(n, 1)), min(low),
-    max(high), arg_max(state, time), epoch_us(max(time)) FROM {} GROUP BY ALL ORDER BY ALL"""
+    max(high), arg_max_null(state, time), epoch_us(max(time)) FROM {} GROUP BY ALL ORDER BY ALL"""
 
 
 def samples(start: dt.datetime, seconds: range) -> pa.Table:
@@ -42,7 +42,8 @@ def create(client: tamp.Client, table: str, rows: pa.Table, **more: Any) -> None
     ties: dict[str, Any] = {"partition_by": "tenant", "window_by": "time", "window_length": HOUR}
     more.setdefault("sort_by", ["host", "time"])
     client.create_table(table, rows.schema, **ties | more)
-    client.append(table, rows)
+    if rows.num_rows:
+        client.append(table, rows)
 
 
 def until_folded(client: tamp.Client, table: str, written: pa.Table, rows: int) -> None:
@@ -125,9 +126,15 @@ def test_a_bad_rule_changes_nothing(client: tamp.Client, table: str) -> None:
     refused("case", VALUE="count")
     with client.snapshot(table) as snapshot:
         assert snapshot.schema.names == rows.column_names
-    client.downsample(table, after=DAY, step=STEP, columns={"value": "sum"})
-    refused("must keep that aggregate", value="max")
-    refused("must be a multiple", step=STEP * 1.5, value="sum")
+    sums: dict[str, Any] = {"value": "sum", "cost": "sum", "n": "count"}
+    client.downsample(table, after=DAY, step=STEP, columns=sums)
+    refused("must keep that aggregate", value="max", cost="sum", n="count")
+    refused("must be a multiple", step=STEP * 1.5, **sums)
+    refused("too low", low="sum", **sums)
+    refused("too low", m="count", **sums)
+    create(client, "empty", rows[:0])
+    client.downsample("empty", after=DAY, step=STEP, columns={"value": "max"})
+    client.downsample("empty", after=DAY, step=STEP / 2, columns=sums)
     # The other columns kept every row apart until now.
     client.downsample(table, after=DAY, columns=COLUMNS)
     until_folded(client, table, rows, 4)

@@ -66,7 +66,7 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
-	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), judgeDownsampling(spec)); refusal != nil {
+	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), t.judgeDownsampling(spec, req)); refusal != nil {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)
@@ -136,7 +136,7 @@ func fingerprintOf(req *tampv1.AlterTableRequest) uint64 {
 	}
 	if req.GetDownsampling() != nil {
 		req = clone(req)
-		req.Downsampling.Before, req.FormatOptions, req.Schema = 0, "", "" // A node fills these in too.
+		req.Downsampling.Before, req.FormatOptions, req.Schema, req.CheckedVersion = 0, "", "", nil // A node fills these in too.
 	}
 	encoded, _ := req.MarshalVT() // It came out of an entry.
 	return xxhash.Sum64(encoded)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -73,10 +74,13 @@ func withDownsamplingPaused(spec *tampv1.TableSpec) *tampv1.TableSpec {
 
 // judgeDownsampling refuses a spec under which a folded row would leave its cell, or its place in the order.
 // The door has checked the columns.
-func judgeDownsampling(spec *tampv1.TableSpec) *wire.Outcome {
+func (t *tableState) judgeDownsampling(spec *tampv1.TableSpec, req *tampv1.AlterTableRequest) *wire.Outcome {
 	d, reason := spec.GetDownsampling(), ""
 	if d == nil {
 		return nil
+	}
+	if req.Downsampling != nil && req.CheckedVersion != nil && Version(req.GetCheckedVersion()) != t.version {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q has had files since this request was checked: try again", spec.GetName())
 	}
 	var options struct {
 		SortBy []string `json:"sort_by"`
@@ -154,7 +158,7 @@ func (t *tableState) uncorrectable(cell Cell, r *tampv1.Replacement) string {
 // undeletable says why a deletion could take only a part of a folded row, or "".
 func (t *tableState) undeletable(req *wire.DeleteRows) string {
 	d := t.spec.GetDownsampling()
-	if minWindow, _ := runstore.WindowsOf(req.Deletion.GetCells()); d == nil || minWindow > t.lastFoldedWindow() {
+	if minWindow, _ := runstore.WindowsOf(cmp.Or(req.Deletion.GetCells(), &tampv1.Cells{})); d == nil || minWindow > t.lastFoldedWindow() {
 		return ""
 	}
 	const remedy = ". Keep the deletion to later windows, or "

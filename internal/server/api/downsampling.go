@@ -61,5 +61,9 @@ func fitDownsampling(table *tampv1.Table, req *tampv1.AlterTableRequest, cmd *wi
 		req.FormatOptions, req.Schema = after.Texts()
 		cmd.Extends = &wire.TableRevision{Table: table.GetId(), Revision: table.GetRevision()}
 	}
-	return after.CheckDownsampling(req.Downsampling, table.GetSpec().GetDownsampling())
+	earlier := table.GetSpec().GetDownsampling()
+	if earlier != nil && table.GetFiles() == 0 {
+		earlier, req.CheckedVersion = nil, new(table.GetVersion())
+	}
+	return after.CheckDownsampling(req.Downsampling, earlier)
 }

@@ -94,7 +94,7 @@ type Downsampling struct {
 	AgeSeconds int64 `protobuf:"varint,1,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// For Parquet. It divides the length of the windows, which must be tied to the last sort column. It can change only to a multiple.
 	StepSeconds int64 `protobuf:"varint,2,opt,name=step_seconds,json=stepSeconds,proto3" json:"step_seconds,omitempty"`
-	// For Parquet. Columns can be added, but one that is listed keeps its aggregate.
+	// For Parquet. Once the table has files, a listed column keeps its aggregate, and no sum or count can be added.
 	Columns []*FoldedColumn `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
 	// For another format: any text, which tells its mergers what to do. Tamp does not read it.
 	Transform string `protobuf:"bytes,4,opt,name=transform,proto3" json:"transform,omitempty"`
