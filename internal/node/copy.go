@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
@@ -21,6 +25,8 @@ const (
 	failedCopyPause = 100 * time.Millisecond
 	// What a copy brought is kept this long for the next try.
 	keepReceivedFor = 30 * time.Second
+	// With so many at each end, the two disks and the link work at once.
+	segmentsInFlight = 3
 )
 
 // A full disk would stop the node's other replicas too.
@@ -133,17 +139,63 @@ func segmentIDs(files map[segment.ID]segment.File) (ids []uint64) {
 
 // receiveSegments adds those that precede a checkpoint to files.
 func (h *shardHost) receiveSegments(from io.Reader, donor uint64, files map[segment.ID]segment.File) (moved uint64, err error) {
-	err = segment.Receive(from, func(info segment.Info, data []byte) (err error) {
+	var mu sync.Mutex
+	writes, failed := errgroup.WithContext(h.ctx)
+	writes.SetLimit(segmentsInFlight)
+	err = segment.Receive(from, func(info segment.Info, data []byte) error {
 		if size, free := h.node.diskSpace(); free < diskReserve(size)/4 {
-			h.received.dropIfOlder(0)
 			return errNoRoomToCopy
 		}
-		files[info.ID], err = h.segments.Receive(info, data)
 		moved += uint64(len(data))
-		h.received.add(donor, files[info.ID])
-		return err
+		writes.Go(func() error {
+			file, err := h.segments.Receive(info, data)
+			h.received.add(donor, file)
+			mu.Lock()
+			defer mu.Unlock()
+			files[info.ID] = file
+			return err
+		})
+		return failed.Err()
 	})
+	if err = cmp.Or(writes.Wait(), err); errors.Is(err, errNoRoomToCopy) {
+		h.received.dropIfOlder(0)
+	}
 	return moved, err
+}
+
+// sendState reads the next segments while one is on its way.
+func sendState(to io.Writer, segments *segment.Set, recipientHas []uint64, state io.WriterTo) error {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	ahead := queuedWriter{ctx, make(chan []byte, segmentsInFlight)}
+	var readErr error
+	go func() {
+		defer close(ahead.parts)
+		readErr = segments.Send(ahead, recipientHas)
+	}()
+	for part := range ahead.parts {
+		if _, err := to.Write(part); err != nil {
+			return err
+		}
+	}
+	if readErr != nil {
+		return readErr
+	}
+	return logstore.SendSnapshot(to, state)
+}
+
+type queuedWriter struct {
+	ctx   context.Context
+	parts chan []byte
+}
+
+func (w queuedWriter) Write(p []byte) (int, error) {
+	select {
+	case w.parts <- bytes.Clone(p):
+		return len(p), nil
+	case <-w.ctx.Done():
+		return 0, w.ctx.Err()
+	}
 }
 
 func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest) (snapshot *wire.Snapshot, _ func(io.Writer) error, _ error) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
-	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -67,13 +66,6 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 	}
 	snapshot.SegmentBytes = state.(*shard.State).Segments().Bytes()
 	return snapshot, state, nil
-}
-
-func sendState(to io.Writer, segments *segment.Set, recipientHas []uint64, state io.WriterTo) error {
-	if err := segments.Send(to, recipientHas); err != nil {
-		return err
-	}
-	return logstore.SendSnapshot(to, state)
 }
 
 // Stranded returns why calls should not wait for this node's replica of a shard, or nil.
