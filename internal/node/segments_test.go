@@ -42,11 +42,11 @@ func pagingCluster(t *testing.T, members uint32, change func(*testNode)) *testCl
 const filesPerImport, importedKey = 50, "the key of every imported file"
 
 // importFiles adds files to a partition of the first table.
-func (c *testCluster) importFiles(n *testNode, partition int) {
+func (c *testCluster) importFiles(n *testNode, partition int, blob ...byte) {
 	c.t.Helper()
 	req := &tampv1.ImportRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}
 	for i := range filesPerImport {
-		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte(importedKey), MaxKey: []byte(importedKey)}
+		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte(importedKey), MaxKey: []byte(importedKey), Blob: blob}
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: fmt.Sprint(partition), Window: int64(i), Files: []*tampv1.File{file}})
 	}
 	if o := c.log(n, &wire.Command{Op: &wire.Command_Import{Import: req}}); o.GetRefusal() != nil {
@@ -207,8 +207,8 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 func TestAQuietShardGivesBackTheDiskOfADroppedTable(t *testing.T) {
 	c := pagingCluster(t, 1, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.segmentBytes = 32<<10, 0 })
 	n := c.nodes[0]
-	for partition := range 40 {
-		c.importFiles(n, partition)
+	for partition := range 60 { // They fill several segments.
+		c.importFiles(n, partition, make([]byte, 4000)...)
 	}
 	c.writeUntilSnapshots(n, 1)
 	pages := func() (found int) {
