@@ -99,7 +99,7 @@ func BenchmarkLead(b *testing.B) {
 	c := &crowd{lone: loneAt(wire.ReleaseLevel), random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	c.send(createTable("t"))
 	c.sync(0)
-	c.table, c.Shard.env = c.catalog.Table("t").ID(), c
+	c.table, c.env = c.catalog.Table("t").ID(), c
 	for number := c.ids + 1; c.windows < int64(b.N); number++ {
 		c.forward = &wire.Forward{Door: 1, Number: number}
 		c.answerLeases()
