@@ -268,6 +268,8 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	case err == nil && t.Spec != nil &&
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
+	case err == nil && !knowsFolds(has.GetDownsampling(), t.Spec.GetDownsampling()):
+		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
 	}
 	t.id, t.retention, t.joining = table.GetId(), table.GetRetention(), table.GetJoining()
 	if table.GetImporting() && table.GetImportName() != t.importName {
@@ -277,6 +279,11 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
 	t.spec, t.declared = table.GetSpec(), table.GetSpec()
 	return err
+}
+
+// knowsFolds reports whether a table would refuse all that the one which folded some rows did, and fold them further in the same way.
+func knowsFolds(table, manifest *tampv1.Downsampling) bool {
+	return manifest == nil || table.GetBefore() >= manifest.Before && table.FoldsLike(manifest)
 }
 
 // hasOptions lets a Parquet table have more columns than a manifest says, since an earlier try may have declared them.

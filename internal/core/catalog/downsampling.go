@@ -54,10 +54,7 @@ func withDownsampling(spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv
 	}
 	next := clone(asked)
 	next.Before, next.Edition, next.Paused = max(had.GetBefore(), asked.Before), had.GetEdition(), false
-	sameColumns := slices.EqualFunc(had.GetColumns(), next.Columns, func(a, b *tampv1.FoldedColumn) bool {
-		return a.GetColumn() == b.GetColumn() && a.GetAggregate() == b.GetAggregate()
-	})
-	if next.Edition == 0 || !sameColumns || had.GetStepSeconds() != next.StepSeconds || had.GetTransform() != next.Transform {
+	if next.Edition == 0 || !next.FoldsLike(had) {
 		next.Edition++
 	}
 	spec.Downsampling = next

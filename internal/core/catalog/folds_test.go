@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // withOldRuns has a newest-wins table that is downsampled, and a fold of the first so many of a cell's two runs.
@@ -43,6 +44,15 @@ func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
 		applyOne(c, &wire.Command{Op: &wire.Command_DownsamplingStep{DownsamplingStep: &wire.DownsamplingStep{Table: 64, AgeSeconds: age, Before: 1000000009}}})
 		if reason := reloaded(t, c).Table("t").uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
 			t.Errorf("after a step of age %d, a correction gets %q", age, reason)
+		}
+	}
+}
+
+func TestAnEarlierProgramCannotExportFoldedRows(t *testing.T) {
+	image := withOldRuns(t, "1, 2").Table("t").Image()
+	for _, knows := range []bool{false, true} {
+		if err := image.CheckRangeStart(&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
+			t.Errorf("a program that copies the whole spec (%t) got %v", knows, err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -39,6 +40,9 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.
 
 // CheckRangeStart refuses a range of windows that starts inside one that has rows, or that cuts a joined cell unawares.
 func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
+	if filter.GetSequences() && !filter.GetCopiesJoining() && im.spec.GetDownsampling() != nil {
+		return errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
+	}
 	if err := im.checkJoinedCells(filter); err != nil {
 		return err
 	}
