@@ -60,6 +60,8 @@ type lease struct {
 	merge   *merge
 	mergeID uint64
 	hasCuts bool
+	// capability follows the format in what a rewrite's worker must declare.
+	capability string
 	// inputs holds the files of inputRuns.
 	inputRuns []shownRun
 	inputs    []*file

@@ -193,6 +193,11 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
 	l.hasCuts, l.rewrites = len(job.GetCutKeys()) > 0, job.GetRewrite() != nil
+	if job.GetRewrite().GetFold() != nil {
+		l.capability = "+fold"
+	} else if l.rewrites {
+		l.capability = "+delete"
+	}
 	if job.GetMerge() != 0 {
 		l.joinMerge(job.GetMerge())
 	}

@@ -131,7 +131,7 @@ func (c *Checker) clientFailed(client string, from, to time.Duration) bool {
 func (c *Checker) addPoll(at stamp, client string, poll *tampv1.PollRequest, answer *tampv1.Answer) {
 	code := answer.GetRefusal().GetCode()
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
-		c.idle = append(c.idle, idlePoll{at, client, poll.GetFormats(), poll.GetHonoursCuts()})
+		c.idle = append(c.idle, idlePoll{at, client, slices.Concat(poll.GetFormats(), poll.GetCapabilities()), poll.GetHonoursCuts()})
 	}
 }
 
@@ -180,7 +180,7 @@ func (c *Checker) checkTimeBounds() {
 		if l.kind != attempt || len(l.inputs) == 0 {
 			continue
 		}
-		room := rooms[ability{l.table.spec.GetFormat(), l.mayNeedCuts()}]
+		room := rooms[ability{l.table.spec.GetFormat() + l.capability, l.mayNeedCuts()}]
 		if l.attempt == 1 {
 			c.verified("first attempts")
 		}
