@@ -8,30 +8,22 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (l *lone) commandsInFlight() (commands int) {
-	for _, p := range l.leader.proposed {
-		commands += len(p.requests)
-	}
-	return commands
-}
-
-func TestSmallEntriesOverlapAndABacklogHasALimitInFlight(t *testing.T) {
+func TestSmallEntriesOverlapAndABacklogGoesOneAtATime(t *testing.T) {
 	for _, c := range []struct {
 		arrivals []int
 		want     int
 	}{
 		{[]int{10, 1, 1, 1}, 4},
-		{[]int{10, entryLimit.Items}, entryLimit.Items / sliceLimit.Items},
+		{[]int{10, entryLimit.Items}, 1},
 	} {
 		l, _ := newLone(t, 0)
 		for _, n := range c.arrivals {
 			for range n {
 				l.send(beginIngest("t"))
 			}
-			for l.Advance(l.now) {
-			}
+			l.Advance(l.now)
 		}
-		if got := l.Replica().Uncommitted(); got != c.want || l.commandsInFlight() > entryLimit.Items {
+		if got := l.Replica().Uncommitted(); got != c.want {
 			t.Errorf("commands in groups of %v: %d entries are in flight, want %d", c.arrivals, got, c.want)
 		}
 	}
@@ -42,16 +34,19 @@ func TestABacklogOverlapsAFewEntriesWhileCommitsAreSlow(t *testing.T) {
 	for range 2 * backlogEntries * entryLimit.Items {
 		l.send(commitOf(&tampv1.Token{Counter: 1}))
 	}
-	for l.Advance(l.now) {
-	}
-	if got := l.commandsInFlight(); got != entryLimit.Items {
-		t.Fatalf("%d commands are in flight before any has had to wait", got)
+	l.Advance(l.now)
+	l.Advance(l.now)
+	if got := l.Replica().Uncommitted(); got != 1 {
+		t.Fatalf("%d entries are in flight before any has had to wait", got)
 	}
 	for range 100 {
 		l.now += backlogPatience
 		l.Advance(l.now)
 	}
-	commands := l.commandsInFlight()
+	commands := 0
+	for _, p := range l.leader.proposed {
+		commands += len(p.requests)
+	}
 	if got := commands / entryLimit.Items; got != backlogEntries {
 		t.Errorf("%d commands are in flight, which would fill %d entries", commands, got)
 	}
