@@ -37,11 +37,12 @@ func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, sna
 	defer ingest.Close()
 	// No earlier request can commit now, so until this one tries, a failure has changed nothing.
 	runs, err := s.convert(ctx, ingest, table, snapshots)
-	if errors.Is(err, manifests.ErrRefused) {
+	switch {
+	case errors.Is(err, manifests.ErrRefused):
 		return badRequest("%v", err)
-	} else if errors.Is(err, manifests.ErrLost) {
+	case errors.Is(err, manifests.ErrLost):
 		return badRequest("the append is refused, and staged files last only as long as the load that gave their location; load the table again: %v", err)
-	} else if err != nil || len(runs) == 0 {
+	case err != nil, len(runs) == 0:
 		return err
 	}
 	ctx, cancel = bounded(ctx)

@@ -103,7 +103,9 @@ func (b bench) ingest(ctx context.Context, tenant, from, upTo int) error {
 	for hour := from; hour < upTo; hour++ {
 		window := int64(firstHour+hour) * 3600
 		key := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{0}, 1<<63+n+rand.Uint64N(1e6)) }
-		at := func(second int64) string { return string(predicate.AppendInt(nil, (window+second)*1e6+rand.Int64N(1e6))) }
+		at := func(second int64) string {
+			return string(predicate.AppendInt(nil, (window+second)*1e6+rand.Int64N(1e6)))
+		}
 		bounds := predicate.Bounds{Column: "at", Type: predicate.Type{Kind: predicate.Timestamp, Scale: 6}, HasValues: true, Least: at(0), Most: at(3599)}
 		runs = append(runs, &tampv1.Run{Partition: fmt.Sprintf("tenant-%03d", tenant), Window: window, Files: []*tampv1.File{{
 			Path: ingest.Path(fmt.Sprint(hour, ".parquet")), Bytes: 20e6 + rand.Uint64N(1e6), Rows: 1e6 + rand.Uint64N(1e5), MinKey: key(0), MaxKey: key(1e9), Bounds: bounds.Append(nil),

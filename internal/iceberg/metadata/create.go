@@ -119,7 +119,7 @@ func (c *Creation) NewSchema() (*columns.Schema, error) {
 		case name != "" && seconds != 0 && empty.WindowBy == "":
 			empty.WindowBy, empty.WindowSeconds = name, seconds
 		default:
-			return nil, fmt.Errorf("Tamp cannot keep the partition field %.100q: a table may have the identity of one column, and the hour or the day of one", f.Name)
+			return nil, fmt.Errorf("the partition field %.100q cannot be kept: a Tamp table may have the identity of one column, and the hour or the day of one", f.Name)
 		}
 	}
 	for _, f := range c.Order.Fields {

@@ -78,7 +78,8 @@ func (b *balancer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (b *balancer) strike(faults *sync.WaitGroup) {
-	victim, err := b.catalogs[0], error(nil)
+	var err error
+	victim := b.catalogs[0]
 	switch b.commits++; b.commits % 5 {
 	case 0:
 		faults.Wait()
