@@ -127,14 +127,14 @@ func faultNode(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Check(node.Start(ctx))
 }
 
-// ports sets PORT to the first of four free ports in a row, and A1 to A4 to their addresses.
+// ports sets PORT to the first of five free ports in a row, and A1 to A5 to their addresses.
 // Given a letter, it uses that in place of A.
 // They lie below the range from which the kernel hands out free ports.
 func pickPorts(ts *testscript.TestScript, _ bool, args []string) {
 	letter := append(args, "A")[0]
-	const n = 4
+	const n = 5
 	for range 100 {
-		first := 10000 + (n+1)*rand.IntN(4000)
+		first := 10000 + (n+1)*rand.IntN(3500)
 		var listeners []io.Closer
 		for i := range n + 1 {
 			address := fmt.Sprintf("127.0.0.1:%d", first+i)
