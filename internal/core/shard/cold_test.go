@@ -64,3 +64,16 @@ func TestAStateIsSavedAsSoonAsItsLevelHasRisen(t *testing.T) {
 		t.Errorf("it saved %d snapshots, so a restart would convert the state again", l.snapshots)
 	}
 }
+
+func TestADecisionWaitsForRunsThatHaveGoneColdSinceItWasMade(t *testing.T) {
+	l, _ := newLone(t, 0)
+	wantCommitted(t, l.do(t, stepOf(l.do(t, beginIngest("t")), 1, 1)))
+	l.chill()
+	step := &wire.MergeStep{Table: uint64(l.catalog.Table("t").ID()), Positions: []uint64{2}, Round: &wire.MergeRound{}}
+	l.leader.decide(&wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
+	l.sync(0)
+	l.finishLoads()
+	if status := l.Status(); status.GetStalledReads() > 0 || status.GetColdReads() == 0 || len(l.leader.decisions) > 0 {
+		t.Errorf("there were %d cold reads, and %d that stalled, and %d decisions are left", status.GetColdReads(), status.GetStalledReads(), len(l.leader.decisions))
+	}
+}

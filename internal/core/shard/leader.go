@@ -287,6 +287,10 @@ func (l *leader) appendDecisions(requests []request) []request {
 		l.decisions = l.dispatcher.TakeDecisions()
 	}
 	for taken := (batcher.Size{}); len(l.decisions) > 0 && !taken.Reaches(entryLimit); l.decisions = l.decisions[1:] {
+		// A step may have waited behind other decisions, and nothing keeps its runs in memory until it is applied.
+		if next := l.decisions[0]; next.GetMergeStep() != nil && !l.catalog.ReadyFor(next.Step()) {
+			break
+		}
 		r := request{Request: l.decisions[0].Request(), work: l.catalog.Work(l.decisions[0])}
 		requests, taken = append(requests, r), batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + r.Size()}
 	}
