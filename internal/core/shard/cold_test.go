@@ -69,7 +69,7 @@ func TestADecisionWaitsForRunsThatHaveGoneColdSinceItWasMade(t *testing.T) {
 	l, _ := newLone(t, 0)
 	wantCommitted(t, l.do(t, stepOf(l.do(t, beginIngest("t")), 1, 1)))
 	l.chill()
-	step := &wire.MergeStep{Table: uint64(l.catalog.Table("t").ID()), Positions: []uint64{2}, Round: &wire.MergeRound{}}
+	step := &wire.MergeStep{Table: uint64(l.catalog.Table("t").ID()), Positions: []uint64{1}, Round: &wire.MergeRound{}}
 	l.leader.decide(&wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 	l.sync(0)
 	l.finishLoads()
