@@ -202,7 +202,7 @@ func (s *store) checkHead(shard uint32) {
 // and checkRowsKept then tests that.
 func (u *universe) includes(l, earlier *link) bool {
 	for ; l != nil && l.name > earlier.name; l = l.parent {
-		if l.parent == nil || l.parent.name < earlier.name && u.claimOf(l).inLoss {
+		if l.parent == nil || l.parent.name < earlier.name && l.by == earlier.by && u.claimOf(l).inLoss {
 			return u.stateAt(l).Chain().Owns(earlier.name)
 		}
 	}

@@ -62,7 +62,7 @@ func (w *world) awaitSalvage() {
 		for _, g := range w.groups {
 			if h := w.leaderOf(g); h == nil || h.shard.Status().GetUnsalvagedIngests() > 0 {
 				if !salvaging.underWay() && w.untended() == nil {
-					// The first may meet a drop that had timed out, so only what it has named is given up.
+					// The first may meet a drop that had timed out, so only later ones give anything up.
 					salvaging = w.salvage(salvaging != nil)
 				}
 				return fmt.Sprintf("shard %d has ingests to salvage", g.id)
