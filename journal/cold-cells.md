@@ -38,4 +38,4 @@ In a smaller, starved one, walks through trees were 21% of a node's CPU, the pla
 - A migrated shard saved no snapshot until its log had grown, so each restart converted it again: 13 s at 3 million files, and 4 s once it saved at once.
 - A long scan is tried again from its start after each read, which was quadratic. A miss now asks for as many more pages as the scan has passed.
 - With no worker connected, one leader of 24 shards stopped loading at 17 million files in 3 GiB. Its planner held 1.7 million ready cells, and kept their tables awake.
-  Looking at them early, to forget those with no job, freed nothing: each had a job for a worker that cuts. They must be forgotten and found again by a scan, which is not built.
+  Looking at them early, to forget those with no job, freed nothing: each had a job for a worker that cuts. They are now [forgotten, and found again by a scan](planning-from-an-index.md).

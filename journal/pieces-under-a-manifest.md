@@ -51,7 +51,12 @@ At 2 million files on those cores a restore first took 42 s, 28 of them in the c
 ## A drop first takes room
 
 Dropping a table of 975 MiB grew the folder to 1,274 MiB. The guess was dead bytes, so a snapshot after each 64 MiB of dropped segments was tried, with cleaning down to 1.125 times the live bytes on a tight disk.
-That figure is with the first change. With both, a node that had 285 MiB free still filled its disk and exited, so neither was kept. The cause is not traced.
+That figure is with the first change. With both, a node that had 285 MiB free still filled its disk and exited, so neither was kept.
+
+The cause was a closure that would count the dropped runs for a reader. It held a view of the shard, and so every segment, until the drop's end. The reader now counts from its own image.
+On a tight disk, a replica also tidies no further while 32 MiB that it has freed are still there. That first stalled for 15 s at a time, until a sweep let go of tables' images, so it now starts one.
+With under 1 GB free, three nodes dropped 6 million files in 200 s, and ended with twice the room. One follower paused for 30 s meanwhile, which was not traced.
+A piece or snapshot that finds no room is now tried again, and the node hands over. One that cannot write its log still exits, since a failed sync cannot be repeated.
 
 ## What the checks catch
 
@@ -68,6 +73,7 @@ That figure is with the first change. With both, a node that had 285 MiB free st
 
 Damage also showed an older stall: a link waited for ever for the ballots of replicas that had since copied a later state. It now gives way to another link.
 One stall remains in the simulator. With listings of three objects a page, and two replicas that are copies, the replay that would judge them lists more slowly than links arrive.
+Such a stall, with garbage left and nothing lost, was the one failure in 900 seeds of `TestDamagedSegments` at 462d7fc7 (seed 301). Seeds 98 and 508, which once failed, pass on 14 commits of that time.
 
 ## No sound replica
 
@@ -84,3 +90,4 @@ A link names its last entry by index and hash, and the replica takes it only if 
 The first version failed whenever the snapshot was later than the last link, since the entries between are in neither. Asking the leader for a link after each snapshot left a window, which the first test met.
 Now a snapshot carries those entries. `TestEveryReplicaIsDamaged` then found that a rebuilt snapshot must carry them too.
 A rebuild still fails if the replica restarted with over 256 KiB of log between the store's last link and its snapshot, or if there is no store. Listings are then refused.
+That test also found that `sync.OnceValue` repeats a panic, so one failed read spoiled an image for good.

@@ -53,7 +53,15 @@ Hashes have no locality. By arithmetic, plain pages would write 3 kB for each pa
 | Written for each hash, bytes | 304 | 1,061 |
 | Reads for each, with nothing kept for over 100,000 hashes | 0.28 | 0.82 |
 
-That is 44 times the entry's 24 bytes, and rises with the depth. It is paid once, and [an import](whole-table-work.md) slows with it. A smaller fan-out would write less and read more; it was not tried.
+That is 44 times the entry's 24 bytes, and rises with the depth. It is paid once, and [an import](whole-table-work.md) slows with it. Two changes were tried, and neither was kept:
+
+| | At 50 million: bytes written; reads | A real import of 3 million in 96 MiB |
+| --- | --- | --- |
+| As it is | 1,061; 0.82 | 4.8 GB written, 99 s of CPU |
+| Entries sink only in batches of 32 | 1,144; 0.50 | Not run |
+| A fan-out of 4, and batches of 64 | 611; 0.54 | 5.4 GB, 119 s |
+
+Larger batches were expected to halve the writes. Probably cleaning undoes that, since moving a small leaf rewrites its parent. A cost that stays flat needs sorted runs with filters.
 
 ## Checks
 

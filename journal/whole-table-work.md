@@ -37,6 +37,6 @@ at the leader, again as reads arrive, and at the gate. Applying was 23%.
 
 ## What is left
 
-- `tamp import` holds its manifest in memory. A very large table can come in several manifests.
+- `tamp import` keeps a place and a hash in memory for each file. With its runs in a temporary file, 3 million took 0.6 GB, against 1.6.
 - The cluster reads through a table for each 9,000 unlisted objects that `verify` asks about, if one of them is foreign or from an earlier epoch. Millions of those beside a huge table would be slow.
 - The picture covers a table's first million runs. Depths in the tree's index would let it cover all.
