@@ -109,6 +109,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Parquet schemas](parquet-schemas.md) | Where does a schema live, if the coordinator opens no file? |
 | [Parquet marks](parquet-marks.md) | What do a column's values mean, and who checks it? |
 | [One schema for a table](one-schema.md) | Why do writers convert, where merges used to reconcile, and how are cells tied to columns? |
+| [An Iceberg catalog](iceberg.md) | What keeps the files that an engine reads, and what do engines get wrong? |
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
