@@ -32,7 +32,7 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 		return err
 	}
 	outliveReader()
-	keys, err := keepKeys(c.Data)
+	keys, err := keepKeys(c.Data, int(c.FirstPort)+upNodes)
 	if err != nil {
 		return err
 	}
@@ -118,16 +118,17 @@ func watchChildren(ctx context.Context, cluster *local.Cluster, out *console) {
 	}
 }
 
-// keepKeys returns the store's keys from the data folder, and makes both the first time.
-func keepKeys(dir string) (local.Credentials, error) {
+// keepKeys returns the store's keys from the data folder, and makes both the first time. The file also says where the
+// store is, or some programs would take these keys to AWS.
+func keepKeys(dir string, storePort int) (local.Credentials, error) {
 	path := filepath.Join(dir, keysFile)
 	keys, err := readKeys(path)
-	if !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		keys, err = local.NewCredentials(), os.MkdirAll(dir, 0o700)
+	}
+	if err != nil {
 		return keys, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return keys, err
-	}
-	keys = local.NewCredentials()
-	return keys, os.WriteFile(path, []byte("export "+strings.Join(keys.Env(), "\nexport ")+"\n"), 0o600)
+	pairs := append(keys.Env(), "AWS_REGION=us-east-1", "AWS_ENDPOINT_URL=http://127.0.0.1:"+strconv.Itoa(storePort))
+	return keys, os.WriteFile(path, []byte("export "+strings.Join(pairs, "\nexport ")+"\n"), 0o600)
 }

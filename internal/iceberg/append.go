@@ -24,14 +24,12 @@ import (
 // A snapshot that is dated later would, once it is forgotten, make other writers' seem too old.
 const maxClockLead = time.Minute
 
-// append commits the rows of some snapshots in one ingest, unless a request with the same ones has.
+// append commits the rows of some snapshots in one ingest, apart from those that an earlier request has committed.
 func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot) error {
 	ctx, cancel := context.WithTimeout(ctx, MaxRequestTime)
 	defer cancel()
-	ingest, err := claim(ctx, c, table, snapshots[0])
-	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
-		return nil
-	} else if err != nil {
+	ingest, snapshots, err := claim(ctx, c, table, snapshots)
+	if err != nil {
 		return err
 	}
 	defer ingest.Close()
@@ -55,34 +53,45 @@ func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, sna
 	return nil
 }
 
-// claim returns an ingest that is the only one for a snapshot.
-func claim(ctx context.Context, c *caller, table *tampv1.Table, first snapshot) (*client.Ingest, error) {
-	made := time.UnixMilli(first.UnixMs)
-	if lead := time.Until(made); lead > maxClockLead {
-		return nil, badRequest("the snapshot's time is %v ahead of the catalog's clock; put one of the two right", lead.Round(time.Second))
+// claim returns an ingest that is the only one for those of some snapshots that have yet to be committed.
+func claim(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot) (*client.Ingest, []snapshot, error) {
+	for _, each := range snapshots {
+		if lead := time.Until(time.UnixMilli(each.UnixMs)); lead > maxClockLead {
+			return nil, nil, badRequest("the snapshot's time is %v ahead of the catalog's clock; put one of the two right", lead.Round(time.Second))
+		}
 	}
 	ctx, cancel := bounded(ctx)
 	defer cancel()
 	for {
 		ingest, err := c.BeginIngest(ctx, table.GetSpec().GetName())
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
+		var fresh []snapshot
 		err = errChanged
 		if ingest.GetTableId() == table.GetId() {
-			err = ingest.ClaimKey(ctx, uint64(first.ID), made)
+			fresh, err = claimEach(ctx, ingest, snapshots)
 		}
 		if err == nil && ingest.GetRevision() >= table.GetRevision() {
-			return ingest, nil
+			return ingest, fresh, nil
 		}
 		// The client may have begun it with no call, from what it knew of the table.
 		if ingest.Forget(); err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.GetTableId() >= table.GetId() {
-			if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
-				return nil, err
-			}
-			return nil, outcomeUnknown(err)
+			return nil, nil, outcomeUnknown(err)
 		}
 	}
+}
+
+// claimEach leaves out the snapshots that are committed. A transaction whose answer was lost may be sent again with more.
+func claimEach(ctx context.Context, ingest *client.Ingest, snapshots []snapshot) (fresh []snapshot, _ error) {
+	for _, each := range snapshots {
+		if err := ingest.ClaimKey(ctx, uint64(each.ID), time.UnixMilli(each.UnixMs)); err == nil {
+			fresh = append(fresh, each)
+		} else if !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+			return nil, err
+		}
+	}
+	return fresh, nil
 }
 
 // convert stores the staged rows as the table's own files.

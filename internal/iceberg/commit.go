@@ -90,7 +90,8 @@ func (c *commitRequest) change(uuid string) (wanted change, _ error) {
 			creates = true
 		case "assert-table-uuid":
 			if required.UUID != uuid {
-				return wanted, outcomeUnknown(errChanged) // This may be a repeat of one from before.
+				return wanted, &failure{http.StatusInternalServerError, "CommitStateUnknownException",
+					"the table was replaced or taken over, so this request changed nothing, though an earlier copy of it may have: load the table again"}
 			}
 		case "assert-ref-snapshot-id":
 			if required.Ref != "main" {

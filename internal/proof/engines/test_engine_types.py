@@ -126,6 +126,14 @@ def test_known_bug_iceberg_go_skips_a_row_group_that_is_half_nulls(name: str) ->
     assert [line.split(",")[0] for line in differences(name, [Filter("v", "=", 1)])] == ["by_go"]
 
 
+def test_known_bug_pyiceberg_reads_a_null_list_of_structs_as_empty(name: str) -> None:
+    rows = rows_of(pa.list_(POINT), [None, [{"x": 1}]])
+    publish(name, rows.schema)
+    client.append(name, rows)
+    assert len(differences(name, readers=READERS[:1])) == 1
+    check(name, readers=READERS[3:])
+
+
 def test_columns_that_come_and_go(name: str) -> None:
     required = pa.schema(
         [pa.field("id", pa.int64(), False), pa.field("Odd name", pa.int32(), False), ("old", pa.utf8())]

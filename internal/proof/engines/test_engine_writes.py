@@ -82,6 +82,25 @@ def test_writers_that_know_only_an_old_version_do_not_conflict(name: str) -> Non
     assert sorted(second.scan().to_arrow()["id"].to_pylist()) == ids_of(name) == [0, 1, 2]
 
 
+def test_a_transaction_that_grew_after_its_answer_was_lost(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    publish(name, EVENTS)
+    table = catalog().load_table(("default", name))
+    transaction, commit = table.transaction(), table.catalog.commit_table
+
+    def lose_the_answer(*args: object) -> None:
+        commit(*args)
+        raise ConnectionError
+
+    transaction.append(rows_of([0]))
+    monkeypatch.setattr(table.catalog, "commit_table", lose_the_answer)
+    with pytest.raises(ConnectionError):
+        transaction.commit_transaction()
+    monkeypatch.undo()
+    transaction.append(rows_of([1]))
+    transaction.commit_transaction()
+    assert ids_of(name) == [0, 1]
+
+
 def test_every_type_is_created_and_written(name: str) -> None:
     cases = LEAVES | NESTED
     rows = pa.table({"id": [3, 1, 2, 0]} | {case: pa.array(values, kind) for case, (kind, values) in cases.items()})
