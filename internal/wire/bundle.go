@@ -6,7 +6,7 @@ import (
 )
 
 // Nearly all commands are results, and nearly all of those commit. So neither a result nor the word that it has committed
-// is a message of its own. They are values, side by side in one Forward and one Report. journal/results-as-values.md has the gain.
+// is a message of its own. They are values, side by side in one Forward and one Report. journal/results-as-values.md has the figures.
 
 // A Request is a command on its way to the log: a packed Result and its owner, or else a Command.
 type Request struct {
