@@ -215,7 +215,9 @@ type Epoch struct {
 	// Its tokens have this counter or a higher one.
 	FirstCounter uint64 `protobuf:"varint,2,opt,name=first_counter,json=firstCounter,proto3" json:"first_counter,omitempty"`
 	// The count of the first link that has its beginning.
-	Link          uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	Link uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	// Its uploads with a lower counter are treated as an earlier epoch's, since a twin may have acknowledged them.
+	SparedBelow   uint64 `protobuf:"varint,4,opt,name=spared_below,json=sparedBelow,proto3" json:"spared_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *Epoch) GetFirstCounter() uint64 {
 func (x *Epoch) GetLink() uint64 {
 	if x != nil {
 		return x.Link
+	}
+	return 0
+}
+
+func (x *Epoch) GetSparedBelow() uint64 {
+	if x != nil {
+		return x.SparedBelow
 	}
 	return 0
 }
@@ -914,11 +923,12 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"lostShards\x12\x12\n" +
 	"\x04full\x18\x0f \x01(\bR\x04full\x12\x14\n" +
 	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
-	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"X\n" +
+	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"{\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\x04R\x04link\":\n" +
+	"\x04link\x18\x03 \x01(\x04R\x04link\x12!\n" +
+	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\":\n" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +

@@ -249,6 +249,11 @@ func (m *Epoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SparedBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparedBelow))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Link != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Link))
 		i--
@@ -956,6 +961,9 @@ func (m *Epoch) SizeVT() (n int) {
 	}
 	if m.Link != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Link))
+	}
+	if m.SparedBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparedBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1865,6 +1873,25 @@ func (m *Epoch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Link |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparedBelow", wireType)
+			}
+			m.SparedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SparedBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,6 +18,8 @@ Nor can the image refuse for good. To it there has only been a power cut, and wr
 | The image leaves a mark beside the upload | The rollback takes the mark. |
 | Sweeps wait for a day | It only puts the loss off, since nothing arrives in that day to tell the original. |
 
+**Untried:** spare earlier uploads, as below, after any silence from the store that outlasts the watch of 7 s. With the default hints an image can win only in such a silence, and the test turns them off. It rests on timing, and each outage would leave its orphans to the operator.
+
 Had the copy been made a moment before the upload, the rollback alone would have lost those rows. So this is one way in which a rollback loses later commits.
 
 ## An image goes on in a store that has yet to hear of a move
@@ -26,12 +28,26 @@ Had the copy been made a moment before the upload, the rollback alone would have
 2. The old store comes back. An image from before the move claims a turn there before the original's note arrives, and acknowledges commits.
 
 **The other run:** there was no move, only a power cut during the store's outage. The disks and the old store are the same, and the image has never heard of the new one. It must go on with no operator.
-The original may also sweep the new store's copy of such an upload, as in the first case. The rows stay in the old store, where they were acknowledged, until someone empties that.
+The rows stay in the old store, where they were acknowledged, until someone empties that.
 
 | Option | Why it fails |
 | --- | --- |
 | Try the note more often, or watch longer after a cold start | The store may answer the image and not the original, for any time. |
 | A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
+
+## Where the cluster does know
+
+A review found that the original also swept such an upload when it had a sign of a twin, or of links that it would never see:
+
+- It was Lost or Halted, and went on by itself once the store was put back.
+- It moved with `--old-store-gone`.
+
+Each now raises the floor of the sweep to the next token. Uploads below it are counted and removed as an earlier epoch's. A whole new epoch would do too, but brings a backup and a watch that nothing here needs.
+The tests are in `internal/chores/shipper/knows_test.go`.
+
+**Still open:** a leader that only finds the head older than its own settled link sweeps as before. Raising the floor there was tried, and fixes that test.
+But the chaos runs swap the store and then demand that every orphan goes by itself, so they must first learn to remove earlier uploads.
+A stranger's link that is not whole should raise no floor: stray objects in the chain then kept orphans from being swept.
 
 ## What the simulator excuses
 

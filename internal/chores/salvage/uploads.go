@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,7 +14,7 @@ const (
 
 	errUnsalvaged = Refusal(`nothing was removed, because acknowledged rows are in those uploads: first run "tamp salvage"`)
 	// The new epoch may have left other uploads.
-	errInterrupted = Refusal("a cold start or a takeover has interrupted this: repeat it if it is still wanted")
+	errInterrupted = Refusal("a cold start, a takeover or a change of the store has interrupted this: repeat it if it is still wanted")
 )
 
 // EarlierUploads has each shard's collector count them afresh, or remove them and count what is left.
@@ -44,18 +45,20 @@ func (s Salvager) EarlierUploads(ctx context.Context, remove bool) (*tampv1.Earl
 	return all, err
 }
 
+func firstSwept(o *wire.Outcome) uint64 { return chainstate.State{Chain: o.GetChain()}.FirstSwept() }
+
 // pass asks a shard for one, and waits for its end.
 func (s Salvager) pass(ctx context.Context, shard uint32, kind wire.EarlierStep_Kind) (*tampv1.EarlierUploads, error) {
 	log := func(step *wire.EarlierStep) (*wire.Outcome, error) {
 		return s.Cluster.Log(ctx, shard, &wire.Command{Op: &wire.Command_Earlier{Earlier: step}})
 	}
 	now, err := log(&wire.EarlierStep{})
-	step := &wire.EarlierStep{Kind: kind, FirstCounter: now.GetChain().GetEpoch().GetFirstCounter(), Pass: now.GetEarlier().GetAsked() + 1}
+	step := &wire.EarlierStep{Kind: kind, FirstCounter: firstSwept(now), Pass: now.GetEarlier().GetAsked() + 1}
 	for err == nil {
 		// A repeat changes nothing, and is refused if the shard can no longer delete.
 		switch now, err = log(step); {
 		case err != nil:
-		case now.GetChain().GetEpoch().GetFirstCounter() != step.FirstCounter:
+		case firstSwept(now) != step.FirstCounter:
 			return nil, errInterrupted
 		case now.GetEarlier().GetEnded() >= step.Pass:
 			return now.GetEarlier().GetUploads(), nil

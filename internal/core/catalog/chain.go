@@ -54,6 +54,9 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	default:
 		c.setChain(c.chain.Step(step))
 	}
+	if before.HasLost() && !c.chain.HasLost() {
+		c.spareUploads()
+	}
 	if c.chain.GetNamed() != before.GetNamed() {
 		c.cut = step.GetCut()
 	}

@@ -18,7 +18,11 @@ func init() {
 	register[*wire.Command_Earlier]((*wire.Command).GetEarlier, command[*wire.EarlierStep]{check: unchecked[*wire.EarlierStep], apply: (*Catalog).earlierStep})
 }
 
-func (c *Catalog) firstCounter() uint64 { return c.chain.GetEpoch().GetFirstCounter() }
+func (c *Catalog) firstCounter() uint64 { return c.chain.FirstSwept() }
+
+// spareUploads follows a sign that a twin may have settled links which this shard will never see. They may have an
+// ingest under any token so far, so all those uploads now count as an earlier epoch's.
+func (c *Catalog) spareUploads() { c.chain = c.chain.Spare(c.lastCounter + 1) }
 
 // noteIncarnations adds to those whose folders may have such uploads.
 func (c *Catalog) noteIncarnations(more ...uint32) {
@@ -78,7 +82,7 @@ type EarlierPass struct {
 func (c *Catalog) DueEarlierPass() *EarlierPass {
 	e := earlier.get(c)
 	if e.GetAsked() == e.GetEnded() {
-		if c.chain.GetEpoch().GetNumber() == 0 || e.GetCountedIn() == c.firstCounter() {
+		if epoch := c.chain.GetEpoch(); epoch.GetNumber() == 0 && epoch.GetSparedBelow() == 0 || e.GetCountedIn() == c.firstCounter() {
 			return nil
 		}
 		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.leases, open.unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {

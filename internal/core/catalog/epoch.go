@@ -117,4 +117,9 @@ func (c *Catalog) issuedTokens() issuedTokens {
 	return issuedTokens{max(1, c.chain.GetEpoch().GetFirstCounter()), c.lastCounter}
 }
 
+// sweptTokens is those of them whose uploads have not been spared.
+func (c *Catalog) sweptTokens() issuedTokens {
+	return issuedTokens{max(1, c.chain.FirstSwept()), c.lastCounter}
+}
+
 func (t issuedTokens) has(counter uint64) bool { return t.first <= counter && counter <= t.last }

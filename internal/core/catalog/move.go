@@ -36,6 +36,7 @@ func (c *Catalog) followMove() {
 		if last := c.chain.LastNamed(); last != "" {
 			c.changeRecovery(func(r *wire.Recovery) { r.Left = &wire.LeftStore{Store: old, Link: last} })
 		}
+		c.spareUploads()
 		c.arrive()
 	case stage == chainstate.Open:
 		c.enterPhase(chainstate.Sealed)

@@ -25,7 +25,7 @@ type Sweep struct {
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
-		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.issuedTokens(), lastTable: c.LastTable(),
+		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.sweptTokens(), lastTable: c.LastTable(),
 		open: c.openTokens(), images: map[TableID]*Image{}, claims: map[TableID]*wire.OldClaim{},
 	}
 	for _, id := range tables {
@@ -155,7 +155,7 @@ func (t *tableState) known(yield func(Origin, string) bool) {
 
 // Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
 func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
-	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.issuedTokens()
+	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.sweptTokens()
 	if image == nil {
 		return func() []string { return paths }
 	}

@@ -150,6 +150,18 @@ func (s State) BeginFirstEpoch(firstCounter, random uint64) State {
 	return s.with(func(c *wire.Chain) { c.Epoch, c.Tenure = &wire.Epoch{FirstCounter: firstCounter}, random })
 }
 
+// Spare keeps sweeps from the uploads whose counter is below this one.
+func (s State) Spare(below uint64) State {
+	epoch := cmp.Or(proto.CloneOf(s.GetEpoch()), &wire.Epoch{})
+	epoch.SparedBelow = below
+	return s.with(func(c *wire.Chain) { c.Epoch = epoch })
+}
+
+// FirstSwept returns the lowest counter whose uploads a sweep may take. Only an operator removes the others.
+func (s State) FirstSwept() uint64 {
+	return max(s.GetEpoch().GetFirstCounter(), s.GetEpoch().GetSparedBelow())
+}
+
 // Forgive forgets who has lost, for a takeover.
 func (s State) Forgive() State {
 	return s.with(func(c *wire.Chain) { c.Rival, c.LostShards = nil, nil })

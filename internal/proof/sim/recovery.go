@@ -194,6 +194,7 @@ func (w *world) outside() *world {
 func (w *world) move(to *store, req *tampv1.ConfigureRequest) {
 	req.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: to.address.GetEndpoint()}}
 	if to.incomplete = to.incomplete || req.GetAllowMissing(); req.GetOldStoreGone() {
+		to.linksHidden = true
 		w.fork()
 	}
 	w.recordFault(&check.Fault{Kind: "move", Effect: check.Effect_EFFECT_STORE_MOVE}, w.now, time.Hour)

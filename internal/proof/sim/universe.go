@@ -19,6 +19,9 @@ const (
 
 // A universe is one run: a clock, a source of chance, the stores, and every history of the cluster.
 type universe struct {
+	// linksHidden says that a history has lost to another, or has left a store with no seal.
+	linksHidden bool
+
 	*rand.Rand
 	now   time.Duration
 	queue queue
