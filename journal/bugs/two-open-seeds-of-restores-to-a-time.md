@@ -1,6 +1,6 @@
 # Two open seeds of restores to a time
 
-Both are seeds of `TestDisasters` at 27ec1b16. They are traced, but have no fix and no test of their own. The checker excuses neither.
+Both are seeds of `TestDisasters` at 27ec1b16. The first is traced, but has no fix and no test of its own. The second is fixed. The checker excuses neither.
 
 ## 3517150: inputs go unchecked after two restores
 
@@ -20,4 +20,8 @@ To try: when a restore brings back a removal whose paths a later one has, take t
 3. The original arrives, loses, and takes over the restored history.
 
 Its rows are not salvaged, and a removal of earlier uploads deletes the upload from the new store. The old store still has it.
-The restore [cannot know](what-no-store-knows.md) of the seal. But the original can see that the head lacks a link that it settled, so its takeover could refuse.
+The restore [cannot know](what-no-store-knows.md) of the seal. But the original can see that the head lacks a link that it settled, so its takeover now refuses.
+It cannot salvage instead, since it forgets an ingest once that is settled.
+
+`--moved-to OLD --old-store-gone` keeps the rows. `--old-store-gone` alone gives them up, even if it was added for another reason. Outside a move, so does `--allow-missing`.
+The test is `TestAMoverDoesNotAdoptARestoreThatLacksWhatItHasSettled`.

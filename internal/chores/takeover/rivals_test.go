@@ -197,3 +197,38 @@ func TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket(t *testing.T) {
 		}
 	})
 }
+
+// A settled ingest is no longer remembered, so no salvage would bring it back.
+func TestAMoverDoesNotAdoptARestoreThatLacksWhatItHasSettled(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		down := func(onebox.Request) error { return onebox.ErrDown }
+		files := c.Ingest(1)
+		time.Sleep(aWhile)
+		other.Mount(old.Copy())
+		late := c.Ingest(1)[0]
+		other.Edit(func(d onebox.Disk) { d[late] = old.Copy()[late] })
+		o := operatorOf(c.Cluster)
+		o.Cluster = deciding{c.Cluster, func() { other.Before(down) }}
+		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			c.T.Fatalf("the move gave %v", err)
+		}
+		mover := c.Image()
+		c.Stop()
+		other.Before(nil)
+		old.Before(down)
+		c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{MovedTo: moved.Endpoint}).Stop()
+		old.Before(nil)
+		c = mover.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+
+		for _, req := range []*tampv1.TakeoverRequest{consent, {AcceptDataLoss: true, AllowMissing: true}} {
+			if _, err := operatorOf(c.Cluster).Takeover(c.T.Context(), req); !strings.Contains(fmt.Sprint(err), "no salvage") {
+				wantLive(c, append(files, late)...)
+				c.T.Fatalf("the takeover gave %v", err)
+			}
+		}
+		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: onebox.Endpoint, OldStoreGone: true})
+		wantLive(c, append(files, late, c.Ingest(1)[0])...)
+	})
+}
