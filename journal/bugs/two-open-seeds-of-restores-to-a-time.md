@@ -1,6 +1,6 @@
-# Two open seeds of restores to a time
+# Two seeds of restores to a time
 
-Both are seeds of `TestDisasters` at 27ec1b16. The first is traced, but has no fix and no test of its own. The second is fixed. The checker excuses neither.
+Both are seeds of `TestDisasters` at 27ec1b16, and both are fixed. The checker excuses neither.
 
 ## 3517150: inputs go unchecked after two restores
 
@@ -8,10 +8,12 @@ Both are seeds of `TestDisasters` at 27ec1b16. The first is traced, but has no f
 2. A restore goes back to before that, and its cluster merges A and B again, into N.
 3. A second restore goes to a time at which M was live. It drops N.
 
-A and B are now garbage of N's merge, whose output has left with no heir. M's merge is still checked, but its removal names no paths.
-So A and B go whatever that check finds, and damage to M could not be mended. M was sound in this seed.
+A and B were then garbage of N's merge, whose output had left with no heir. M's merge was still checked, but its removal named no paths.
+So A and B went whatever that check found, and damage to M could not have been mended. M was sound in this seed.
+The same happened with no second merge, and when a backup kept A and B.
 
-To try: when a restore brings back a removal whose paths a later one has, take them from the later one.
+Now a rewind gives each file the successor that it had in the restored state. Garbage moves to a new removal, so numbers stay and its delay starts again.
+Files that are already condemned stay as they are, since they may be gone. The test is `TestInputsWaitForTheOutputThatASecondRewindBringsBack`.
 
 ## 3518963: a takeover leaves settled rows behind
 

@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
@@ -83,9 +87,10 @@ func (c *Catalog) revive(old *Table) {
 			live.Add(t.path(f.Origin, f.Name), 0)
 		}
 	}
-	c.unkeep(t, &t.kept.lingering, live)
-	c.unkeep(t, &t.kept.recent, live)
-	c.takeOutOfGarbage(t, live)
+	successors := changedSuccessors(old, t)
+	c.unkeep(t, &t.kept.lingering, live, successors)
+	c.unkeep(t, &t.kept.recent, live, successors)
+	c.takeOutOfGarbage(t, live, successors)
 
 	now := t.tableState
 	t.tableState = old.tableState
@@ -101,47 +106,106 @@ func (c *Catalog) revive(old *Table) {
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 }
 
-// unkeep takes files out of a table's records of what backups name.
-func (c *Catalog) unkeep(t *Table, q *keptQueue, files *fileset.Set) {
+// changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.
+// An earlier rewind brought those files back, and they left again. They must now wait for the past's outputs to be checked.
+func changedSuccessors(past, present *Table) map[string]string {
+	var now fileset.Set
+	for path, by := range present.successors {
+		now.Add(path, 0)
+		now.Add(path+by, 1)
+	}
+	changed, none := map[string]string{}, string(runstore.AppendSuccessor(nil, Successor{}))
+	for path, by := range past.successors {
+		if by != none && now.Has(path, 0) && !now.Has(path+by, 1) {
+			changed[strings.Clone(path)] = by
+		}
+	}
+	return changed
+}
+
+// successors yields the path and the packed successor of each file that has left the table and is not condemned.
+func (t *tableState) successors(yield func(path, by string) bool) {
+	each := func(by Successor, files iter.Seq2[Origin, string]) bool {
+		packed := string(runstore.AppendSuccessor(nil, by))
+		for from, name := range files {
+			if !yield(t.path(from, name), packed) {
+				return false
+			}
+		}
+		return true
+	}
+	for k := range t.kept.all {
+		if by, _ := k.parse(); !each(by, k.files) {
+			return
+		}
+	}
+	for _, packed := range t.garbage.PackedAfter(t.condemnedThrough()) {
+		if record := garbage.Parse(packed); !each(record.By, record.Files) {
+			return
+		}
+	}
+}
+
+// unkeep takes files out of a table's records of what backups name, and gives others new successors.
+func (c *Catalog) unkeep(t *Table, q *keptQueue, files *fileset.Set, successors map[string]string) {
 	for left := q.Len(); left > 0; left -= min(left, recordsPerRelief) {
 		c.takeKept(t, q, min(left, recordsPerRelief), func(k keptRuns) {
 			by, packed := k.parse()
-			record := runstore.AppendSuccessor(nil, by)
-			empty := len(record)
+			own, runsBy := string(runstore.AppendSuccessor(nil, by)), map[string][]byte{}
 			for run := range runstore.Each(packed) {
 				// Each is a run of one file.
 				for f := range run.EachFile() {
-					if !files.Has(t.path(f.Origin, f.Name), 0) {
-						record = append(record, run.Record...)
+					if path := t.path(f.Origin, f.Name); !files.Has(path, 0) {
+						by := cmp.Or(successors[path], own)
+						runsBy[by] = append(runsBy[by], run.Record...)
 					}
 				}
 			}
-			if len(record) > empty {
-				c.addKept(t, q, keptRuns{k.first, k.last, string(record)})
+			for _, by := range slices.Sorted(maps.Keys(runsBy)) {
+				c.addKept(t, q, keptRuns{k.first, k.last, by + string(runsBy[by])})
 			}
 		})
 		c.relieve(t)
 	}
 }
 
-// takeOutOfGarbage keeps every record, so that their numbers stay.
-func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set) {
+// takeOutOfGarbage keeps every record, so that their numbers stay. Files with new successors move to new records.
+func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[string]string) {
+	type group struct {
+		names        []byte
+		files, bytes uint64
+	}
+	moved := map[string]group{}
 	before := *t.garbage.Queue()
 	t.garbage = garbage.Resume(c.pager, before.Dropped(), t.garbage.SavedHeld())
 	before.Drop(before.Last(), func(number uint64, packed string) {
-		record, all := garbage.Parse(packed), uint64(0)
+		record := garbage.Parse(packed)
+		bytesEach := record.Bytes / max(record.CountFiles(), 1) // Their own sizes are not kept.
 		var names []byte
 		var left uint64
 		for from, name := range record.Files {
-			if all++; !files.Has(t.path(from, name), 0) {
+			path := t.path(from, name)
+			if files.Has(path, 0) {
+				continue
+			}
+			if by, changed := successors[path]; changed {
+				g := moved[by]
+				moved[by] = group{garbage.AppendFile(g.names, from, name), g.files + 1, g.bytes + bytesEach}
+			} else {
 				names, left = garbage.AppendFile(names, from, name), left+1
 			}
 		}
-		record.Bytes = record.Bytes / max(all, 1) * left // Their own sizes are not kept.
+		record.Bytes = bytesEach * left
 		if t.garbage.Append(append(garbage.AppendHead(nil, record), names...), left, record.Bytes); number%recordsPerRelief == 0 {
 			c.relieve(t)
 		}
 	})
+	for _, by := range slices.Sorted(maps.Keys(moved)) {
+		g, packed := moved[by], runstore.NewReader(by)
+		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.garbage.Last()%recordsPerRelief == 0 {
+			c.relieve(t)
+		}
+	}
 }
 
 // spoilImportsSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.
