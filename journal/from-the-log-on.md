@@ -53,12 +53,12 @@ And we first skipped the rule of space only for new cells, having misread the wo
 
 ## What did not help
 
-| Design | With | Without | Branch |
+| Design | With | Without | Commit |
 | --- | --- | --- | --- |
-| Followers apply a megabyte or half a second at a time: jobs/s of `cycle --writers 6000`, on 16 cores each, at once | 18,968 / 19,253 / 18,215 | 18,410 / 18,400 / 18,513 | `followers-in-batches` |
+| Followers apply a megabyte or half a second at a time: jobs/s of `cycle --writers 6000`, on 16 cores each, at once | 18,968 / 19,253 / 18,215 | 18,410 / 18,400 / 18,513 | 45c248b2 |
 | Its CPU for a job, µs | 461 / 422 / 433 | 468 / 437 / 437 | |
 | Such batches sorted by cell: µs in `BenchmarkReplay` | 22.2 / 23.5 / 18.5 | 21.1 / 20.0 / 24.2 | The same |
-| A filled block is judged on another goroutine: µs of the loop in `BenchmarkLead`, at once | 45.0 / 45.2 / 58.1 | 49.8 / 48.7 / 58.1 | `planning-off-the-loop` |
+| A filled block is judged on another goroutine: µs of the loop in `BenchmarkLead`, at once | 45.0 / 45.2 / 58.1 | 49.8 / 48.7 / 58.1 | 14c1c6c6 |
 
 The two followers' apply is only 12% of the coordinators' CPU in `cycle`, and prefetching had already taken most of what batches could give. The 2% is not worth a slower failover.
 The sorted batches are a stand-in: a log in which each cell's commands are already adjacent. A real sort would have to keep the order of positions and tokens.
@@ -78,7 +78,7 @@ These are jobs/s of `cycle --tables 1 --writers 6000`, two at a time on 16 cores
 | 512; 6,144 | 16,583 / 15,196 / 14,377 | 61 / 65 / 67 |
 | 2,048; 6,144 | 15,406 / 14,637 / 14,838 | 49 / 53 / 54 |
 
-The first row is today's rule. The second is on the branch `small-entries`, and came after changes for speed had stopped. It is the one to take, since another table waits behind no more than before.
+The first row is today's rule. The second is commit 7ba7fc91, and came after changes for speed had stopped. It is the one to take, since another table waits behind no more than before.
 
 ## The roofline
 

@@ -45,7 +45,7 @@ A review found that the original also swept such an upload when it had a sign of
 Each now raises the floor of the sweep to the next token. Uploads below it are counted and removed as an earlier epoch's. A whole new epoch would do too, but brings a backup and a watch that nothing here needs.
 The tests are in `internal/chores/shipper/knows_test.go`.
 
-**Still open:** a leader that only finds the head older than its own settled link sweeps as before. Raising the floor there was tried, and fixes that test.
+**Still open:** a leader that only finds the head older than its own settled link sweeps as before. Raising the floor there was tried in 8970d782, and fixes that test.
 But the chaos runs swap the store and then demand that every orphan goes by itself, so they must first learn to remove earlier uploads.
 A stranger's link that is not whole should raise no floor: stray objects in the chain then kept orphans from being swept.
 
