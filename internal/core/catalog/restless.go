@@ -9,6 +9,9 @@ import (
 // abandoned at the first that was cold, and that is being read.
 func (t *Table) Try(read func()) bool { return t.runs.Try(read) }
 
+// IsSurelyUnder reports whether a cell is known to have fewer bytes than some. It reads no run.
+func (t *Table) IsSurelyUnder(cell Cell, bytes uint64) bool { return t.runs.IsSurelyUnder(cell, bytes) }
+
 // Unrest says whether any of the table's cells may have a merge. It reads none.
 func (t *Table) Unrest() runstore.Unrest { return t.runs.Unrest() }
 

@@ -179,7 +179,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	t := c.table
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
-	trySpace := mayWasteSpace(of)
+	trySpace := cellMayWasteSpace(of, at.Cell)
 	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) || (trySpace && !c.spaceSoon) {
 		c.quietUntried, c.spaceSoon = true, trySpace
 		if tombstones {

@@ -51,6 +51,11 @@ func mayWasteSpace(t *catalog.Table) bool {
 	return t.NewestWins() && t.Bytes()/2 >= t.Spec().GetPolicy().GetFullRunBytes()
 }
 
+// cellMayWasteSpace is mayWasteSpace for one cell. Most that are being written are far too small, and need not be read to see that.
+func cellMayWasteSpace(t *catalog.Table, cell catalog.Cell) bool {
+	return mayWasteSpace(t) && !t.IsSurelyUnder(cell, t.Spec().GetPolicy().GetFullRunBytes())
+}
+
 // A seenRun is a run as the picker sees it.
 type seenRun struct {
 	catalog.Run
@@ -243,7 +248,7 @@ func (p *picker) trim(runs []seenRun) []seenRun {
 // space bounds the dead rows of a large cell. It takes the fewest runs that it can, which leaves the small ones to their
 // tiers meanwhile, but also any large ones that follow, which would soon bring on another such merge.
 func (p *picker) space() []seenRun {
-	if !mayWasteSpace(p.table.Table) {
+	if !cellMayWasteSpace(p.table.Table, p.cell.Cell) {
 		return nil
 	}
 	free, _ := p.oldestFree()

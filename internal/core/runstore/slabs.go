@@ -23,9 +23,9 @@ import (
 const (
 	// A slab is flushed at this size.
 	maxSlabBytes = 4 * MaxPageBytes
-	// A table's merged slabs are flushed when it has this many. Jobs end out of order, so it takes several
+	// A table's merged slabs are flushed when it has between so many, by how many it has in all. Jobs end out of order, so it takes several
 	// pages of outputs for each page of the tree to get a few.
-	maxMergedSlabs = 64
+	fewestMergedSlabs, mostMergedSlabs = 64, 512
 )
 
 // A Slab holds the newest runs of one cell. It is never empty, except between SlabFor and Add.
@@ -40,6 +40,8 @@ type Slab struct {
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
 	nextNumber uint64
 	counter    PairCounter
+	// Its runs have no more bytes than this.
+	mostBytes uint64
 
 	hash       uint64
 	index      int32 // In the list's slabs.
@@ -103,6 +105,7 @@ func (s *Slab) Add(head []byte, files string, position Position, bytes uint64, f
 	hash := xxhash.Sum64String(s.packed.String()[start:])
 	s.sum, s.list.sum, s.list.slabs.sum = s.sum+hash, s.list.sum+hash, s.list.slabs.sum+hash
 	s.nextNumber++
+	s.addBytes(bytes)
 	s.used = true
 	s.counter.Pairs, s.counter.OverlaidRows = 0, 0
 	s.counter.See(s.newestWins, s.cell, bytes, facts)
@@ -113,6 +116,8 @@ func (s *Slab) Add(head []byte, files string, position Position, bytes uint64, f
 	}
 	return pairs, overlaidRows
 }
+
+func (s *Slab) addBytes(bytes uint64) { s.mostBytes += min(bytes, math.MaxUint64-s.mostBytes) }
 
 // grow makes room for a record, and for as many more as are likely.
 func (s *Slab) grow(recordBytes int) {
@@ -152,6 +157,9 @@ func (s *Slab) splice(first, last Place, packed string) {
 	l.sum, s.sum = l.sum-gone, kept+sumRecords(packed)
 	l.slabs.sum += s.sum - gone - kept
 	l.slabs.learnSize(data)
+	for run := range Each(packed) {
+		s.addBytes(run.Bytes)
+	}
 
 	s.packed.Reset()
 	s.packed.Grow(len(head) + len(packed) + len(tail))
@@ -180,6 +188,7 @@ func (l *List) ReplaceCell(cell Cell, checked string, record []byte) (run Run, r
 	s.packed.Reset()
 	s.packed.Write(record)
 	run = First(s.packed.String())
+	s.mostBytes = run.Bytes
 	s.follow(&run)
 	l.noteMerged(s)
 	return run, true
@@ -192,7 +201,7 @@ func (l *List) noteMerged(s *Slab) {
 	if !s.merged {
 		s.merged, l.slabs.merged = true, append(l.slabs.merged, s)
 	}
-	if len(l.slabs.merged) == maxMergedSlabs {
+	if len(l.slabs.merged) >= min(max(len(l.slabs.all)/16, fewestMergedSlabs), mostMergedSlabs) {
 		l.flushMerged()
 	}
 }
@@ -211,6 +220,12 @@ func (l *List) slabOf(cell Cell) *Slab {
 // HasSlab reports whether a cell's next run needs no read. The page in which a slab belongs was read when that was made,
 // and TouchSlabs keeps it in memory.
 func (l *List) HasSlab(cell Cell) bool { return l.slabOf(cell) != nil }
+
+// IsSurelyUnder reports whether a cell's slab shows that its live runs have fewer bytes than some.
+func (l *List) IsSurelyUnder(cell Cell, bytes uint64) bool {
+	s := l.slabOf(cell)
+	return s != nil && s.whole && s.mostBytes < bytes
+}
 
 // TouchSlabs tries to read all that it takes to flush up to so many slabs. It goes from the last to the first, and returns how many are
 // left, which the next call is given. The first is given more than there are. Slabs may come and go between calls.
