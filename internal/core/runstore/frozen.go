@@ -18,9 +18,19 @@ func (l *List) Frozen() List { return l.frozenWith(l.slabs.all) }
 func (l *List) FrozenIn(cells *tampv1.Cells) (frozen List, whole bool) {
 	minWindow, maxWindow := WindowsOf(cells)
 	found := make([]*Slab, 0, 16)
-	for i, window := range l.slabs.windows {
-		if minWindow <= window && window <= maxWindow && l.slabs.all[i].cell.In(cells) {
-			found = append(found, l.slabs.all[i])
+	// Looking a cell up costs as much as passing this many windows.
+	const windowsPerLookUp = 64
+	if width := uint64(maxWindow - minWindow); cells.Partition != nil && width < uint64(len(l.slabs.all)/windowsPerLookUp) {
+		for i := range int64(width) + 1 {
+			if s := l.slabOf(Cell{cells.GetPartition(), minWindow + i}); s != nil {
+				found = append(found, s)
+			}
+		}
+	} else {
+		for i, window := range l.slabs.windows {
+			if uint64(window-minWindow) <= width && l.slabs.all[i].cell.In(cells) {
+				found = append(found, l.slabs.all[i])
+			}
 		}
 	}
 	return l.frozenWith(found), len(found) == len(l.slabs.all)

@@ -225,9 +225,12 @@ func (l *List) aroundInPages(s Span, margin int, buf []Run) []Run {
 
 // Touch reads all that it takes to see a span's runs with a neighbour on each side, to change them, or to add a run there.
 func (l *List) Touch(s Span) {
-	if slab := l.slabOf(s.Cell); slab != nil && slab.whole {
-		return
+	if slab := l.slabOf(s.Cell); slab == nil || !slab.whole && s.First < slab.first {
+		l.touchPages(s)
 	}
+}
+
+func (l *List) touchPages(s Span) {
 	first, last := s.FirstPlace(), s.LastPlace()
 	preceded, found := false, false
 	l.pages.ascend(first, func(p page) bool {

@@ -37,6 +37,8 @@ type Slab struct {
 	sum    uint64 // Of their hashes.
 	// The cell's runs from this position on are in the slab, and the earlier ones in the tree.
 	first Position
+	// The record of the newest of those, if any is live. A change to them flushes the slab first.
+	previous string
 	// What the next run needs of the cell's newest: its own number, and whether the two are a pair.
 	nextNumber uint64
 	counter    PairCounter
@@ -134,6 +136,9 @@ func (s *Slab) grow(recordBytes int) {
 func (s *Slab) around(span Span, margin int, buf []Run) []Run {
 	key := appendCell(make([]byte, 0, 64), s.cell)
 	scan := cellScan{Span: span, runs: buf[:0], room: margin}
+	if span.First >= s.first && margin > 0 && !s.whole {
+		scan.add(&page{data: s.previous}, key)
+	}
 	scan.add(&page{data: s.packed.String()}, key)
 	if s.whole || (span.First >= s.first && countBefore(scan.runs, span.First) >= margin) {
 		return scan.runs
@@ -232,7 +237,7 @@ func (l *List) IsSurelyUnder(cell Cell, bytes uint64) bool {
 func (l *List) TouchSlabs(left, slabs int) int {
 	for left = min(left, len(l.slabs.all)); left > 0 && slabs > 0; left, slabs = left-1, slabs-1 {
 		s := l.slabs.all[left-1]
-		l.Try(func() { l.pages.pageFor(Place{s.cell, s.first}) })
+		l.Try(func() { l.touchPages(Place{s.cell, s.first}.Span()) })
 	}
 	return left
 }
@@ -253,6 +258,7 @@ func (l *List) SlabFor(pool *Pool, table uint64, cell Cell, newestWins bool) *Sl
 	pool.runs = l.Around(Place{cell, math.MaxUint64}.Span(), 1, pool.runs)
 	s.whole = len(pool.runs) == 0
 	if !s.whole {
+		s.previous = pool.runs[0].Record
 		s.follow(&pool.runs[0])
 	}
 	own := &l.slabs
