@@ -38,6 +38,9 @@ type cell struct {
 	// The picker has met a run that divides it.
 	divided         bool
 	bytesSinceSpace uint64
+	// Ingests cannot bring on that rule until they have used up either part of this. It holds only in one era of the table's scans.
+	spaceRoom catalog.Weight
+	spaceEra  int
 
 	// It is ready while it has a place in its table's turns.
 	links                [listKinds]links
@@ -179,7 +182,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	t := c.table
 	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
 	// A timer that is too early is set again when it ends, so most ingests leave it alone.
-	trySpace := cellMayWasteSpace(of, at.Cell)
+	trySpace := !c.fitsSpaceRoom(bytes, facts.Rows) && cellMayWasteSpace(of, at.Cell)
 	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) || (trySpace && !c.spaceSoon) {
 		c.quietUntried, c.spaceSoon = true, trySpace
 		if tombstones {
@@ -212,6 +215,13 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	if pressed(of) {
 		t.enqueue()
 	}
+}
+
+// fitsSpaceRoom takes a new run's part of the room, and reports whether any is left.
+func (c *cell) fitsSpaceRoom(bytes, rows uint64) bool {
+	room := &c.spaceRoom
+	room.Bytes, room.Rows = room.Bytes-min(room.Bytes, bytes), room.Rows-min(room.Rows, rows)
+	return room.Bytes > 0 && room.Rows > 0 && c.spaceEra == c.table.era
 }
 
 // Freed implements catalog.Observer.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -248,10 +249,11 @@ func (p *picker) trim(runs []seenRun) []seenRun {
 // space bounds the dead rows of a large cell. It takes the fewest runs that it can, which leaves the small ones to their
 // tiers meanwhile, but also any large ones that follow, which would soon bring on another such merge.
 func (p *picker) space() []seenRun {
+	p.cell.spaceRoom, p.cell.spaceEra = catalog.Weight{}, p.table.era
 	if !cellMayWasteSpace(p.table.Table, p.cell.Cell) {
 		return nil
 	}
-	free, _ := p.oldestFree()
+	free, rest := p.oldestFree()
 	free = free[:p.fitting(slices.Values(free))]
 	full := p.policy().GetFullRunBytes()
 	for n := 2; n <= len(free); n++ {
@@ -262,7 +264,20 @@ func (p *picker) space() []seenRun {
 			return free[:n]
 		}
 	}
+	p.cell.spaceRoom = roomForSpace(free, len(rest) > 0, full)
 	return nil
+}
+
+// roomForSpace returns what may join a cell's oldest free runs before the rule of space can hold. None can if another run is in the way.
+func roomForSpace(free []seenRun, closed bool, full uint64) catalog.Weight {
+	if closed {
+		return catalog.Weight{Bytes: math.MaxUint64, Rows: math.MaxUint64}
+	}
+	if bytes := weightOf(free).Bytes; bytes/2 < full || len(free) == 0 {
+		return catalog.Weight{Bytes: full - bytes/2, Rows: math.MaxUint64}
+	}
+	first, newer := weightOf(free[:1]), weightOf(free[1:])
+	return catalog.Weight{Bytes: first.Bytes/2 - min(first.Bytes/2, newer.Bytes), Rows: first.Rows/2 - min(first.Rows/2, newer.Rows)}
 }
 
 // settle applies the rules for a forced or a quiet cell to each stretch between its dividing runs. It gives up at a
