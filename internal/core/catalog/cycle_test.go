@@ -94,11 +94,13 @@ func (c *cycle) step(ingests int) {
 	}
 }
 
+var allOpenCells, entriesInARow = 6000, 1
+
 var cycleSettings = &tampv1.Settings{DeleteDelayMs: 1000, Store: &tampv1.Store{Endpoint: "http://store"}}
 
 // runCycle makes the log of one of some shards, which share 4,000 tables and 6,000 open cells.
 func runCycle(jobs, shards int, seed uint64) *cycle {
-	tables, openCells, perEntry := 4000/shards, 6000/shards, max(200/shards, 25)
+	tables, openCells, perEntry := 4000/shards, allOpenCells/shards, max(200/shards, 25)
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := &cycle{Catalog: New(0, 1, cycleSettings), random: random, zipf: rand.NewZipf(random, 1.1, 1, uint64(tables-1)), cells: make([]*cycleCell, openCells)}
 	for i := range tables {
@@ -151,6 +153,14 @@ func BenchmarkReplay(b *testing.B) {
 	b.Run("in memory", func(b *testing.B) {
 		timeReplay(b, func(c *Catalog) func([]byte) { return func(entry []byte) { replay(b, c, [][]byte{entry}) } })
 	})
+	for _, openCells := range []int{6000, 24} {
+		// With one open cell in each shard, the log is as a perfect sort would leave it.
+		b.Run(fmt.Sprint("in batches with open cells ", openCells), func(b *testing.B) {
+			allOpenCells, entriesInARow = openCells, 150
+			defer func() { allOpenCells, entriesInARow = 6000, 1 }()
+			timeReplay(b, func(c *Catalog) func([]byte) { return func(entry []byte) { replay(b, c, [][]byte{entry}) } })
+		})
+	}
 	b.Run("on disk", func(b *testing.B) {
 		timeReplay(b, func(c *Catalog) func([]byte) {
 			r := onDisk(b, c)
@@ -173,9 +183,9 @@ func timeReplay(b *testing.B, follow func(*Catalog) (apply func([]byte))) {
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	for turn := range len(logs[0]) {
+	for first := 0; first < len(logs[0]); first += entriesInARow {
 		for i, log := range logs {
-			if turn < len(log) {
+			for turn := first; turn < min(len(log), first+entriesInARow); turn++ {
 				followers[i](log[turn])
 				bytes += len(log[turn])
 			}
