@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -45,4 +46,24 @@ func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {
 			}
 		}
 	}
+}
+
+// SlabOf returns the packed runs of a cell's slab, or "".
+func (t *Table) SlabOf(cell Cell) string { return t.runs.PackedSlab(cell) }
+
+// Sizing is what another goroutine needs of a table's policy.
+type Sizing struct {
+	NewestWins   bool
+	fullRunBytes uint64
+	fanIn        int
+}
+
+// Sizing returns the table's.
+func (t *Table) Sizing() Sizing {
+	return Sizing{t.NewestWins(), t.cached.fullRunBytes, int(t.cached.fanIn)}
+}
+
+// TooLarge is that of the table.
+func (s Sizing) TooLarge(bytes uint64, packedBytes int) bool {
+	return bytes >= s.fullRunBytes || packedBytes*s.fanIn > rules.MaxJobPackedBytes
 }

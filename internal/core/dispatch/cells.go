@@ -29,6 +29,7 @@ type cell struct {
 	// The position of the first run of the block that is filling, or 0 if that is not known.
 	blockStart catalog.Position
 
+	forecast  *forecast
 	hints     []hint  // Oldest first.
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
@@ -204,6 +205,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	if c.nextNumber%fanIn == 0 {
 		// The block's other runs are taken to be like its last, which spares reading them.
 		d.addHint(t, c, hint{position: at.Position, number: facts.First, blockStart: c.blockStart, size: fanIn, bytes: bytes * fanIn})
+		d.forecastBlock(t, c)
 		c.blockStart = 0
 		// A larger block usually has no work until that one has merged. But a run may divide it, and its older side need not wait.
 		if size := largestBlockEndingAt(c.nextNumber, fanIn); size > fanIn {

@@ -91,6 +91,8 @@ type plans struct {
 	idleMerges        []catalog.JobID
 	waitingForCutters []*table
 
+	forecasts []*forecast
+
 	waited time.Duration
 	misses int
 	passed bool // The last claim passed over a job.

@@ -156,6 +156,9 @@ func (p *picker) pick() (choice, bool) {
 		if p.misses >= maxMisses {
 			return choice{}, false
 		}
+		if runs := p.foreseen(c.hints[0]); runs != nil && len(c.hints) == 1 {
+			return choice{cell: c, since: c.hints[0].since, inputs: runs, usesUpHint: true}, true
+		}
 		if runs, all := p.tiers(c.hints[0]); p.worthwhile(runs) {
 			return choice{cell: c, since: c.hints[0].since, inputs: p.widen(c.hints[0], runs), usesUpHint: all}, true
 		}

@@ -323,3 +323,11 @@ func (l *List) flushMerged() {
 
 // FlushAll moves all the runs that are in slabs into the tree.
 func (l *List) FlushAll() { l.flush(slices.Clone(l.slabs.all)...) }
+
+// PackedSlab returns the runs of a cell's slab, or "".
+func (l *List) PackedSlab(cell Cell) string {
+	if s := l.slabOf(cell); s != nil {
+		return s.packed.String()
+	}
+	return ""
+}

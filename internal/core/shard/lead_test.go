@@ -105,6 +105,10 @@ func BenchmarkLead(b *testing.B) {
 		c.answerLeases()
 		c.ingest(1000)
 		c.lead()
+		for _, work := range c.loads {
+			work()()
+		}
+		c.loads = nil
 		if c.saving != 0 {
 			c.Replica().SnapshotSaved(c.now, c.saving, 0)
 			c.saving = 0

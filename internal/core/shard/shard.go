@@ -173,6 +173,9 @@ func (s *Shard) NeedsAdvance() bool {
 func (s *Shard) Advance(now time.Duration) (more bool) {
 	s.Exchange(now)
 	more = s.replica.Apply()
+	if work := s.dispatcher.TakeForecasts(); work != nil {
+		s.env.Load(work)
+	}
 	if !more && !s.copied {
 		s.Current() // So that a replica which waits below level 3 shows what it holds.
 	}
