@@ -350,6 +350,7 @@ type ChainStep struct {
 	//	*ChainStep_Full
 	//	*ChainStep_Enter
 	//	*ChainStep_Compare
+	//	*ChainStep_RolledBack
 	//	*ChainStep_Floor
 	Step          isChainStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -499,6 +500,15 @@ func (x *ChainStep) GetCompare() bool {
 	return false
 }
 
+func (x *ChainStep) GetRolledBack() bool {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_RolledBack); ok {
+			return x.RolledBack
+		}
+	}
+	return false
+}
+
 func (x *ChainStep) GetFloor() string {
 	if x != nil {
 		if x, ok := x.Step.(*ChainStep_Floor); ok {
@@ -560,6 +570,11 @@ type ChainStep_Compare struct {
 	Compare bool `protobuf:"varint,12,opt,name=compare,proto3,oneof"`
 }
 
+type ChainStep_RolledBack struct {
+	// The store has lost links, and so may have lost a twin's.
+	RolledBack bool `protobuf:"varint,13,opt,name=rolled_back,json=rolledBack,proto3,oneof"`
+}
+
 type ChainStep_Floor struct {
 	// Raises the floor.
 	Floor string `protobuf:"bytes,50,opt,name=floor,proto3,oneof"`
@@ -586,6 +601,8 @@ func (*ChainStep_Full) isChainStep_Step() {}
 func (*ChainStep_Enter) isChainStep_Step() {}
 
 func (*ChainStep_Compare) isChainStep_Step() {}
+
+func (*ChainStep_RolledBack) isChainStep_Step() {}
 
 func (*ChainStep_Floor) isChainStep_Step() {}
 
@@ -932,7 +949,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xbf\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe2\x03\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -946,7 +963,9 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x04full\x18\n" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
-	"\acompare\x18\f \x01(\bH\x00R\acompare\x12\x16\n" +
+	"\acompare\x18\f \x01(\bH\x00R\acompare\x12!\n" +
+	"\vrolled_back\x18\r \x01(\bH\x00R\n" +
+	"rolledBack\x12\x16\n" +
 	"\x05floor\x182 \x01(\tH\x00R\x05floorB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
@@ -1035,6 +1054,7 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Full)(nil),
 		(*ChainStep_Enter)(nil),
 		(*ChainStep_Compare)(nil),
+		(*ChainStep_RolledBack)(nil),
 		(*ChainStep_Floor)(nil),
 	}
 	type x struct{}

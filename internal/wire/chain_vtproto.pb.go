@@ -585,6 +585,23 @@ func (m *ChainStep_Compare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x60
 	return len(dAtA) - i, nil
 }
+func (m *ChainStep_RolledBack) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChainStep_RolledBack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.RolledBack {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x68
+	return len(dAtA) - i, nil
+}
 func (m *ChainStep_Floor) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1124,6 +1141,15 @@ func (m *ChainStep_Enter) SizeVT() (n int) {
 	return n
 }
 func (m *ChainStep_Compare) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
+func (m *ChainStep_RolledBack) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2394,6 +2420,27 @@ func (m *ChainStep) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Step = &ChainStep_Compare{Compare: b}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Step = &ChainStep_RolledBack{RolledBack: b}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)

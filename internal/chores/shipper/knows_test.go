@@ -1,7 +1,6 @@
 package shipper_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -46,7 +44,7 @@ func wantSparedIn(c onebox.Table, store *onebox.Store, paths ...string) {
 }
 
 // The original never sees the image, but finds that the store has lost links of its own.
-func TestKnownBugAClusterThatFindsARollbackSweepsWhatAnImageAcknowledged(t *testing.T) {
+func TestAClusterThatFindsARollbackKeepsWhatAnImageAcknowledged(t *testing.T) {
 	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
 		c.Ingest(1)
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
@@ -74,11 +72,7 @@ func TestKnownBugAClusterThatFindsARollbackSweepsWhatAnImageAcknowledged(t *test
 		close(rolledBack)
 		c.Do(upload.Release)
 		time.Sleep(aWhile)
-		var wrong error
-		if len(c.Store.Paths(upload.Path)) == 0 {
-			wrong = errors.New("an acknowledged upload was swept")
-		}
-		known.Bug(c.T, wrong)
+		wantSpared(c, upload.Path)
 	})
 }
 

@@ -109,6 +109,10 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 		return fmt.Errorf("the store's last name is %q, just after the claim %q", head.Last, claim)
 	case s.mayLackFiles(v, head) && !checked:
 		return chain.ErrBroken
+	case string(head.Link.Name) < v.GetSettledName() && v.Phase() != chainstate.Arriving:
+		if _, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_RolledBack{RolledBack: true}}); err != nil {
+			return err
+		}
 	}
 	t := &turn{tenure: tenure, term: v.term, mine: claim, named: claim, head: head.Link, path: head.Path, sawDamage: damaged(head.Listing)}
 	t.needsCheckpoint = checked || s.rotten.Load() || t.sawDamage

@@ -51,6 +51,8 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
 	case step.GetWant() && !c.chain.MayShip() && (c.chain.Phase() != chainstate.Migrating || c.chain.GetHeldUp() != ""):
 		return c.refusalOfPhase()
+	case step.GetRolledBack() && step.GetTenure() == c.chain.GetTenure():
+		c.spareUploads()
 	default:
 		c.setChain(c.chain.Step(step))
 	}

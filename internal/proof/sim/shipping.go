@@ -73,7 +73,6 @@ func (h *host) inspectChain() {
 		h.judge()
 	}
 	if phase := state.Phase(); phase == chainstate.Lost || phase == chainstate.Halted {
-		h.linksHidden = true
 		if h.judge(); len(h.worlds) == 1 {
 			h.fail("%v has lost its store, and there is no other history: %v", h, state)
 		}
