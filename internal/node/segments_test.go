@@ -210,7 +210,13 @@ func TestAQuietShardGivesBackTheDiskOfADroppedTable(t *testing.T) {
 	for partition := range 60 { // They fill several segments.
 		c.importFiles(n, partition, make([]byte, 4000)...)
 	}
-	c.writeUntilSnapshots(n, 1)
+	h := n.Node.member.Load().shard(0)
+	for range 2 { // The first snapshot to end may have begun before the imports.
+		saved := n.Status().Shards[0].Snapshots
+		c.write(n, 1)
+		must(t, h.call(t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
+		c.eventually("a snapshot is saved", func() bool { return n.Status().Shards[0].Snapshots > saved })
+	}
 	pages := func() (found int) {
 		for _, path := range c.pieces(n) {
 			data, _ := os.ReadFile(path) // It may have gone.

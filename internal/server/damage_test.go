@@ -40,6 +40,12 @@ func withoutPieces(t *testing.T, members int, store *tampv1.Store) (nodes []*ser
 		start(i)
 	}
 	servertest.Init(t, nodes, 1, uint32(members), &tampv1.Settings{Store: store, ShipEveryMs: 1000})
+	// A founder that is still recovering needs both of the others.
+	for _, n := range nodes {
+		n.Await(t, "its vote", func(s *tampv1.NodeStatus) bool {
+			return s.Shards[0].State != tampv1.ReplicaState_REPLICA_STATE_RECOVERING
+		})
+	}
 	damaged := nodes[:min(2, members)]
 	for _, n := range nodes[len(damaged):] {
 		n.Stop()
