@@ -180,6 +180,8 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 			for _, g := range w.groups {
 				*g = *newGroup(g.id, g.members)
 			}
+			// A shard that reads its chain stops, rightly, and may do so before any client has seen the loss.
+			w.after(3*time.Second, raise(&w.cutOffs))
 			restart()
 		})
 		w.play()
