@@ -307,10 +307,13 @@ func takeover(flags ...string) []string {
 func (r *rig) merge(tables ...string) {
 	r.t.Helper()
 	must(r.t, r.AddWorkers(1))
+	worker := r.Workers[len(r.Workers)-1]
+	// The tables may be merged already, and a program cannot stop cleanly before it has begun.
+	r.await("the worker to start", func() bool { return worker.LogTail() != "" })
 	for _, table := range tables {
 		r.await("merging", func() bool { return len(r.liveFiles(table)) == 1 })
 	}
-	must(r.t, r.Workers[len(r.Workers)-1].Stop())
+	must(r.t, worker.Stop())
 }
 
 // wantDeleting shows that the cluster deletes: files that it now writes and merges away go, and their rows stay.
