@@ -14,8 +14,10 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -132,7 +134,7 @@ func (c *credentialCreateCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return errors.Join(err, os.Remove(c.Out))
 		}
-		fmt.Fprintf(out.stdout, "Made the %s credential %s, in %s.\n", c.Role, c.Name, printable(c.Out))
+		fmt.Fprintf(out.stdout, "Made the %s credential %s, in %s.\n", c.Role, c.Name, words.Printable(c.Out))
 		if c.Credential == "" {
 			fmt.Fprintln(out.stderr, "tamp: this cluster checks no credential until its nodes run with --secrets")
 		}
@@ -148,7 +150,7 @@ func (c *credentialCreateCmd) register(ctx context.Context, out *console, conn *
 	if err := conn.CreateLimitedCredential(ctx, c.Name, role, c.Tables, text); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stdout, "%s is the %s credential %s.\n", printable(c.From), c.Role, c.Name)
+	fmt.Fprintf(out.stdout, "%s is the %s credential %s.\n", words.Printable(c.From), c.Role, c.Name)
 	return nil
 }
 
@@ -199,7 +201,7 @@ func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {
 			}
 		}
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelAlters)
+		group.SetLimit(remote.ParallelAlters)
 		var resumed atomic.Int64
 		for _, listed := range chosen {
 			group.Go(func() error {
@@ -215,7 +217,7 @@ func (c *credentialResumeCmd) Run(ctx context.Context, out *console) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Resumed %s.\n", plural(resumed.Load(), "credential"))
+		fmt.Fprintf(out.stdout, "Resumed %s.\n", words.Plural(resumed.Load(), "credential"))
 		return nil
 	})
 }
@@ -240,25 +242,4 @@ func (c *credentialListCmd) Run(ctx context.Context, out *console) error {
 		}
 		return g.flush()
 	})
-}
-
-// needWholeCluster denies a limited credential a command that the cluster cannot deny, since it works in the store or
-// only shows what every client is told.
-func needWholeCluster(node *tampv1.NodeStatus) error {
-	if caller := node.GetCaller(); caller.GetTables() != "" {
-		return denied("the credential %q is limited to tables whose names start with %q, and this needs one that has no such limit", caller.Name, caller.Tables)
-	}
-	return nil
-}
-
-// needAdmin comes before a command changes the cluster's backups in the store.
-func needAdmin(caller *tampv1.Credential) error {
-	if caller != nil && caller.Role != tampv1.Role_ROLE_ADMIN {
-		return denied("the credential %q has the role %s, and this needs admin", caller.Name, access.RoleName(caller.Role))
-	}
-	return nil
-}
-
-func denied(format string, args ...any) error {
-	return &client.RefusedError{Code: tampv1.RefusalCode_REFUSAL_CODE_DENIED, Reason: fmt.Sprintf(format, args...)}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -69,8 +71,8 @@ func (f vaultFlags) with(ctx context.Context, cluster connectFlags, use func(bac
 
 // openBeside opens the backups in a cluster's store: its own, unless the flags name another bucket or root.
 func (f vaultFlags) openBeside(conn *connection) (backups, error) {
-	node := conn.node
-	if err := needWholeCluster(node); err != nil {
+	node := conn.Node
+	if err := remote.NeedWholeCluster(node); err != nil {
 		return backups{}, err
 	}
 	options, err := storeOptions(node)
@@ -86,7 +88,7 @@ func (f vaultFlags) openBeside(conn *connection) (backups, error) {
 	if settings.Root == node.Settings.Root && settings.Store.Bucket == node.Settings.Store.Bucket {
 		found.conn = conn
 		found.Register = func(ctx context.Context) (*tampv1.HeldBackups, error) {
-			ctx, cancel := conn.bound(ctx)
+			ctx, cancel := conn.Bound(ctx)
 			defer cancel()
 			return conn.HeldBackups(ctx)
 		}
@@ -128,7 +130,7 @@ func printBackupAge(g *grid, s *tampv1.ClusterStatus) {
 	for _, shard := range s.Shards {
 		if made := shard.BackupUnixMs; made != 0 {
 			age := time.Since(time.UnixMilli(int64(made))).Round(time.Second)
-			g.row("Backups", fmt.Sprintf("the newest is %v old; they hold %s", age, plural(s.Totals.BackupFiles, "replaced file")))
+			g.row("Backups", fmt.Sprintf("the newest is %v old; they hold %s", age, words.Plural(s.Totals.BackupFiles, "replaced file")))
 		} else if shard.BackupDueUnixMs != 0 {
 			g.row("Backups", `the first is yet to come; "tamp backup list" has any of cold starts and takeovers`)
 		}
@@ -139,7 +141,7 @@ func printBackupAge(g *grid, s *tampv1.ClusterStatus) {
 func backupExpiry(made time.Time, settings *tampv1.Settings) string {
 	// The hold of a cold start counts on from the last backup's time, or from 0 if there was none.
 	if made.Year() < 2000 {
-		return "until the cluster has made " + plural(uint64(settings.GetBackupsKept()), "newer backup")
+		return "until the cluster has made " + words.Plural(uint64(settings.GetBackupsKept()), "newer backup")
 	}
 	// In seconds, since a thousand backups a year apart would overflow a Duration.
 	life := int64(settings.GetBackupsKept()) * int64(settings.GetBackupEveryMs()) / 1000
@@ -173,7 +175,7 @@ func (c *backupCreateCmd) Run(ctx context.Context, out *console) error {
 	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
 		id, err := conn.CreateBackup(ctx)
 		if err == nil {
-			fmt.Fprintln(out.stdout, printable(id))
+			fmt.Fprintln(out.stdout, words.Printable(id))
 		}
 		return err
 	})
@@ -254,7 +256,7 @@ func (c *backupListCmd) stateOf(in backup.Info) string {
 		state += ", cloned as " + strings.Join(clones, " and ")
 	}
 	if n := len(in.Uses.GetCopies()); n > 0 {
-		state += ", being copied to " + plural(n, "table")
+		state += ", being copied to " + words.Plural(n, "table")
 	}
 	if in.Uses.GetExported() {
 		state += ", exported"
@@ -285,7 +287,7 @@ func (c *backupCheckCmd) check(ctx context.Context, out *console, vault backups)
 	switch c.Show {
 	case "missing":
 		for _, path := range survey.Missing {
-			fmt.Fprintln(out.stdout, printable(path))
+			fmt.Fprintln(out.stdout, words.Printable(path))
 		}
 	case "newer":
 		for _, object := range survey.Unknown {
@@ -309,14 +311,14 @@ func surveyBackup(ctx context.Context, vault backups, name string) (backup.Info,
 
 func printSurvey(out *console, in backup.Info, s *backup.Survey) {
 	fmt.Fprintf(out.stdout, "Backup %s has %s, with %s in %s. Files missing from the store: %s.\n",
-		in.ID, plural(s.Tables, "table"), plural(s.Rows, "row"), plural(s.Files, "file"), count(len(s.Missing)))
+		in.ID, words.Plural(s.Tables, "table"), words.Plural(s.Rows, "row"), words.Plural(s.Files, "file"), words.Count(len(s.Missing)))
 	var bytes uint64
 	for _, object := range s.Unknown {
 		bytes += uint64(object.Bytes)
 	}
 	if len(s.Unknown) > 0 {
 		fmt.Fprintf(out.stdout, "Objects newer than the backup, or unknown to it: %s (%s).\n"+
-			"To list them: tamp backup check %s --show newer\n", count(len(s.Unknown)), byteSize(bytes), in.ID)
+			"To list them: tamp backup check %s --show newer\n", words.Count(len(s.Unknown)), byteSize(bytes), in.ID)
 	}
 }
 
@@ -325,7 +327,7 @@ func missingFiles(s *backup.Survey) error {
 		return nil
 	}
 	return fmt.Errorf("the store lacks %s that the backup names, or has another size, such as:\n  %s",
-		plural(len(s.Missing), "file"), strings.Join(s.Missing[:min(len(s.Missing), maxNamedFiles)], "\n  "))
+		words.Plural(len(s.Missing), "file"), strings.Join(s.Missing[:min(len(s.Missing), maxNamedFiles)], "\n  "))
 }
 
 type backupDeleteCmd struct {
@@ -341,7 +343,7 @@ type backupDeleteCmd struct {
 
 func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 	return c.with(ctx, c.connectFlags, func(vault backups) error {
-		if err := needAdmin(vault.caller); err != nil {
+		if err := remote.NeedAdmin(vault.caller); err != nil {
 			return err
 		}
 		infos, err := vault.ListUnread(ctx)
@@ -396,7 +398,7 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 	}
 	if !c.Yes && c.Backup != going[0].ID.String() {
 		return nil, nil, fmt.Errorf("this would leave cluster %s with none of its %s, of which the newest is %s, and cannot be undone. To go ahead, add --yes",
-			c.Backup, plural(len(going), "backup"), going[len(going)-1].ID)
+			c.Backup, words.Plural(len(going), "backup"), going[len(going)-1].ID)
 	}
 	return going, kept, nil
 }
@@ -405,7 +407,7 @@ func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.I
 	if vault.conn == nil {
 		return adviseOnRunning(vault.DeleteAlone(ctx, in, c.request(in)))
 	}
-	ctx, cancel := vault.conn.bound(ctx)
+	ctx, cancel := vault.conn.Bound(ctx)
 	defer cancel()
 	return vault.conn.DeleteBackup(ctx, c.request(in))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -23,7 +24,7 @@ func (c buildArg) setBlocked(ctx context.Context, conn *connection, blocked bool
 	if c.Build == "" {
 		return usagef(`name a build; "tamp status --workers" shows them`)
 	}
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	seen, err := conn.Configure(ctx, &tampv1.Settings{})
 	if err != nil {
@@ -57,7 +58,7 @@ func (c *buildBlockCmd) Run(ctx context.Context, out *console) error {
 			}
 			cancelled += n
 		}
-		fmt.Fprintf(out.stdout, "Build %s is blocked. Started afresh: %s.\n", printable(c.Build), plural(cancelled, "job"))
+		fmt.Fprintf(out.stdout, "Build %s is blocked. Started afresh: %s.\n", words.Printable(c.Build), words.Plural(cancelled, "job"))
 		return nil
 	})
 }
@@ -69,7 +70,7 @@ func (c *buildUnblockCmd) Run(ctx context.Context, out *console) error {
 		if err := c.setBlocked(ctx, conn, false); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Build %s is not blocked.\n", printable(c.Build))
+		fmt.Fprintf(out.stdout, "Build %s is not blocked.\n", words.Printable(c.Build))
 		return nil
 	})
 }

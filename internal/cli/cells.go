@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -23,7 +25,7 @@ type removalFlags struct {
 func (f removalFlags) confirm(out *console, what string, files uint64) (bool, error) {
 	switch {
 	case f.DryRun:
-		fmt.Fprintf(out.stdout, "This would remove %s. Nothing was changed.\n", printable(what))
+		fmt.Fprintf(out.stdout, "This would remove %s. Nothing was changed.\n", words.Printable(what))
 		return false, nil
 	case files > 0 && !f.Yes:
 		return false, fmt.Errorf("nothing was changed: this would remove %s, and cannot be undone. To go ahead, add --yes", what)
@@ -62,12 +64,7 @@ func (e extent) String() string {
 		return "no files"
 	}
 	return fmt.Sprintf("%s in %s (%v), from %s with windows %d to %d",
-		plural(e.rows, "row"), plural(e.files, "file"), byteSize(e.bytes), plural(e.cells, "cell"), e.minWindow, e.maxWindow)
-}
-
-// alterationOf starts a request that applies only to the table as it was seen.
-func alterationOf(t *tampv1.Table) *tampv1.AlterTableRequest {
-	return &tampv1.AlterTableRequest{Table: t.Spec.Name, Id: t.Id, Revision: t.Revision}
+		words.Plural(e.rows, "row"), words.Plural(e.files, "file"), byteSize(e.bytes), words.Plural(e.cells, "cell"), e.minWindow, e.maxWindow)
 }
 
 type tableDropWindowsCmd struct {
@@ -91,7 +88,7 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		}
 		// With no files, nobody has agreed to lose those that may be arriving.
 		if e.files > 0 {
-			request := alterationOf(e.table)
+			request := remote.AlterationOf(e.table)
 			request.Drop = c.cells()
 			if _, err := conn.AlterTable(ctx, request); err != nil {
 				return err
@@ -119,12 +116,7 @@ func (p *period) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (p period) String() string {
-	if p%day == 0 {
-		return fmt.Sprintf("%dd", p/day)
-	}
-	return (time.Duration(p) * time.Second).String()
-}
+func (p period) String() string { return words.Period(uint64(p)) }
 
 func describeRetention(r *tampv1.Retention) string {
 	if r == nil {
@@ -196,7 +188,7 @@ func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
 		if ok, err := c.confirm(out, what, e.files); !ok {
 			return err
 		}
-		request := alterationOf(e.table)
+		request := remote.AlterationOf(e.table)
 		request.Retention = r
 		table, err := conn.AlterTable(ctx, request)
 		if err == nil {
@@ -225,7 +217,7 @@ func (c *tableMergeCmd) Run(ctx context.Context, out *console) error {
 		case table.MergingPaused:
 			return errors.New(`nothing was changed: the table's merging is paused. Start it with "tamp resume" first`)
 		}
-		request := alterationOf(table)
+		request := remote.AlterationOf(table)
 		request.Merge = c.cells()
 		if _, err := conn.AlterTable(ctx, request); err != nil {
 			return err

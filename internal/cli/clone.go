@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -72,9 +73,9 @@ func (c *cloneCmd) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	backup := printable(genesis.ClonedFrom.Backup)
+	backup := words.Printable(genesis.ClonedFrom.Backup)
 	fmt.Fprintf(out.stdout, "Cluster %016x is a clone of backup %s, and writes under %s.\nTo use it: export TAMP_CLUSTER=%s\n",
-		genesis.ClusterId, backup, printable(genesis.Settings.Root), printable(strings.Join(nodes, ",")))
+		genesis.ClusterId, backup, words.Printable(genesis.Settings.Root), words.Printable(strings.Join(nodes, ",")))
 	fmt.Fprintln(out.stdout, `It has none of the parent's credentials. Its deleting and retention are paused until "tamp resume", which cannot harm the parent.`)
 	fmt.Fprintf(out.stdout, "The parent keeps the shared files. Once the clone is gone for good, run there: tamp backup delete %s --cloned\n", backup)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -68,10 +69,10 @@ type configShowCmd struct {
 
 func (c *configShowCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(_ context.Context, conn *connection) error {
-		if err := needWholeCluster(conn.node); err != nil {
+		if err := remote.NeedWholeCluster(conn.Node); err != nil {
 			return err
 		}
-		return printSettings(out, conn.node.Settings, c.JSON)
+		return printSettings(out, conn.Node.Settings, c.JSON)
 	})
 }
 
@@ -93,8 +94,8 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 		return usagef(`nothing to change; give a setting, such as --delete-delay 30m. See "tamp config set --help".`)
 	}
 	return c.stream(ctx, func(conn *connection) error {
-		if old := conn.node.Settings.GetStore(); changesStore {
-			change.Revision = conn.node.Settings.GetRevision() // What is copied from them must not undo a later change.
+		if old := conn.Node.Settings.GetStore(); changesStore {
+			change.Revision = conn.Node.Settings.GetRevision() // What is copied from them must not undo a later change.
 			change.Store = &tampv1.Store{
 				Endpoint:      cmp.Or(c.StoreEndpoint, old.GetEndpoint()),
 				Region:        cmp.Or(c.StoreRegion, old.GetRegion()),
@@ -108,9 +109,9 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 		}
 		if changesStore {
 			// The cluster looks for every live file first.
-			conn.timeout = max(conn.timeout, moveTimeout)
+			conn.Timeout = max(conn.Timeout, moveTimeout)
 		}
-		ctx, cancel := conn.bound(ctx)
+		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		settings, err := conn.ConfigureWith(ctx, change, client.MoveOptions{AllowMissing: c.AllowMissing, OldStoreGone: c.OldStoreGone})
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/admin"
+	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -135,19 +136,10 @@ type connectFlags struct {
 	Timeout time.Duration `default:"15s" help:"How long to wait for each answer from the cluster."`
 }
 
-// connection is a client, the address that answered first, and a member's view with the settings that were in force when the command began.
+// connection is a cluster, and the address that answered first.
 type connection struct {
-	*client.Client
+	*remote.Cluster
 	address string
-	node    *tampv1.NodeStatus
-	timeout time.Duration
-}
-
-func (c *connection) hasStore() bool { return c.node.GetSettings().GetStore().GetEndpoint() != "" }
-
-// bound limits one call. The client would otherwise keep trying for ever.
-func (c *connection) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, c.timeout)
 }
 
 // stream connects for a command that may run long, and so bounds its own calls.
@@ -162,10 +154,10 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 	if err != nil {
 		return err
 	}
-	conn := &connection{Client: cl, address: address, timeout: f.Timeout}
-	asking, cancel := conn.bound(ctx)
+	conn := &connection{&remote.Cluster{Client: cl, Timeout: f.Timeout}, address}
+	asking, cancel := conn.Bound(ctx)
 	defer cancel()
-	if conn.node, err = cl.Status(asking); errors.Is(err, client.ErrUnknown) {
+	if conn.Node, err = cl.Status(asking); errors.Is(err, client.ErrUnknown) {
 		return fmt.Errorf("nothing was added or changed, because the cluster's settings cannot be read: %s\n"+
 			`See "tamp status", or wait longer with --timeout`, trouble(err))
 	} else if err != nil {
@@ -184,7 +176,7 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 // call connects for a command whose calls all fit in one timeout.
 func (f connectFlags) call(ctx context.Context, do func(context.Context, *connection) error) error {
 	return f.stream(ctx, func(c *connection) error {
-		ctx, cancel := c.bound(ctx)
+		ctx, cancel := c.Bound(ctx)
 		defer cancel()
 		return do(ctx, c)
 	})

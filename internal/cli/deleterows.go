@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -55,7 +55,7 @@ func (c *tableDeleteRowsCmd) Run(ctx context.Context, out *console) (err error) 
 
 // request returns nil if it is only to say what would happen.
 func (c *tableDeleteRowsCmd) request(ctx context.Context, out *console, conn *connection, request *tampv1.DeleteRowsRequest) (*tampv1.Deletion, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(ctx, c.Table)
 	if err != nil {
@@ -69,7 +69,7 @@ func (c *tableDeleteRowsCmd) request(ctx context.Context, out *console, conn *co
 	if c.Yes || err != nil {
 		return deletion, err
 	}
-	what := fmt.Sprintf("the matching ones among %s in %s (%v)", plural(deletion.RowsLeft, "row"), plural(deletion.GetFilesLeft(), "file"), byteSize(deletion.BytesLeft))
+	what := fmt.Sprintf("the matching ones among %s in %s (%v)", words.Plural(deletion.RowsLeft, "row"), words.Plural(deletion.GetFilesLeft(), "file"), byteSize(deletion.BytesLeft))
 	_, err = c.confirm(out, what, 1) // More may be arriving.
 	return nil, err
 }
@@ -112,7 +112,7 @@ func (c *tableDeleteRowsCmd) wait(ctx context.Context, out *console, conn *conne
 	}
 	if err == nil {
 		fmt.Fprintf(out.stdout, "Deletion %d is done, and no listing has its rows. %s went while it was open.\nIn the store: %s.\n",
-			done.Number, plural(done.DeletedRows, "row"), describeErasure(done))
+			done.Number, words.Plural(done.DeletedRows, "row"), describeErasure(done))
 	}
 	return err
 }
@@ -161,38 +161,11 @@ func (c *tableDeletionsCmd) Run(ctx context.Context, out *console) error {
 		for _, d := range deletions {
 			left := "-"
 			if d.GetFilesLeft() > 0 {
-				left = fmt.Sprintf("%s (%v)", plural(d.GetFilesLeft(), "file"), byteSize(d.BytesLeft))
+				left = fmt.Sprintf("%s (%v)", words.Plural(d.GetFilesLeft(), "file"), byteSize(d.BytesLeft))
 			}
 			g.row(d.Number, time.UnixMilli(d.RequestedUnixMs).UTC().Format(time.RFC3339), enumWord(d.State, "DELETION_STATE_"), left,
-				count(d.DeletedRows), describeErasure(d), describeDeleted(d))
+				words.Count(d.DeletedRows), describeErasure(d), words.Deleted(d))
 		}
 		return g.flush()
 	})
-}
-
-func describeDeleted(d *tampv1.Deletion) string {
-	parts, cells := []string{d.Description}, d.GetCells()
-	if cells != nil && cells.Partition != nil {
-		parts = append(parts, fmt.Sprintf("partition %q", cells.GetPartition()))
-	}
-	if cells != nil && cells.MinWindow != nil {
-		parts = append(parts, fmt.Sprint("windows from ", cells.GetMinWindow()))
-	}
-	if cells != nil && cells.MaxWindow != nil {
-		parts = append(parts, fmt.Sprint("windows up to ", cells.GetMaxWindow()))
-	}
-	return strings.Join(parts, "; ")
-}
-
-// describeUndone names some of a table's deletions, a line for each.
-func describeUndone(undone *tampv1.UndoneDeletions) string {
-	var text strings.Builder
-	for _, d := range undone.Deletions {
-		fmt.Fprintf(&text, "  table %s, deletion %d of %s: %s\n",
-			printable(undone.Table), d.Number, time.UnixMilli(d.RequestedUnixMs).UTC().Format(time.RFC3339), printable(describeDeleted(d)))
-	}
-	if undone.Unlisted > 0 {
-		fmt.Fprintf(&text, "  table %s: %s, which the coordinators' logs name\n", printable(undone.Table), plural(undone.Unlisted, "other deletion"))
-	}
-	return text.String()
 }

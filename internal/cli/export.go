@@ -10,8 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -64,7 +66,7 @@ func (c *exportCmd) Run(ctx context.Context, out *console) error {
 		if err := w.Finish(); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stderr, "Exported %s of %s.\n", plural(files, "file"), plural(len(tables), "table"))
+		fmt.Fprintf(out.stderr, "Exported %s of %s.\n", words.Plural(files, "file"), words.Plural(len(tables), "table"))
 		return nil
 	})
 }
@@ -80,7 +82,7 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
 	}
 	// Those that have the mark get it again, in case the store does not have it yet.
-	if _, _, err := (switches{exported: new(true)}).setAll(ctx, conn, tables); err != nil {
+	if _, _, err := (remote.Switches{Exported: new(true)}).SetAll(ctx, conn.Cluster, tables); err != nil {
 		return fmt.Errorf("marking the tables as exported: %w", err)
 	}
 	return nil
@@ -88,7 +90,7 @@ func (c *exportCmd) keepFiles(ctx context.Context, conn *connection, tables []*t
 
 // sharesFiles reports whether the cluster has promised files to a clone or to a backup's export, and so cannot hand them over.
 func sharesFiles(ctx context.Context, conn *connection) (bool, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	held, err := conn.HeldBackups(ctx)
 	return slices.ContainsFunc(held.GetBackups(), func(b *tampv1.Backup) bool { return b.GetUses().GetExported() || len(b.GetUses().GetClones()) > 0 }), err
@@ -102,10 +104,10 @@ func sameVersion(a, b *tampv1.Table) bool {
 // otherwise undo the change, and then nothing would keep the files that it added.
 func settleVersions(ctx context.Context, conn *connection, listed []*tampv1.Table) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelAlters)
+	group.SetLimit(remote.ParallelAlters)
 	for _, t := range listed {
 		group.Go(func() error {
-			now, err := switches{exported: new(true)}.set(ctx, conn, t)
+			now, err := remote.Switches{Exported: new(true)}.Set(ctx, conn.Cluster, t)
 			if err == nil && (!t.Exported || now.GetId() != t.Id || now.GetIncarnation() != t.Incarnation || now.GetVersion() < t.Version) {
 				return fmt.Errorf("table %q was resumed, replaced or taken over meanwhile: export it again", t.Spec.Name)
 			}
@@ -117,7 +119,7 @@ func settleVersions(ctx context.Context, conn *connection, listed []*tampv1.Tabl
 
 // exportTable takes the listing whole, so that a slow reader of the output or a failover cannot break it off.
 func exportTable(ctx context.Context, conn *connection, name string, lent bool, w *manifest.Writer) (*tampv1.Table, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true, CopiesJoining: true})
 	if err != nil {
@@ -135,7 +137,7 @@ func exportTable(ctx context.Context, conn *connection, name string, lent bool, 
 
 // exportBackup needs no cluster. It holds one shard in memory at a time.
 func (c *exportCmd) exportBackup(ctx context.Context, out *console, vault backups) error {
-	if err := needAdmin(vault.caller); err != nil && !c.Unpaused {
+	if err := remote.NeedAdmin(vault.caller); err != nil && !c.Unpaused {
 		return err
 	}
 	in, err := vault.find(ctx, c.Backup)
@@ -182,7 +184,7 @@ func (c *exportCmd) exportBackup(ctx context.Context, out *console, vault backup
 	if err := w.Finish(); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", plural(files, "file"), plural(len(exported), "table"), in.ID, until)
+	fmt.Fprintf(out.stderr, "Exported %s of %s from backup %s, which holds them %s.\n", words.Plural(files, "file"), words.Plural(len(exported), "table"), in.ID, until)
 	return nil
 }
 
@@ -190,7 +192,7 @@ func keepForExport(ctx context.Context, vault backups, in backup.Info) error {
 	if vault.conn == nil {
 		return adviseOnRunning(vault.ExportAlone(ctx, in))
 	}
-	ctx, cancel := vault.conn.bound(ctx)
+	ctx, cancel := vault.conn.Bound(ctx)
 	defer cancel()
 	return vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}})
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 const variablePrefix = "TAMP_"
@@ -49,7 +50,7 @@ func addFlagSources(parsed *kong.Context, stderr io.Writer) error {
 			continue
 		}
 		// Only a warning: Kubernetes, for one, sets TAMP_PORT and more if a service is named tamp.
-		fmt.Fprintf(stderr, "tamp: ignoring %s: it names no setting%s\n", printable(variable), suggest(name, names, variableName))
+		fmt.Fprintf(stderr, "tamp: ignoring %s: it names no setting%s\n", words.Printable(variable), suggest(name, names, variableName))
 	}
 	var path string
 	for _, flag := range parsed.Flags() {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 const (
@@ -57,7 +59,7 @@ func addCell[Text string | []byte](g *grid, text Text) {
 	start, width := len(g.text), len(text)
 	g.text = append(g.text, text...)
 	if !isPlain(g.text[start:]) {
-		g.text = append(g.text[:start], printable(string(text))...)
+		g.text = append(g.text[:start], words.Printable(string(text))...)
 		width = utf8.RuneCount(g.text[start:])
 	}
 	g.cells = append(g.cells, gridCell{end: len(g.text), width: width})

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"text/tabwriter"
+
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 func TestAGridAlignsAsTabwriterDoes(t *testing.T) {
@@ -17,7 +19,7 @@ func TestAGridAlignsAsTabwriterDoes(t *testing.T) {
 		var texts []string
 		for range random.IntN(5) {
 			text := strings.Repeat([]string{"a", "é", "\t"}[random.IntN(3)], random.IntN(4))
-			cells, texts = append(cells, text), append(texts, printable(text))
+			cells, texts = append(cells, text), append(texts, words.Printable(text))
 		}
 		g.row(cells...)
 		fmt.Fprintln(reference, strings.TrimRight(strings.Join(texts, "\t"), "\t"))

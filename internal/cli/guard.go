@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -106,7 +107,7 @@ func (g guard) checkPiped(piped *keySum) error {
 		return nil
 	}
 	return fmt.Errorf("the %s from the pipe are not one for each key that the scan printed, so a program in it may have failed\n"+
-		"To add or drop rows, write them to a file, and give put that file once the programs have succeeded", plural(piped.rows, "row"))
+		"To add or drop rows, write them to a file, and give put that file once the programs have succeeded", words.Plural(piped.rows, "row"))
 }
 
 // removeGuardIn is removeGuard for a scan whose command line could not be parsed.

@@ -15,9 +15,11 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -120,15 +122,15 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		}
 		if err == nil && inspected != nil {
 			tables[0].spec = inspected
-		} else if err == nil && c.CheckStore && conn.hasStore() {
+		} else if err == nil && c.CheckStore && conn.HasStore() {
 			err = checkObjects(ctx, conn, tables, newProgressBar(out.stderr, "checked in the store", fresh))
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
-		summary := fmt.Sprintf("%s into %s", plural(fresh, "file"), plural(len(tables), "table"))
+		summary := fmt.Sprintf("%s into %s", words.Plural(fresh, "file"), words.Plural(len(tables), "table"))
 		if fresh < all {
-			summary += fmt.Sprintf("; %s had been imported before", count(all-fresh))
+			summary += fmt.Sprintf("; %s had been imported before", words.Count(all-fresh))
 		}
 		if c.DryRun {
 			fmt.Fprintf(out.stdout, "The manifest is sound. Would import %s.\n", summary)
@@ -178,7 +180,7 @@ func (c *importCmd) read(ctx context.Context, out *console, conn *connection) (_
 		defer file.Close()
 		from = file
 	}
-	read, err := manifest.Read(from, conn.node.GetSettings().GetRoot(), c.Edited)
+	read, err := manifest.Read(from, conn.Node.GetSettings().GetRoot(), c.Edited)
 	if err == nil && len(read) == 0 {
 		err = errors.New("the manifest names no table")
 	}
@@ -251,7 +253,7 @@ func (t *importing) addFresh(run manifest.Run) {
 
 // find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.
 func (t *importing) find(ctx context.Context, conn *connection) error {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(ctx, t.Name)
 	missing := client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND)
@@ -260,7 +262,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf(`there is no table %q: make it, or add a line {"spec":{"name":…,"format":…}}`, t.Name)
 	case missing:
 		t.spec, t.declared = t.Spec, t.Spec
-		if f, notBuiltIn := formatOf(t.Spec); notBuiltIn == nil {
+		if f, notBuiltIn := builtin.Of(t.Spec); notBuiltIn == nil {
 			_, err = f.Codec(t.Spec)
 			return err
 		}
@@ -293,7 +295,7 @@ func hasOptions(table *tampv1.TableSpec, options string) bool {
 
 func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar) error {
 	if t.id == 0 {
-		ctx, cancel := conn.bound(ctx)
+		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		table, err := conn.CreateTableToImport(ctx, t.Spec, t.importName)
 		if err != nil {
@@ -303,7 +305,7 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 	}
 	// Before the runs, so that no reader sees a file whose columns the table lacks.
 	if t.spec.GetFormatOptions() != t.declared.GetFormatOptions() || t.spec.GetSchema() != t.declared.GetSchema() {
-		ctx, cancel := conn.bound(ctx)
+		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		if err := parquet.Declare(ctx, conn.Client, t.spec); err != nil {
 			return err
@@ -321,7 +323,7 @@ func (t *importing) send(ctx context.Context, conn *connection, bar *progressBar
 
 // retain keeps the manifest's cutoff. The cluster refuses an old one, so an old export loses no rows unasked.
 func (t *importing) retain(ctx context.Context, conn *connection) error {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(ctx, t.Name)
 	if err != nil {
@@ -369,7 +371,7 @@ func (b *importBatch) send(ctx context.Context, conn *connection) error {
 	for _, run := range b.runs {
 		b.request.Runs = append(b.request.Runs, run.Decode())
 	}
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	response, err := conn.Import(ctx, b.request)
 	if err != nil {

@@ -13,8 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -378,7 +379,7 @@ func (r importRig) endAfterMakingTable(text string) *client.Client {
 		r.Fatal(err)
 	}
 	r.Cleanup(func() { _ = c.Close() })
-	conn := &connection{Client: c, timeout: time.Minute, node: &tampv1.NodeStatus{}}
+	conn := &connection{Cluster: &remote.Cluster{Client: c, Timeout: time.Minute, Node: &tampv1.NodeStatus{}}}
 	tables, _, err := (&importCmd{Manifest: "-"}).read(r.Context(), &console{stdin: strings.NewReader(text)}, conn)
 	if err == nil {
 		err = tables[0].find(r.Context(), conn)

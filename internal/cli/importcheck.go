@@ -21,7 +21,7 @@ import (
 // adds the columns of Parquet files to their tables' specs.
 func checkObjects(ctx context.Context, conn *connection, tables []*importing, bar *progressBar) error {
 	defer bar.end()
-	store, err := openStore(conn.node)
+	store, err := openStore(conn.Node)
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 	group.SetLimit(parallelInspections)
 	for i, t := range tables {
 		if t.id != 0 && len(t.fresh) > 0 {
-			if t.spec, err = withStoredColumns(checking, conn, store, t.spec); err != nil {
+			if t.spec, err = conn.WithStoredColumns(checking, store, t.spec); err != nil {
 				return cmp.Or(group.Wait(), err)
 			}
 		}

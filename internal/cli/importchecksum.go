@@ -36,7 +36,7 @@ func addChecksum(ctx context.Context, conn *connection, store *s3store.Store, ta
 
 // isImported reports whether a run's file is imported just as given, or in another way. It leaves it to the import itself to report a refusal.
 func isImported(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run) (same, other bool, err error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, DryRun: true, Runs: []*tampv1.Run{run}})
 	if _, refused := errors.AsType[*client.RefusedError](err); refused {

@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -80,7 +80,7 @@ func (t *importing) cellOf(run *tampv1.Run) catalog.Cell {
 
 // namedFiles returns a test of whether a live file has no imported rows but the export's.
 func (t *importing) namedFiles(ctx context.Context, conn *connection) (func(*tampv1.File) bool, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: true})
 	if err != nil {
@@ -108,7 +108,7 @@ func (t *importing) expiresInBoth(window int64) bool {
 
 // wayToStartAgain advises an undo only if the cluster would take it. Nothing else frees the imported paths for a new table.
 func (t *importing) wayToStartAgain(ctx context.Context, conn *connection) string {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	if _, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Undo: true, DryRun: true}); err != nil {
 		return "import it into a new cluster"

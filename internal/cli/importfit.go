@@ -9,8 +9,8 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -23,7 +23,7 @@ func cellOf(run *tampv1.Run) catalog.Cell {
 // eachLiveRun visits one version of a table, whose listing may be too large to hold or to fetch within the timeout.
 // Its import may be unfinished.
 func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
-	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
+	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
 		if phase := catalog.PhaseOf(part.GetTable()); phase == catalog.PhaseRestoring {
 			return errors.New(phase.NoReads(table))
 		}
@@ -106,7 +106,7 @@ func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) er
 	for _, s := range t.Sequences {
 		named[s.GetProducer()] = s.GetLast()
 	}
-	return conn.listPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, Sequences: true, CopiesJoining: true}, func(part *tampv1.Listing) error {
+	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, Sequences: true, CopiesJoining: true}, func(part *tampv1.Listing) error {
 		for _, s := range part.GetSequences() {
 			if named[s.GetProducer()] < s.GetLast() {
 				return t.otherManifest(fmt.Sprintf("names %q", s.GetProducer()))
@@ -142,7 +142,7 @@ func (t *importing) checkRetention() error {
 }
 
 func (c *connection) isOwn(f *tampv1.File) bool {
-	return strings.HasPrefix(f.Path, c.node.GetSettings().GetRoot()+"/")
+	return strings.HasPrefix(f.Path, c.Node.GetSettings().GetRoot()+"/")
 }
 
 // checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.

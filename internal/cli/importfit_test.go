@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/cli/manifest"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )

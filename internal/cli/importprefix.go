@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/cli/manifest"
+	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -32,7 +32,7 @@ func (f prefixFlags) folder() string { return strings.TrimSuffix(f.Prefix, "/") 
 
 // writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns.
 func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *connection, to io.Writer) (*tampv1.TableSpec, error) {
-	asking, cancel := conn.bound(ctx)
+	asking, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(asking, f.Table)
 	if err != nil {
@@ -41,7 +41,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 	if !canInspect(table.Spec) {
 		return nil, fmt.Errorf("the format %q is not built in, so its files cannot be read here: write a manifest", table.Spec.Format)
 	}
-	store, err := openStore(conn.node)
+	store, err := openStore(conn.Node)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 		return nil, err
 	}
 
-	spec, err := withStoredColumns(ctx, conn, store, table.Spec)
+	spec, err := conn.WithStoredColumns(ctx, store, table.Spec)
 	if err != nil {
 		return nil, err
 	}

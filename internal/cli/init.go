@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -94,7 +95,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		return fmt.Errorf("the cluster is made, but not ready: %w\nCheck that the nodes reach each other at these addresses, then see \"tamp status --cluster %s\"", err, cluster)
 	}
 	fmt.Fprintf(out.stdout, "Cluster %016x is ready: %s, %s.\nTo use it: export TAMP_CLUSTER=%s\n",
-		genesis.ClusterId, plural(len(nodes), "node"), plural(int(genesis.Shards), "shard"), printable(cluster))
+		genesis.ClusterId, words.Plural(len(nodes), "node"), words.Plural(int(genesis.Shards), "shard"), words.Printable(cluster))
 	if c.Restore != "" {
 		fmt.Fprintln(out.stdout, afterTakeover)
 	}
@@ -142,7 +143,7 @@ type restoreFlags struct {
 
 // confirm says what the restore would start from.
 func (f restoreFlags) confirm(out *console, plan *tampv1.RestorePlan) error {
-	fmt.Fprintf(out.stdout, "Found %s, with %s.\n", printable(plan.RestoredFrom), plural(int(plan.Tables), "table"))
+	fmt.Fprintf(out.stdout, "Found %s, with %s.\n", words.Printable(plan.RestoredFrom), words.Plural(int(plan.Tables), "table"))
 	printTakeover(out, plan.Shards)
 	switch {
 	case !f.AcceptDataLoss:

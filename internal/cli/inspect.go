@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -102,7 +103,7 @@ func (i *inspector) widened() *tampv1.TableSpec {
 func checkDeclared(declared, found *tampv1.File) error {
 	switch {
 	case declared.Rows != found.Rows:
-		return fmt.Errorf("it has %s, not %s", plural(found.Rows, "row"), count(declared.Rows))
+		return fmt.Errorf("it has %s, not %s", words.Plural(found.Rows, "row"), words.Count(declared.Rows))
 	case bytes.Compare(found.MinKey, declared.MinKey) < 0 || bytes.Compare(found.MaxKey, declared.MaxKey) > 0:
 		return fmt.Errorf(`its keys go from %.80q to %.80q, outside the range that is given, %.80q to %.80q; "tamp import --prefix" can find the ranges itself`,
 			found.MinKey, found.MaxKey, declared.MinKey, declared.MaxKey)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -85,7 +86,7 @@ func (c *jobsRetryCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Started afresh: %s.\n", plural(n, "job"))
+		fmt.Fprintf(out.stdout, "Started afresh: %s.\n", words.Plural(n, "job"))
 		return nil
 	})
 }
@@ -93,7 +94,7 @@ func (c *jobsRetryCmd) Run(ctx context.Context, out *console) error {
 // cancelAll cancels the jobs that a filter selects, page by page. It stops at as many as there were
 // jobs at the start, since a job that is planned anew may fail anew.
 func cancelAll(ctx context.Context, conn *connection, filter *tampv1.ListJobsRequest) (cancelled int, err error) {
-	asking, cancel := conn.bound(ctx)
+	asking, cancel := conn.Bound(ctx)
 	defer cancel()
 	status, err := conn.Overview(asking, conn.address, "")
 	if err != nil {
@@ -110,7 +111,7 @@ func cancelAll(ctx context.Context, conn *connection, filter *tampv1.ListJobsReq
 }
 
 func cancelPage(ctx context.Context, conn *connection, filter *tampv1.ListJobsRequest) (n int, more bool, err error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	page, err := conn.ListJobs(ctx, filter)
 	if err != nil {

@@ -16,7 +16,7 @@ func (f *filterFlags) encodeKeys(ctx context.Context, conn *connection, name str
 	if least == "" && most == "" {
 		return nil
 	}
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	// A past state may have a table that is gone, so the spec comes from a listing, of next to no cells.
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Backup: f.Backup, At: f.At, MinWindow: new(int64(math.MaxInt64))})

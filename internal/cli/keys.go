@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -62,7 +63,7 @@ func openStore(status *tampv1.NodeStatus) (*s3store.Store, error) {
 func storeOptions(status *tampv1.NodeStatus) ([]s3store.Option, error) {
 	config := status.GetSettings().GetStore()
 	if config.GetEndpoint() == "" {
-		return nil, errors.New(`the cluster is metadata only, so it has no files and no backups; only "tamp init" can give a cluster a store`)
+		return nil, remote.ErrNoStore
 	}
 	link, noCache := keysLink(status.Genesis)
 	if endpoint, err := url.Parse(config.Endpoint); err == nil && endpoint.Hostname() == "127.0.0.1" && noCache == nil {

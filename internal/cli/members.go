@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/core/placement"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -45,10 +46,10 @@ func (c *addNodeCmd) Run(ctx context.Context, out *console) error {
 		p, err := cl.AddReplicas(ctx, c.Replicas, nodes...)
 		for _, m := range p.Current() {
 			if slices.Contains(nodes, m.Address) {
-				fmt.Fprintf(out.stdout, "%s is member %s.\n", printable(m.Address), printable(m.Name))
+				fmt.Fprintf(out.stdout, "%s is member %s.\n", words.Printable(m.Address), words.Printable(m.Name))
 			}
 		}
-		if err == nil && cl.node.Genesis.Replicas == 1 {
+		if err == nil && cl.Node.Genesis.Replicas == 1 {
 			fmt.Fprintf(out.stdout, "Each shard still has one replica, so the loss of any member loses data. %s.\n", placement.FixedReplicas)
 		}
 		return p, err
@@ -73,7 +74,7 @@ func (c *removeNodeCmd) Run(ctx context.Context, out *console) error {
 
 func (f *moveFlags) change(ctx context.Context, out *console, change func(context.Context, *connection) (*tampv1.Placement, error)) error {
 	return f.stream(ctx, func(cl *connection) error {
-		asking, cancel := cl.bound(ctx)
+		asking, cancel := cl.Bound(ctx)
 		defer cancel()
 		decided, err := change(asking, cl)
 		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
@@ -89,7 +90,7 @@ func (f *moveFlags) change(ctx context.Context, out *console, change func(contex
 func (f *moveFlags) report(ctx context.Context, out *console, cl *connection, decided *tampv1.Placement) error {
 	if f.NoWait {
 		moving, waiting := decided.Moves()
-		fmt.Fprintf(out.stdout, "%s will move. Follow it with \"tamp status\".\n", plural(uint64(moving+waiting), "seat"))
+		fmt.Fprintf(out.stdout, "%s will move. Follow it with \"tamp status\".\n", words.Plural(uint64(moving+waiting), "seat"))
 		return nil
 	}
 	status, err := followMoves(ctx, out, cl.Client, decided)
@@ -101,7 +102,7 @@ func (f *moveFlags) report(ctx context.Context, out *console, cl *connection, de
 		nodes = append(nodes, m.Address)
 	}
 	fmt.Fprintf(out.stdout, "Done: the cluster has %s. Running clients learn of them by themselves. Start new ones with:\n  --cluster %s\n",
-		plural(uint64(len(nodes)), "member"), printable(strings.Join(nodes, ",")))
+		words.Plural(uint64(len(nodes)), "member"), words.Printable(strings.Join(nodes, ",")))
 	return nil
 }
 
@@ -117,7 +118,7 @@ func followMoves(ctx context.Context, out *console, cl *client.Client, decided *
 			return status, nil
 		}
 		if progress != "" && progress != printed && time.Since(printedAt) >= movesPrintEvery && ctx.Err() == nil {
-			fmt.Fprintln(out.stdout, "Seats: "+printable(progress))
+			fmt.Fprintln(out.stdout, "Seats: "+words.Printable(progress))
 			printed, printedAt = progress, time.Now()
 		}
 		select {

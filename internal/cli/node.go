@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/admin"
 	"github.com/quarrystone/tamp/internal/server/overview"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -50,7 +51,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 	if _, err := cl.OverrideWith(ctx, c.Address, req); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", printable(c.Address))
+	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", words.Printable(c.Address))
 	fmt.Fprintln(out.stdout, afterTakeover)
 	if c.Credential != "" {
 		fmt.Fprintln(out.stdout, `Credentials are suspended. Revocations hold if there is a store; otherwise repeat them. Check "tamp credential list", then: tamp credential resume --all`)

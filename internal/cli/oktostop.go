@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -31,7 +32,7 @@ func (c *okToStopCmd) Run(ctx context.Context, out *console) error {
 	for deadline := time.Now().Add(c.Wait); ; {
 		err := c.judge(ctx, cl, nodes)
 		if err == nil {
-			fmt.Fprintf(out.stdout, "%s may be stopped.\n", printable(c.Member))
+			fmt.Fprintf(out.stdout, "%s may be stopped.\n", words.Printable(c.Member))
 			return nil
 		}
 		if errors.As(err, &usageError{}) || time.Now().After(deadline) {

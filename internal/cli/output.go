@@ -6,38 +6,19 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
-	"github.com/dustin/go-humanize"
 	"github.com/mattn/go-isatty"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/plainjson"
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 type jsonFlag struct {
 	JSON bool `help:"Print JSON, one object a line."`
-}
-
-// printable escapes whatever in users' text could drive a terminal or break a line: control and
-// direction characters, and bytes that are not UTF-8.
-func printable(s string) string {
-	var b strings.Builder
-	for len(s) > 0 {
-		r, size := utf8.DecodeRuneInString(s)
-		if r == utf8.RuneError && size == 1 || unsafeRune(r) {
-			quoted := strconv.QuoteToASCII(s[:size])
-			b.WriteString(quoted[1 : len(quoted)-1])
-		} else {
-			b.WriteString(s[:size])
-		}
-		s = s[size:]
-	}
-	return b.String()
 }
 
 // isPlain reports whether text is all printable ASCII, as nearly all is.
@@ -50,15 +31,11 @@ func isPlain(text []byte) bool {
 	return true
 }
 
-func unsafeRune(r rune) bool {
-	return unicode.IsControl(r) || unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
-}
-
-// printableLines is printable for text, such as an error, whose line breaks are meant.
+// printableLines is [words.Printable] for text, such as an error, whose line breaks are meant.
 func printableLines(s string) string {
 	lines := strings.Split(s, "\n")
 	for i, line := range lines {
-		lines[i] = printable(line)
+		lines[i] = words.Printable(line)
 	}
 	return strings.Join(lines, "\n")
 }
@@ -99,7 +76,7 @@ func endJSONLine(lines []byte, start int) []byte {
 		object := string(lines[start:])
 		lines = lines[:start]
 		for _, r := range object {
-			if unsafeRune(r) {
+			if words.IsUnsafe(r) {
 				lines = fmt.Appendf(lines, `\u%04x`, r)
 			} else {
 				lines = utf8.AppendRune(lines, r)
@@ -114,16 +91,6 @@ type protoJSON struct{ proto.Message }
 
 func (m protoJSON) MarshalJSON() ([]byte, error) {
 	return protoJSONOptions.Marshal(m.Message)
-}
-
-func count[N int | int64 | uint64](n N) string { return humanize.Comma(int64(n)) }
-
-// plural gives "1 row" and "2,000 rows".
-func plural[N int | int64 | uint64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return count(n) + " " + noun
 }
 
 // enumWord turns JOB_STATE_RUNNING, with the prefix JOB_STATE_, into "running".

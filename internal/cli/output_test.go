@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 func FuzzOutputCannotDriveATerminal(f *testing.F) {
@@ -16,8 +18,8 @@ func FuzzOutputCannotDriveATerminal(f *testing.F) {
 		if err := printJSON(&line, text); err != nil {
 			t.Fatal(err)
 		}
-		for _, shown := range []string{printable(text), strings.TrimSuffix(line.String(), "\n")} {
-			if !utf8.ValidString(shown) || strings.ContainsFunc(shown, unsafeRune) {
+		for _, shown := range []string{words.Printable(text), strings.TrimSuffix(line.String(), "\n")} {
+			if !utf8.ValidString(shown) || strings.ContainsFunc(shown, words.IsUnsafe) {
 				t.Errorf("%q is shown as %q", text, shown)
 			}
 		}
@@ -28,8 +30,8 @@ func FuzzOutputCannotDriveATerminal(f *testing.F) {
 		if err := json.Unmarshal([]byte(line.String()), &back); err != nil || back != text {
 			t.Errorf("%q came back from JSON as %q: %v", text, back, err)
 		}
-		if !strings.ContainsFunc(text, unsafeRune) && printable(text) != text {
-			t.Errorf("the harmless %q is shown as %q", text, printable(text))
+		if !strings.ContainsFunc(text, words.IsUnsafe) && words.Printable(text) != text {
+			t.Errorf("the harmless %q is shown as %q", text, words.Printable(text))
 		}
 	})
 }

@@ -4,18 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/chores/retention"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-// Enough calls at once to share log entries.
-const parallelAlters = 256
 
 // tableChoice picks tables by name, by prefix or all.
 type tableChoice struct {
@@ -31,23 +28,17 @@ func (c tableChoice) check() error {
 	return nil
 }
 
-func (c tableChoice) find(ctx context.Context, conn *connection) (tables []*tampv1.Table, err error) {
-	ctx, cancel := conn.bound(ctx)
+func (c tableChoice) find(ctx context.Context, conn *connection) ([]*tampv1.Table, error) {
+	if len(c.Tables) > 0 || c.Prefix == "" {
+		return conn.FindTables(ctx, c.Tables)
+	}
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
-	if len(c.Tables) == 0 {
-		if tables, err = conn.ListTables(ctx, c.Prefix); err == nil && len(tables) == 0 && c.Prefix != "" {
-			err = fmt.Errorf(`no table's name starts with %q; see "tamp table list"`, c.Prefix)
-		}
-		return tables, err
+	tables, err := conn.ListTables(ctx, c.Prefix)
+	if err == nil && len(tables) == 0 {
+		err = fmt.Errorf(`no table's name starts with %q; see "tamp table list"`, c.Prefix)
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(c.Tables))) {
-		table, err := conn.GetTable(ctx, name)
-		if err != nil {
-			return nil, err
-		}
-		tables = append(tables, table)
-	}
-	return tables, nil
+	return tables, err
 }
 
 type switchFlags struct {
@@ -99,12 +90,12 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 		}
 		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !retention.Stalled(t.Retention, time.Now()) })
 		var group errgroup.Group
-		group.SetLimit(parallelAlters)
+		group.SetLimit(remote.ParallelAlters)
 		for _, t := range tables {
 			group.Go(func() error {
-				ctx, cancel := conn.bound(ctx)
+				ctx, cancel := conn.Bound(ctx)
 				defer cancel()
-				request := alterationOf(t)
+				request := remote.AlterationOf(t)
 				request.Retention = retention.At(t.Retention, time.Now())
 				_, err := conn.AlterTable(ctx, request)
 				return err
@@ -113,7 +104,7 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 		if err := group.Wait(); err != nil {
 			return fmt.Errorf("not every table is done, and repeating this is safe: %w", err)
 		}
-		fmt.Fprintf(out.stdout, "Retention is resumed for %s.\n", plural(len(tables), "table"))
+		fmt.Fprintf(out.stdout, "Retention is resumed for %s.\n", words.Plural(len(tables), "table"))
 		return nil
 	})
 }
@@ -122,11 +113,11 @@ func (c *switchFlags) set(ctx context.Context, out *console, paused bool, export
 	if err := c.check(); err != nil {
 		return err
 	}
-	what, want := "Merging and deleting are", switches{mergingPaused: &paused, deletingPaused: &paused, exported: exported}
+	what, want := "Merging and deleting are", remote.Switches{MergingPaused: &paused, DeletingPaused: &paused, Exported: exported}
 	if !c.Deleting {
-		what, want.deletingPaused = "Merging is", nil
+		what, want.DeletingPaused = "Merging is", nil
 	} else if !c.Merging {
-		what, want.mergingPaused = "Deleting is", nil
+		what, want.MergingPaused = "Deleting is", nil
 	}
 	return c.stream(ctx, func(conn *connection) error {
 		tables, err := c.find(ctx, conn)
@@ -138,16 +129,16 @@ func (c *switchFlags) set(ctx context.Context, out *console, paused bool, export
 		if c.Deleting && !paused && exported == nil && len(c.Tables) == 0 {
 			tables = slices.DeleteFunc(tables, (*tampv1.Table).GetExported)
 		}
-		done, notDeleting, err := want.setAll(ctx, conn, tables)
+		done, notDeleting, err := want.SetAll(ctx, conn.Cluster, tables)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), plural(done, "table"))
+		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), words.Plural(done, "table"))
 		if n := found - len(tables); n > 0 {
-			fmt.Fprintf(out.stderr, "tamp: note: left alone: %s that had been exported. If no cluster needs the files, add --exported.\n", plural(n, "table"))
+			fmt.Fprintf(out.stderr, "tamp: note: left alone: %s that had been exported. If no cluster needs the files, add --exported.\n", words.Plural(n, "table"))
 		}
 		if notDeleting > 0 && !paused {
-			fmt.Fprintf(out.stderr, "tamp: note: deleting is still paused for %s. Add --deleting to resume that.\n", plural(notDeleting, "table"))
+			fmt.Fprintf(out.stderr, "tamp: note: deleting is still paused for %s. Add --deleting to resume that.\n", words.Plural(notDeleting, "table"))
 		}
 		return nil
 	})
@@ -158,56 +149,4 @@ func switchWord(paused bool) string {
 		return "paused"
 	}
 	return "on"
-}
-
-// switches are changes to a table. Nil leaves one as it is.
-type switches struct {
-	mergingPaused, deletingPaused, exported *bool
-}
-
-// setAll counts the tables that still exist, and those of them whose deleting is then paused.
-func (s switches) setAll(ctx context.Context, conn *connection, tables []*tampv1.Table) (int64, int64, error) {
-	var done, notDeleting atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelAlters)
-	for _, t := range tables {
-		group.Go(func() error {
-			t, err := s.set(ctx, conn, t)
-			if t != nil {
-				done.Add(1)
-			}
-			if t.GetDeletingPaused() {
-				notDeleting.Add(1)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return 0, 0, fmt.Errorf("%s of %s are done, and repeating this is safe: %w", count(done.Load()), plural(len(tables), "table"), err)
-	}
-	return done.Load(), notDeleting.Load(), nil
-}
-
-// set returns nil for a table that is gone. Retention raises revisions as it goes, so a conflict is
-// tried again, unless it was the switches that somebody changed.
-func (s switches) set(ctx context.Context, conn *connection, t *tampv1.Table) (*tampv1.Table, error) {
-	ctx, cancel := conn.bound(ctx)
-	defer cancel()
-	for {
-		after, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{
-			Table: t.Spec.Name, Id: t.Id, Revision: t.Revision,
-			MergingPaused: s.mergingPaused, DeletingPaused: s.deletingPaused, Exported: s.exported,
-		})
-		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
-			return nil, nil
-		}
-		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-			return after, err
-		}
-		now, _ := conn.GetTable(ctx, t.Spec.Name) // If this fails, the conflict stands.
-		if now.GetId() != t.Id || now.Revision == t.Revision || now.MergingPaused != t.MergingPaused || now.DeletingPaused != t.DeletingPaused || now.Exported != t.Exported {
-			return nil, err
-		}
-		t = now
-	}
 }

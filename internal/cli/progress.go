@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/mattn/go-isatty"
+
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 const (
@@ -46,7 +48,7 @@ func (b *progressBar) add(n int) {
 	if (b.total >= minBarTotal || b.slow) && b.done*steps/b.total > b.shown {
 		b.shown = b.done * steps / b.total
 		bar := strings.Repeat("#", b.done*barWidth/b.total)
-		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, count(b.done), count(b.total), b.what))
+		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, words.Count(b.done), words.Count(b.total), b.what))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -76,16 +77,16 @@ func (c *putCmd) Run(ctx context.Context, out *console) error {
 	case c.JSON:
 		return printJSON(out.stdout, result)
 	case result.Duplicate:
-		fmt.Fprintf(out.stdout, "Sequence %d of %s was committed before, so nothing was added.\n", c.Sequence, printable(c.Producer))
+		fmt.Fprintf(out.stdout, "Sequence %d of %s was committed before, so nothing was added.\n", c.Sequence, words.Printable(c.Producer))
 	default:
-		what := plural(result.Rows, "row")
+		what := words.Plural(result.Rows, "row")
 		if result.Deletes > 0 {
-			what += " (" + plural(result.Deletes, "delete") + ")"
+			what += " (" + words.Plural(result.Deletes, "delete") + ")"
 		}
 		if c.Replace != "" {
-			what += ", in place of " + plural(result.ReplacedCells, "cell") + ","
+			what += ", in place of " + words.Plural(result.ReplacedCells, "cell") + ","
 		}
-		fmt.Fprintf(out.stdout, "Committed %s to %s, at version %d.\n", what, printable(c.Table), result.Version)
+		fmt.Fprintf(out.stdout, "Committed %s to %s, at version %d.\n", what, words.Printable(c.Table), result.Version)
 	}
 	return nil
 }
@@ -97,7 +98,7 @@ func (c *putCmd) takesNoRows() bool { return c.Producer != "" || c.Replace != ""
 type uploader func(worker.Store, *client.Ingest) ([]*tampv1.Run, error)
 
 func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result *putResult) error {
-	askCtx, cancel := conn.bound(ctx)
+	askCtx, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(askCtx, c.Table)
 	if err != nil {
@@ -136,11 +137,11 @@ func (c *putCmd) put(ctx context.Context, out *console, conn *connection, result
 
 // beginIngest opens the store first, so that missing keys cost no lease. The caller closes both.
 func (c *connection) beginIngest(ctx context.Context, table string) (*s3store.Store, *client.Ingest, error) {
-	store, err := openStore(c.node)
+	store, err := openStore(c.Node)
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := c.bound(ctx)
+	ctx, cancel := c.Bound(ctx)
 	defer cancel()
 	ingest, err := c.BeginIngest(ctx, table)
 	if err != nil {
@@ -188,7 +189,7 @@ func (c *putCmd) tryIngest(ctx context.Context, conn *connection, table uint64, 
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
 	}
-	commitCtx, cancel := conn.bound(ctx)
+	commitCtx, cancel := conn.Bound(ctx)
 	defer cancel()
 	if read == nil {
 		result.Version, err = ingest.CommitSequence(commitCtx, c.Producer, c.Sequence, runs...)

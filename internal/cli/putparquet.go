@@ -22,7 +22,7 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete || c.HeadingLine != 0 {
 		return nil, usagef("table %q takes only Parquet files, by name, and without --key, --delete or --heading-line", c.Table)
 	}
-	spec, err := withStoredColumns(ctx, conn, store, ingest.Table)
+	spec, err := conn.WithStoredColumns(ctx, store, ingest.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func withFile(path string, visit func(file io.ReaderAt, size int64) error) error
 }
 
 func (c *putCmd) declare(ctx context.Context, conn *connection, w *parquet.Writer, table uint64) error {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	if commits, err := c.willCommit(ctx, conn); !commits {
 		return err
@@ -107,17 +107,4 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, kept)
 	}
 	return err == nil, err
-}
-
-// withStoredColumns returns a table's spec. If the table has files and declares no columns, as after an
-// unchecked import, it takes them from the files. The first put's columns would otherwise stand for all of them.
-func withStoredColumns(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec) (*tampv1.TableSpec, error) {
-	if spec.Format != parquet.Name {
-		return spec, nil
-	}
-	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
-		ctx, cancel := conn.bound(ctx)
-		defer cancel()
-		return conn.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Unfinished: true})
-	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/cli/rowfile"
 	"github.com/quarrystone/tamp/internal/cli/rowsort"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -148,7 +149,7 @@ func (b *rowBatch) checkDeletes(ctx context.Context, conn *connection) error {
 			return err
 		}
 	}
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	return conn.ListParts(ctx, &tampv1.ListFilesRequest{Table: b.spec.Name}, func(part *tampv1.Listing) error {
 		for _, run := range part.Runs {
@@ -165,7 +166,7 @@ const uploadsAtOnce = 64
 
 // upload writes one run for each cell that has rows.
 func (b *rowBatch) upload(ctx context.Context, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
-	f, err := formatOf(ingest.Table)
+	f, err := builtin.Of(ingest.Table)
 	if err != nil || b.rows == 0 {
 		return nil, err
 	}

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/builtin"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -71,7 +72,7 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 		var g *grid
 		var key []byte
 		printKey := func(text, key []byte) []byte { return append(text, key...) }
-		err := conn.listPatiently(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
+		err := conn.ListPatiently(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
 			if c.Build != "" {
 				part.Runs = slices.DeleteFunc(part.Runs, func(run *tampv1.Run) bool { return run.Build != c.Build })
 			}
@@ -87,7 +88,7 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 				}
 				for _, f := range run.Files {
 					for _, text := range [...]string{
-						cmp.Or(run.Partition, "-"), showWindow(run), strconv.FormatUint(run.Position, 10), count(f.Rows), byteSize(f.Bytes).String(),
+						cmp.Or(run.Partition, "-"), showWindow(run), strconv.FormatUint(run.Position, 10), words.Count(f.Rows), byteSize(f.Bytes).String(),
 					} {
 						addCell(g, text)
 					}
@@ -108,19 +109,6 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 			fmt.Fprintln(out.stderr, "No files found.")
 		}
 		return err
-	})
-}
-
-// listPatiently is ListParts with a timeout for each wait for the cluster, and none for the whole or for the time that visit takes.
-func (c *connection) listPatiently(ctx context.Context, request *tampv1.ListFilesRequest, visit func(*tampv1.Listing) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(c.timeout, cancel)
-	defer silence.Stop()
-	return c.ListParts(ctx, request, func(part *tampv1.Listing) error {
-		silence.Stop()
-		defer silence.Reset(c.timeout)
-		return visit(part)
 	})
 }
 
@@ -174,12 +162,12 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 		if err := c.encodeKeys(ctx, conn, c.Table); err != nil {
 			return err
 		}
-		store, err := openStore(conn.node)
+		store, err := openStore(conn.Node)
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		askCtx, cancel := conn.bound(ctx)
+		askCtx, cancel := conn.Bound(ctx)
 		defer cancel()
 		request := c.request(c.Table)
 		request.FiltersRows = c.Guard == "" // Only whole cells can be replaced.
@@ -199,7 +187,7 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 	if snapshot.Table.Spec.Format == parquet.Name {
 		return c.scanParquet(ctx, out, store, snapshot)
 	}
-	f, err := formatOf(snapshot.Table.Spec)
+	f, err := builtin.Of(snapshot.Table.Spec)
 	if err != nil {
 		return err
 	}
@@ -234,7 +222,7 @@ func (c *scanCmd) scanError(out *console, snapshot *client.Snapshot, rows uint64
 	switch {
 	case errors.Is(err, format.ErrEnough):
 	case err != nil:
-		return fmt.Errorf("the scan failed after %s: %w", plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
+		return fmt.Errorf("the scan failed after %s: %w", words.Plural(rows, "row"), errors.Join(err, context.Cause(snapshot.Context())))
 	case rows == 0 && !c.JSON:
 		fmt.Fprintln(out.stderr, "No rows found.")
 	}

@@ -15,8 +15,11 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/cli/verify"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -30,7 +33,7 @@ func fileIn(run *tampv1.Run, path string) *tampv1.File {
 
 // findFile returns the table, and the run that holds a live file.
 func findFile(ctx context.Context, conn *connection, table, path string) (*tampv1.Table, *tampv1.Run, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table})
 	if err != nil {
@@ -59,8 +62,8 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		f := fileIn(run, c.Path)
-		what := fmt.Sprintf("%s with keys %q to %q, from partition %q and window %d", plural(f.Rows, "row"), f.MinKey, f.MaxKey, run.Partition, run.Window)
-		request := alterationOf(table)
+		what := fmt.Sprintf("%s with keys %q to %q, from partition %q and window %d", words.Plural(f.Rows, "row"), f.MinKey, f.MaxKey, run.Partition, run.Window)
+		request := remote.AlterationOf(table)
 		cell := &tampv1.Cells{Partition: &run.Partition, MinWindow: &run.Window, MaxWindow: &run.Window}
 		request.Remove = &tampv1.FileRemoval{Path: c.Path, In: cell, Force: c.Force, DryRun: !c.Yes}
 		if _, err := conn.AlterTable(ctx, request); err != nil {
@@ -69,7 +72,7 @@ func (c *tableRemoveFileCmd) Run(ctx context.Context, out *console) error {
 		if ok, err := c.confirm(out, what, 1); !ok {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Removed %s.\n", printable(what))
+		fmt.Fprintf(out.stdout, "Removed %s.\n", words.Printable(what))
 		return nil
 	})
 }
@@ -132,11 +135,11 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 					copies[old.Path], old.Path, doubt)
 			}
 		}
-		commitCtx, cancel := conn.bound(ctx)
+		commitCtx, cancel := conn.Bound(ctx)
 		defer cancel()
 		version, err := ingest.Replace(commitCtx, c.Pairs[0], files...)
 		if err == nil {
-			fmt.Fprintf(out.stdout, "Replaced %s, at version %d.\n", plural(len(files), "file"), version)
+			fmt.Fprintf(out.stdout, "Replaced %s, at version %d.\n", words.Plural(len(files), "file"), version)
 		}
 		return err
 	})
@@ -145,7 +148,7 @@ func (c *tableReplaceFileCmd) Run(ctx context.Context, out *console) error {
 // quarantinedPart returns the files of a run that must be written afresh. In a large run only the bad file is
 // quarantined, and it can be replaced alone.
 func quarantinedPart(ctx context.Context, conn *connection, table string, run *tampv1.Run, copies map[string]string) (*tampv1.Run, error) {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	failing, err := conn.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})
 	for _, status := range failing.GetJobs() {
@@ -189,7 +192,7 @@ func rewrite(ctx context.Context, task *worker.Task, number int, old *tampv1.Fil
 
 // doubtAbout says why a copy that has passed checkCopy could still hold other rows, or nothing if it cannot.
 func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
-	_, notBuiltIn := formatOf(spec)
+	_, notBuiltIn := builtin.Of(spec)
 	// A digest says nothing of types, so in Parquet it shows little unless the table declares them.
 	declared, err := columns.Parse(spec.FormatOptions)
 	typed := spec.Format != parquet.Name || err == nil && len(declared.Columns) > 0
@@ -213,7 +216,7 @@ func doubtAboutOrder(ctx context.Context, store worker.Store, spec *tampv1.Table
 	if sameBytes(old, file) || spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return "", nil
 	}
-	f, err := formatOf(spec)
+	f, err := builtin.Of(spec)
 	if err != nil {
 		return "", err
 	}
@@ -232,7 +235,7 @@ func doubtAboutOrder(ctx context.Context, store worker.Store, spec *tampv1.Table
 
 // checkCopy has only the size to go by in a format that is not built in.
 func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
-	if f, notBuiltIn := formatOf(spec); notBuiltIn == nil {
+	if f, notBuiltIn := builtin.Of(spec); notBuiltIn == nil {
 		err := verify.Contents(ctx, store, f, spec, file)
 		if err == nil && spec.Format == parquet.Name {
 			// A digest leaves out what the stored values mean, such as a decimal's scale.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -45,7 +46,7 @@ func (c *salvageCmd) Run(ctx context.Context, out *console) error {
 
 func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	if report.Unlisted > 0 {
-		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", plural(report.Unlisted, "other ingest"))
+		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", words.Plural(report.Unlisted, "other ingest"))
 	}
 	if len(report.Tables) == 0 && len(c.Tables) > 0 {
 		fmt.Fprintln(out.stdout, `There is nothing to salvage in tables of those names. For the others, see "tamp salvage --dry-run".`)
@@ -66,21 +67,21 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	}
 	for _, t := range report.Tables {
 		if t.Obstacle != "" {
-			fmt.Fprintf(out.stdout, "In table %s, %s.\n", printable(t.Table), printable(t.Obstacle))
+			fmt.Fprintf(out.stdout, "In table %s, %s.\n", words.Printable(t.Table), words.Printable(t.Obstacle))
 		}
 	}
 	switch {
 	case c.DryRun:
 		fmt.Fprintln(out.stdout, "This was a dry run, and nothing was changed.")
 	case left > 0:
-		return fmt.Errorf("%s could not be committed. Put the causes right and repeat this, or name their tables and add --give-up", plural(left, "ingest"))
+		return fmt.Errorf("%s could not be committed. Put the causes right and repeat this, or name their tables and add --give-up", words.Plural(left, "ingest"))
 	}
 	return nil
 }
 
 func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *connection) error {
 	left, err := conn.CountEarlierUploads(ctx, &tampv1.EarlierUploadsRequest{Remove: c.Yes})
-	switch uploads := fmt.Sprintf("%s of earlier epochs (%s)", plural(left.GetObjects(), "upload"), byteSize(left.GetBytes())); {
+	switch uploads := fmt.Sprintf("%s of earlier epochs (%s)", words.Plural(left.GetObjects(), "upload"), byteSize(left.GetBytes())); {
 	case err != nil:
 		return err
 	case left.Objects == 0:
@@ -99,6 +100,6 @@ func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *conn
 // printEarlierUploads adds a row to the status of a cluster that has any.
 func printEarlierUploads(g *grid, totals *tampv1.ShardStatus) {
 	if n := totals.GetEarlierUploads(); n > 0 {
-		g.row("Uploads", fmt.Sprintf(`%s of earlier epochs (%s) in no table; see "tamp salvage --help"`, count(n), byteSize(totals.GetEarlierUploadBytes())))
+		g.row("Uploads", fmt.Sprintf(`%s of earlier epochs (%s) in no table; see "tamp salvage --help"`, words.Count(n), byteSize(totals.GetEarlierUploadBytes())))
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/server/overview"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -142,13 +143,13 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 		g.row("Limit", fmt.Sprintf("only tables that start with %q are listed; the totals are of the whole cluster", s.Tables))
 	}
 	if s.UnknownShards > 0 {
-		g.row("Catalog", "unknown, without a recovered replica of "+plural(uint64(s.UnknownShards), "shard"))
+		g.row("Catalog", "unknown, without a recovered replica of "+words.Plural(uint64(s.UnknownShards), "shard"))
 	} else {
 		printCatalog(g, s.Totals, s.UncountedShards == 0)
 	}
-	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", count(s.WorkerCount), plural(s.Slots, "slot"), count(s.IdleSlots)))
+	g.row("Workers", fmt.Sprintf("%s, with %s, %s idle", words.Count(s.WorkerCount), words.Plural(s.Slots, "slot"), words.Count(s.IdleSlots)))
 	if n := s.Totals.GetTablesDeletingRows(); n > 0 {
-		g.row("Deletions", fmt.Sprintf(`open in %s; "tamp table list" says which`, plural(n, "table")))
+		g.row("Deletions", fmt.Sprintf(`open in %s; "tamp table list" says which`, words.Plural(n, "table")))
 	}
 	printBackupAge(g, s)
 	printParent(g, s)
@@ -166,17 +167,17 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 
 // printCatalog leaves out what only leaders know, unless they have all counted it.
 func printCatalog(g *grid, t *tampv1.ShardStatus, counted bool) {
-	size, backlog, garbage := "size unknown", plural(t.BacklogRuns, "run"), describeGarbage(t.GarbageFiles, 0, 0)
+	size, backlog, garbage := "size unknown", words.Plural(t.BacklogRuns, "run"), describeGarbage(t.GarbageFiles, 0, 0)
 	if counted {
 		size, backlog, garbage = byteSize(t.Bytes).String(), describeBacklog(t), describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes)
 	}
-	g.row("Catalog", plural(t.Tables, "table")+", "+plural(t.Files, "file")+", "+size)
+	g.row("Catalog", words.Plural(t.Tables, "table")+", "+words.Plural(t.Files, "file")+", "+size)
 	g.row("Backlog", backlog)
 	if counted && t.ReadyJobs > 0 {
-		g.row("Ready", fmt.Sprintf("about %s, of %v, for any free slot", plural(t.ReadyJobs, "job"), byteSize(t.ReadyBytes)))
+		g.row("Ready", fmt.Sprintf("about %s, of %v, for any free slot", words.Plural(t.ReadyJobs, "job"), byteSize(t.ReadyBytes)))
 	}
 	g.row("Jobs", fmt.Sprintf("%s running, %s waiting, %s committed, %s a second",
-		count(t.RunningJobs), count(t.WaitingJobs), count(t.CommittedJobs), rate(t.JobsPerSecond)))
+		words.Count(t.RunningJobs), words.Count(t.WaitingJobs), words.Count(t.CommittedJobs), rate(t.JobsPerSecond)))
 	if t.GarbageLagMs >= 1000 {
 		garbage += fmt.Sprintf("; the oldest has been due for %v", time.Duration(t.GarbageLagMs/1000)*time.Second)
 	}
@@ -184,7 +185,7 @@ func printCatalog(g *grid, t *tampv1.ShardStatus, counted bool) {
 }
 
 func describeGarbage(files, bytes, backupBytes uint64) string {
-	text := plural(files, "replaced file") + " not yet deleted"
+	text := words.Plural(files, "replaced file") + " not yet deleted"
 	if bytes > 0 {
 		text += fmt.Sprintf(", %v", byteSize(bytes))
 	}
@@ -195,10 +196,10 @@ func describeGarbage(files, bytes, backupBytes uint64) string {
 }
 
 func describeBacklog(t *tampv1.ShardStatus) string {
-	text, resting := plural(t.BacklogRuns, "run"), min(t.RestingBacklogRuns, t.BacklogRuns)
+	text, resting := words.Plural(t.BacklogRuns, "run"), min(t.RestingBacklogRuns, t.BacklogRuns)
 	merging := t.BacklogRuns - resting
 	if resting > 0 {
-		text += fmt.Sprintf(" (%s paused, resting or with no worker)", count(resting))
+		text += fmt.Sprintf(" (%s paused, resting or with no worker)", words.Count(resting))
 	}
 	switch drain := t.DrainPerSecond; {
 	case drain < 0 && t.BacklogRuns > 0:
@@ -216,7 +217,7 @@ func rate(perSecond float64) string {
 	if perSecond > 0 && perSecond < 10 {
 		return fmt.Sprintf("%.1f", perSecond)
 	}
-	return count(int64(math.Round(perSecond)))
+	return words.Count(int64(math.Round(perSecond)))
 }
 
 func printWorstTables(g *grid, tables []*tampv1.Table) {
@@ -226,7 +227,7 @@ func printWorstTables(g *grid, tables []*tampv1.Table) {
 	g.row()
 	g.row("TABLE", "BACKLOG", "JOBS", "FILES")
 	for _, t := range tables[:min(len(tables), shownTables)] {
-		g.row(t.Spec.GetName(), count(t.BacklogRuns), count(t.Jobs), count(t.Files))
+		g.row(t.Spec.GetName(), words.Count(t.BacklogRuns), words.Count(t.Jobs), words.Count(t.Files))
 	}
 }
 
@@ -238,21 +239,21 @@ func printWorkers(g *grid, s *tampv1.ClusterStatus) {
 		if w.Blocked {
 			build += " (blocked)"
 		}
-		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000), w.Tables+"*")
+		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, words.Count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000), w.Tables+"*")
 	}
 	if unlisted := s.WorkerCount - uint64(len(s.Workers)); unlisted > 0 {
-		g.row("And " + count(unlisted) + " more.")
+		g.row("And " + words.Count(unlisted) + " more.")
 	}
 }
 
 func printDiagnosis(g *grid, name string, d *tampv1.Diagnosis, settings *tampv1.Settings) {
 	g.row("Table", name)
 	if t := d.GetTable(); t != nil {
-		g.row("Files", fmt.Sprintf("%s in %s, %v", count(t.Files), plural(t.Runs, "run"), byteSize(t.Bytes)))
+		g.row("Files", fmt.Sprintf("%s in %s, %v", words.Count(t.Files), words.Plural(t.Runs, "run"), byteSize(t.Bytes)))
 		if t.HeldByBackupUnixMs != 0 && settings != nil {
 			g.row("Backups", describeHold(t, settings))
 		}
-		g.row("Backlog", plural(t.BacklogRuns, "run"))
+		g.row("Backlog", words.Plural(t.BacklogRuns, "run"))
 		garbage := describeGarbage(t.GarbageFiles, t.GarbageBytes, t.BackupBytes)
 		if t.DeletingPaused {
 			garbage += "; deleting is paused"
@@ -277,7 +278,7 @@ func describeReplicas(node *tampv1.NodeStatus) string {
 		if len(node.Shards) == 1 {
 			return word
 		}
-		states = append(states, fmt.Sprintf("%s in %s", word, plural(counts[state], "shard")))
+		states = append(states, fmt.Sprintf("%s in %s", word, words.Plural(counts[state], "shard")))
 	}
 	if len(states) == 0 {
 		return "no replica"

@@ -12,8 +12,10 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -101,7 +103,7 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	} else if published != nil {
 		spec.Iceberg = &tampv1.Iceberg{KeepMs: published.KeepMs, Tags: published.Tags}
 	}
-	f, notBuiltIn := formatOf(spec)
+	f, notBuiltIn := builtin.Of(spec)
 	if notBuiltIn == nil {
 		if _, err := f.Codec(spec); err != nil {
 			return usageError{err}
@@ -122,12 +124,12 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		if notBuiltIn != nil {
-			fmt.Fprintf(out.stderr, "tamp: note: %s\n", printable(notBuiltIn.Error()))
+			fmt.Fprintf(out.stderr, "tamp: note: %s\n", words.Printable(notBuiltIn.Error()))
 		}
 		if c.JSON {
 			return printJSON(out.stdout, table)
 		}
-		fmt.Fprintf(out.stdout, "Table %s is ready.\n", printable(c.Table))
+		fmt.Fprintf(out.stdout, "Table %s is ready.\n", words.Printable(c.Table))
 		return nil
 	})
 }
@@ -204,7 +206,7 @@ func (c *tableListCmd) Run(ctx context.Context, out *console) error {
 			if c.Paused && t.DeletingPaused {
 				name += " (not deleting)"
 			}
-			g.row(name, t.Spec.Format, mergeRule(t), count(t.Files), byteSize(t.Bytes), count(t.BacklogRuns), count(t.Jobs))
+			g.row(name, t.Spec.Format, mergeRule(t), words.Count(t.Files), byteSize(t.Bytes), words.Count(t.BacklogRuns), words.Count(t.Jobs))
 		}
 		return g.flush()
 	})
@@ -226,7 +228,7 @@ func (c *tableShowCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		if c.Producer == "" {
-			return printTable(out, table, conn.node.Settings, c.JSON)
+			return printTable(out, table, conn.Node.Settings, c.JSON)
 		}
 		sequence, err := conn.Sequence(ctx, c.Table, c.Producer)
 		if err != nil {
@@ -235,7 +237,7 @@ func (c *tableShowCmd) Run(ctx context.Context, out *console) error {
 		if c.JSON {
 			return printJSON(out.stdout, &tampv1.GetTableResponse{Table: table, Sequence: sequence})
 		}
-		return printTable(out, table, conn.node.Settings, false, "sequence", sequence)
+		return printTable(out, table, conn.Node.Settings, false, "sequence", sequence)
 	})
 }
 
@@ -251,19 +253,19 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 		g.row("format-options", briefOptions(t.Spec))
 	}
 	g.row("rule", mergeRule(t))
-	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", plural(t.Files, "file"), plural(t.Runs, "run"), plural(t.Rows, "row"), byteSize(t.Bytes)))
-	g.row("backlog", plural(t.BacklogRuns, "run")+", "+plural(t.Jobs, "job"))
+	g.row("stored", fmt.Sprintf("%s in %s, %s, %v", words.Plural(t.Files, "file"), words.Plural(t.Runs, "run"), words.Plural(t.Rows, "row"), byteSize(t.Bytes)))
+	g.row("backlog", words.Plural(t.BacklogRuns, "run")+", "+words.Plural(t.Jobs, "job"))
 	if t.IngestedBytes > 0 {
 		amplification := 1 + float64(t.MergedBytes)/float64(t.IngestedBytes)
 		g.row("written", fmt.Sprintf("%v by writers and %v by merges, an amplification of %.1f", byteSize(t.IngestedBytes), byteSize(t.MergedBytes), amplification))
 	}
 	if t.OverlaidRows > 0 {
-		g.row("dead-rows", "at most "+count(t.OverlaidRows))
+		g.row("dead-rows", "at most "+words.Count(t.OverlaidRows))
 	}
 	if t.LastDeletion > 0 {
-		g.row("deletions", fmt.Sprintf(`%s, of which %s open; see "tamp table deletions"`, count(t.LastDeletion), count(t.OpenDeletions)))
+		g.row("deletions", fmt.Sprintf(`%s, of which %s open; see "tamp table deletions"`, words.Count(t.LastDeletion), words.Count(t.OpenDeletions)))
 	}
-	g.row("garbage", fmt.Sprintf("%s, %s held, %v; %v more stays for backups", plural(t.GarbageFiles, "file"), count(t.HeldFiles), byteSize(t.GarbageBytes), byteSize(t.BackupBytes)))
+	g.row("garbage", fmt.Sprintf("%s, %s held, %v; %v more stays for backups", words.Plural(t.GarbageFiles, "file"), words.Count(t.HeldFiles), byteSize(t.GarbageBytes), byteSize(t.BackupBytes)))
 	if t.HeldByBackupUnixMs != 0 {
 		g.row("backups", describeHold(t, settings))
 	}
@@ -294,7 +296,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 		g.row("imported files", "borrowed from another cluster, so never deleted here")
 	}
 	if t.UnneededFiles > 0 {
-		g.row("unneeded", plural(t.UnneededFiles, "imported file")+`; see "tamp unneeded"`)
+		g.row("unneeded", words.Plural(t.UnneededFiles, "imported file")+`; see "tamp unneeded"`)
 	}
 	if t.Spec.Restoring != "" {
 		g.row("restore", `unfinished, so readers and writers are refused; run "tamp table restore" again`)
@@ -350,7 +352,7 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		return printTable(out, table, conn.node.Settings, c.JSON)
+		return printTable(out, table, conn.Node.Settings, c.JSON)
 	})
 }
 
@@ -366,7 +368,7 @@ func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		what := fmt.Sprintf("table %q, with %s in %s", c.Table, plural(table.Rows, "row"), plural(table.Files, "file"))
+		what := fmt.Sprintf("table %q, with %s in %s", c.Table, words.Plural(table.Rows, "row"), words.Plural(table.Files, "file"))
 		if ok, err := c.confirm(out, what, table.Files); !ok {
 			return err
 		}
@@ -377,9 +379,9 @@ func (c *tableDropCmd) Run(ctx context.Context, out *console) error {
 		if err := drop(ctx, c.Table, table.Id); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Table %s is dropped.\n", printable(c.Table))
-		if table.Files > 0 && conn.hasStore() {
-			fmt.Fprintf(out.stdout, "Any backup that has it keeps its files (%s) in the store %s.\n", byteSize(table.Bytes), backupExpiry(time.Now(), conn.node.Settings))
+		fmt.Fprintf(out.stdout, "Table %s is dropped.\n", words.Printable(c.Table))
+		if table.Files > 0 && conn.HasStore() {
+			fmt.Fprintf(out.stdout, "Any backup that has it keeps its files (%s) in the store %s.\n", byteSize(table.Bytes), backupExpiry(time.Now(), conn.Node.Settings))
 		}
 		return nil
 	})

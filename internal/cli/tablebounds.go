@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -36,7 +37,7 @@ func (c *tableBoundsCmd) Run(ctx context.Context, out *console) error {
 			return errors.New("nothing was changed: " + answer.GetMisfit())
 		}
 		if err == nil {
-			fmt.Fprintf(out.stdout, "New files record the bounds of %s.\n", printable(cmp.Or(strings.Join(answer.GetBounded(), ", "), "no column")))
+			fmt.Fprintf(out.stdout, "New files record the bounds of %s.\n", words.Printable(cmp.Or(strings.Join(answer.GetBounded(), ", "), "no column")))
 		}
 		return err
 	})

@@ -9,6 +9,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/rewrites"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -62,7 +64,7 @@ func (c *tableDownsampleCmd) Run(ctx context.Context, out *console) error {
 			return errors.New("nothing was changed: this would downsample the rows before " +
 				time.Unix(time.Now().Unix()-rule.AgeSeconds, 0).UTC().Format(time.RFC3339) + ", and cannot be undone. To go ahead, add --yes")
 		}
-		request := alterationOf(table)
+		request := remote.AlterationOf(table)
 		request.Downsampling = rule
 		if table, err = conn.AlterTable(ctx, request); err != nil {
 			return err
@@ -78,25 +80,25 @@ func showDownsampling(g *grid, table *tampv1.Table) {
 	if rule == nil {
 		return
 	}
-	words := []string{"off"}
+	parts := []string{"off"}
 	if rule.AgeSeconds > 0 {
-		words[0] = fmt.Sprintf("after %v", period(rule.AgeSeconds))
+		parts[0] = fmt.Sprintf("after %v", period(rule.AgeSeconds))
 	}
 	if rule.StepSeconds > 0 {
-		words = append(words, fmt.Sprintf("to steps of %v", period(rule.StepSeconds)))
+		parts = append(parts, fmt.Sprintf("to steps of %v", period(rule.StepSeconds)))
 	} else {
-		words = append(words, fmt.Sprintf("by the transform %.100q", rule.Transform))
+		parts = append(parts, fmt.Sprintf("by the transform %.100q", rule.Transform))
 	}
 	for _, c := range rule.Columns {
-		words = append(words, fmt.Sprintf("%s(%s)", columns.AggregateNames[c.GetAggregate()], c.GetColumn()))
+		parts = append(parts, fmt.Sprintf("%s(%s)", columns.AggregateNames[c.GetAggregate()], c.GetColumn()))
 	}
-	g.row("downsample", strings.Join(words, ", "))
+	g.row("downsample", strings.Join(parts, ", "))
 	state := "before " + time.Unix(rule.Before, 0).UTC().Format(time.RFC3339)
 	switch left := table.GetDownsamplingLeft(); {
 	case rewrites.DownsamplingStalled(rule, time.Now()):
 		state += `; STALLED. If the clock and the rule are right, run "tamp table downsample --after" again`
 	case left.GetFiles() > 0:
-		state += fmt.Sprintf(", but for %s (%v)", plural(left.GetFiles(), "file"), byteSize(left.GetBytes()))
+		state += fmt.Sprintf(", but for %s (%v)", words.Plural(left.GetFiles(), "file"), byteSize(left.GetBytes()))
 	case left == nil && rule.AgeSeconds > 0:
 		state += ", but for files that are not yet counted"
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -38,7 +40,7 @@ func describeIceberg(settings *tampv1.Iceberg) string {
 	if settings.GetUnchecked() != 0 {
 		return `not yet published; run "tamp table alter --iceberg" again`
 	}
-	return fmt.Sprintf("published; a load lasts %v; %s", milliseconds(settings.GetKeepMs()), plural(uint64(settings.GetTags()), "tag"))
+	return fmt.Sprintf("published; a load lasts %v; %s", milliseconds(settings.GetKeepMs()), words.Plural(uint64(settings.GetTags()), "tag"))
 }
 
 // A publication checks the files that a table had before it was published, and has workers rewrite those that engines would misread.
@@ -62,7 +64,7 @@ func finishPublishing(ctx context.Context, conn *connection, out *console, table
 	if table.GetSpec().GetIceberg().GetUnchecked() == 0 {
 		return table, nil
 	}
-	store, err := openStore(conn.node)
+	store, err := openStore(conn.Node)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +78,7 @@ func finishPublishing(ctx context.Context, conn *connection, out *console, table
 		}
 		if left > reported {
 			reported = left
-			fmt.Fprintf(out.stderr, "tamp: waiting for workers to rewrite %s with the table's field ids\n", plural(left, "run"))
+			fmt.Fprintf(out.stderr, "tamp: waiting for workers to rewrite %s with the table's field ids\n", words.Plural(left, "run"))
 		}
 		select {
 		case <-time.After(min(max(200*time.Millisecond, time.Since(began)), 10*time.Second)):
@@ -88,7 +90,7 @@ func finishPublishing(ctx context.Context, conn *connection, out *console, table
 
 // step returns how many runs are left to rewrite. If only the last change fails, it returns a table with the error.
 func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ error) {
-	asking, cancel := p.bound(ctx)
+	asking, cancel := p.Bound(ctx)
 	defer cancel()
 	snapshot, err := p.Snapshot(asking, &tampv1.ListFilesRequest{Table: p.table})
 	if err != nil {
@@ -109,9 +111,9 @@ func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ er
 		}
 		return snapshot.Table, len(unfit), nil
 	}
-	altering, cancel := p.bound(ctx)
+	altering, cancel := p.Bound(ctx)
 	defer cancel()
-	request := alterationOf(snapshot.Table)
+	request := remote.AlterationOf(snapshot.Table)
 	request.Iceberg = &tampv1.IcebergChange{Checked: unchecked}
 	table, err := p.AlterTable(altering, request)
 	return cmp.Or(table, snapshot.Table), 0, err
@@ -157,7 +159,7 @@ func (p *publication) rewrite(ctx context.Context, table *tampv1.Table, runs []*
 	if table.MergingPaused {
 		return fmt.Errorf("its merging is paused, and workers must rewrite %w", p.misfitOf(runs[0]))
 	}
-	asking, cancel := p.bound(ctx)
+	asking, cancel := p.Bound(ctx)
 	defer cancel()
 	failing, err := p.ListJobs(asking, &tampv1.ListJobsRequest{Table: p.table, Failing: true})
 	if err != nil {
@@ -173,7 +175,7 @@ func (p *publication) rewrite(ctx context.Context, table *tampv1.Table, runs []*
 		if input, submitted := p.rewriting[run.Position]; submitted && input != run.Files[0].Path {
 			return fmt.Errorf("a rewrite did not mend %w; replace its cell by the same rows", p.misfitOf(run))
 		}
-		submitting, cancel := p.bound(ctx)
+		submitting, cancel := p.Bound(ctx)
 		_, err := p.SubmitJob(submitting, p.table, run)
 		cancel()
 		// After a conflict some merge has the run, and that does as well.

@@ -19,6 +19,8 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -78,7 +80,7 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 		}
 		r := &tableRestore{conn: conn, vault: vault, at: at, name: cmp.Or(c.As, c.Table)}
 		defer vault.Close()
-		if err := needAdmin(vault.caller); err != nil {
+		if err := remote.NeedAdmin(vault.caller); err != nil {
 			return err
 		}
 		if err := r.find(ctx, c.Backup); err != nil {
@@ -113,7 +115,7 @@ func (c *tableRestoreCmd) Run(ctx context.Context, out *console) error {
 
 // find looks up the new table and the backup. A restore that is under way stays with its backup, though a later one is now the latest.
 func (r *tableRestore) find(ctx context.Context, backupName string) (err error) {
-	asking, cancel := r.conn.bound(ctx)
+	asking, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	r.table, err = r.conn.GetTable(asking, r.name)
 	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
@@ -131,13 +133,13 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 
 // nameUndoneDeletions refuses a copy that may have deleted rows, unless that is allowed.
 func (r *tableRestore) nameUndoneDeletions(ctx context.Context, out *console, image *catalog.Image, allowed bool) error {
-	ctx, cancel := r.conn.bound(ctx)
+	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	list, err := r.conn.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: image.Spec().GetName(), Id: uint64(image.ID())})
 	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 		return err
 	}
-	switch undone := describeUndone(image.UndoneByCopy(list.GetDeletions())); {
+	switch undone := words.Undone(image.UndoneByCopy(list.GetDeletions())); {
 	case undone != "" && !allowed:
 		return fmt.Errorf("the copy may have the rows of these deletions:\n%sTo go ahead, add --undo-deletions, and then repeat them on the copy", undone)
 	case undone != "":
@@ -161,7 +163,7 @@ func (r *tableRestore) source() string {
 
 // pin keeps the files that a table had at a time, and is refused if any is condemned.
 func (r *tableRestore) pin(ctx context.Context, table string) (*client.Snapshot, error) {
-	ctx, cancel := r.conn.bound(ctx)
+	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, MinWindow: new(int64(math.MaxInt64))})
 }
@@ -175,19 +177,19 @@ func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, 
 	if err != nil {
 		return nil, err
 	}
-	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.node.GetGenesis().GetShards(), table, r.at, "") // The pin has shown that it reaches that time.
+	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.Node.GetGenesis().GetShards(), table, r.at, "") // The pin has shown that it reaches that time.
 	return past.Image, err
 }
 
 func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Image) error {
 	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.source(), image.ID())
-	batches, split := batchesOf(image, r.conn.node.GetSettings().GetRoot())
+	batches, split := batchesOf(image, r.conn.Node.GetSettings().GetRoot())
 	if split {
 		producer += " split" // Its sequences are not those of a restore that keeps every run whole.
 	}
 	var committed uint64
 	if r.table != nil {
-		asking, cancel := r.conn.bound(ctx)
+		asking, cancel := r.conn.Bound(ctx)
 		defer cancel()
 		var err error
 		if committed, err = r.conn.Sequence(asking, r.name, producer); err != nil {
@@ -214,9 +216,9 @@ func (r *tableRestore) run(ctx context.Context, out *console, image *catalog.Ima
 		err = r.fill(ctx, out, producer, batches, committed)
 	}
 	if err == nil {
-		asking, cancel := r.conn.bound(ctx)
+		asking, cancel := r.conn.Bound(ctx)
 		defer cancel()
-		request := alterationOf(r.table)
+		request := remote.AlterationOf(r.table)
 		request.Restored = true
 		_, err = r.conn.AlterTable(asking, request)
 	}
@@ -309,7 +311,7 @@ func producersOf(image *catalog.Image) []*tampv1.Sequence {
 
 // create makes the table, pauses its merging and gives it the backup's joined windows and producers. Each step is safe to repeat.
 func (r *tableRestore) create(ctx context.Context, image *catalog.Image, producer string) (err error) {
-	ctx, cancel := r.conn.bound(ctx)
+	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	if r.table == nil {
 		spec := proto.CloneOf(image.Spec())
@@ -318,7 +320,7 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 			return err
 		}
 	}
-	pause := alterationOf(r.table)
+	pause := remote.AlterationOf(r.table)
 	pause.MergingPaused = new(true)
 	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
 		return err
@@ -337,7 +339,7 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 }
 
 func (r *tableRestore) fill(ctx context.Context, out *console, producer string, batches [][]*tampv1.Run, committed uint64) error {
-	store, err := openStore(r.conn.node)
+	store, err := openStore(r.conn.Node)
 	if err != nil {
 		return err
 	}
@@ -365,7 +367,7 @@ func (r *tableRestore) fill(ctx context.Context, out *console, producer string, 
 }
 
 func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, producer string, sequence uint64, batch []*tampv1.Run, bar *progressBar) error {
-	asking, cancel := r.conn.bound(ctx)
+	asking, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	ingest, err := r.conn.BeginIngest(asking, r.name)
 	if err != nil {
@@ -401,7 +403,7 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	committing, cancel := r.conn.bound(ctx)
+	committing, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	_, err = ingest.CommitSequence(committing, producer, sequence, runs...)
 	return err
@@ -409,7 +411,7 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 
 // use begins or ends the new table's use of a backup.
 func (r *tableRestore) use(ctx context.Context, request *tampv1.KeepBackupRequest) error {
-	ctx, cancel := r.conn.bound(ctx)
+	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	request.Uses = &tampv1.BackupUses{Copies: []string{r.name}}
 	return r.conn.KeepBackup(ctx, request)
@@ -426,7 +428,7 @@ func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.source())
 	}
 	if r.table != nil {
-		ctx, cancel := r.conn.bound(ctx)
+		ctx, cancel := r.conn.Bound(ctx)
 		defer cancel()
 		if err := r.conn.DropTable(ctx, r.name, r.table.Id); err != nil {
 			return err
@@ -436,7 +438,7 @@ func (r *tableRestore) cancel(ctx context.Context, out *console) error {
 	if err := r.release(ctx); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.stdout, "The restore of %s is given up.\n", printable(r.name))
+	fmt.Fprintf(out.stdout, "The restore of %s is given up.\n", words.Printable(r.name))
 	return nil
 }
 
@@ -446,7 +448,7 @@ func (r *tableRestore) report(out *console, image *catalog.Image) error {
 		when = "in backup"
 	}
 	fmt.Fprintf(out.stdout, "Table %s has the %s in %s that %s had %s %s.\n",
-		printable(r.name), plural(was.Rows, "row"), plural(was.Files, "file"), printable(was.Spec.Name), when, r.source())
+		words.Printable(r.name), words.Plural(was.Rows, "row"), words.Plural(was.Files, "file"), words.Printable(was.Spec.Name), when, r.source())
 	fmt.Fprintln(out.stdout, `Its merging is paused until "tamp resume".`)
 	if was.Retention != nil {
 		fmt.Fprintf(out.stdout, "It had a retention of %v, which is off. To drop what has expired, use \"tamp table retain\".\n", period(was.Retention.Seconds))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -65,14 +66,14 @@ func (c *tableDropColumnsCmd) Run(ctx context.Context, out *console) error {
 		if err := drop(true); err != nil {
 			return err
 		}
-		what := fmt.Sprintf("%s (%.200s) from %s", plural(uint64(len(c.Columns)), "column"), strings.Join(c.Columns, ", "), plural(table.GetRows(), "row"))
+		what := fmt.Sprintf("%s (%.200s) from %s", words.Plural(uint64(len(c.Columns)), "column"), strings.Join(c.Columns, ", "), words.Plural(table.GetRows(), "row"))
 		if ok, err := c.confirm(out, what, table.GetFiles()); !ok {
 			return err
 		}
 		if err := drop(false); err != nil {
 			return err
 		}
-		fmt.Fprintf(out.stdout, "Dropped %s. The values leave each file when it is next merged.\n", printable(what))
+		fmt.Fprintf(out.stdout, "Dropped %s. The values leave each file when it is next merged.\n", words.Printable(what))
 		return nil
 	})
 }
@@ -84,5 +85,5 @@ func briefOptions(spec *tampv1.TableSpec) string {
 	if spec.Format != parquet.Name || err != nil || len(options.Columns) <= mostColumns {
 		return spec.FormatOptions
 	}
-	return fmt.Sprintf(`%v and %s; see "tamp table schema"`, &columns.Options{Keys: options.Keys}, plural(uint64(len(options.Columns)), "column"))
+	return fmt.Sprintf(`%v and %s; see "tamp table schema"`, &columns.Options{Keys: options.Keys}, words.Plural(uint64(len(options.Columns)), "column"))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -72,7 +74,7 @@ func (c *tableTieCmd) Run(ctx context.Context, out *console) error {
 		return usagef("say which columns: give --partition-by, or --window-by and --window-length, or all three")
 	}
 	return c.stream(ctx, func(conn *connection) error {
-		store, err := openStore(conn.node)
+		store, err := openStore(conn.Node)
 		if err != nil {
 			return err
 		}
@@ -81,7 +83,7 @@ func (c *tableTieCmd) Run(ctx context.Context, out *console) error {
 		for try := 1; ; try++ {
 			err := c.try(ctx, conn, store, checked)
 			if err == nil {
-				fmt.Fprintf(out.stdout, "The cells of %s are tied to its columns, after a check of %s.\n", printable(c.Table), plural(len(checked), "file"))
+				fmt.Fprintf(out.stdout, "The cells of %s are tied to its columns, after a check of %s.\n", words.Printable(c.Table), words.Plural(len(checked), "file"))
 			}
 			if try == tieTries || !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
 				return err
@@ -91,7 +93,7 @@ func (c *tableTieCmd) Run(ctx context.Context, out *console) error {
 }
 
 func (c *tableTieCmd) try(ctx context.Context, conn *connection, store worker.Store, checked map[string]bool) error {
-	asking, cancel := conn.bound(ctx)
+	asking, cancel := conn.Bound(ctx)
 	defer cancel()
 	snapshot, err := conn.Snapshot(asking, &tampv1.ListFilesRequest{Table: c.Table})
 	if err != nil {
@@ -122,9 +124,9 @@ func (c *tableTieCmd) try(ctx context.Context, conn *connection, store worker.St
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	request := alterationOf(snapshot.Table)
+	request := remote.AlterationOf(snapshot.Table)
 	request.FormatOptions, request.CheckedVersion = spec.FormatOptions, new(snapshot.Table.Version)
-	altering, cancel := conn.bound(ctx)
+	altering, cancel := conn.Bound(ctx)
 	defer cancel()
 	_, err = conn.AlterTable(altering, request)
 	return err

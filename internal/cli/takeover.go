@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -60,10 +61,10 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 		return errors.New("nothing was changed. A takeover ends every lease, and stops any other copy of the cluster. " +
 			"Never give a rehearsal the real store. To go ahead, add --accept-data-loss")
 	case adopts:
-		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", plural(len(report.Shards), "shard"), afterTakeover)
+		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", words.Plural(len(report.Shards), "shard"), afterTakeover)
 		fmt.Fprintln(out.stdout, `Credentials are suspended. With the root one, check "tamp credential list", and then run: tamp credential resume --all`)
 	default:
-		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", plural(len(report.Shards), "shard"), afterTakeover)
+		fmt.Fprintf(out.stdout, "Took over %s.\n%s\n", words.Plural(len(report.Shards), "shard"), afterTakeover)
 	}
 	if len(report.Unreached) > 0 {
 		return fmt.Errorf(`shards %v have no leader, and were left as they are: see "tamp status", and repeat this once they have`, report.Unreached)
@@ -88,20 +89,20 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		}
 		files, missing = files+s.Files.GetFiles(), missing+s.Files.GetMissingFiles()
 		for _, fault := range s.Faults {
-			fmt.Fprintln(out.stderr, "Passed over:", printable(fault))
+			fmt.Fprintln(out.stderr, "Passed over:", words.Printable(fault))
 		}
 		for _, path := range s.Files.GetMissing() {
-			fmt.Fprintln(out.stderr, "Missing:", printable(path))
+			fmt.Fprintln(out.stderr, "Missing:", words.Printable(path))
 		}
 	}
 	if newest := slices.MaxFunc(shards, func(a, b *tampv1.ShardTakeover) int { return cmp.Compare(a.HeadUnixMs, b.HeadUnixMs) }); newest.Head != "" {
-		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), printable(newest.Writer))
+		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), words.Printable(newest.Writer))
 	}
 	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
 	var undone strings.Builder
 	for _, s := range shards {
 		for _, table := range s.Undone {
-			undone.WriteString(describeUndone(table))
+			undone.WriteString(words.Undone(table))
 		}
 	}
 	if undone.Len() > 0 {

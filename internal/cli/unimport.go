@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -28,11 +29,11 @@ func (c *importCmd) undo(ctx context.Context, out *console, conn *connection, ta
 		}
 	}
 	if c.DryRun {
-		fmt.Fprintf(out.stdout, "This would drop %s, and delete no object. Nothing was changed.\n", plural(len(found), "table"))
+		fmt.Fprintf(out.stdout, "This would drop %s, and delete no object. Nothing was changed.\n", words.Plural(len(found), "table"))
 		return nil
 	}
 	err = eachTable(ctx, conn, found, silent, func(t *importing, ctx context.Context, conn *connection, _ *progressBar) error {
-		ctx, cancel := conn.bound(ctx)
+		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		_, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Undo: true})
 		return err
@@ -40,13 +41,13 @@ func (c *importCmd) undo(ctx context.Context, out *console, conn *connection, ta
 	if err != nil {
 		return fmt.Errorf("%w\nPart of the import may be undone. Run the same command again to go on", err)
 	}
-	fmt.Fprintf(out.stdout, "Dropped %s. The objects are as they were, and may be imported again.\n", plural(len(found), "table"))
+	fmt.Fprintf(out.stdout, "Dropped %s. The objects are as they were, and may be imported again.\n", words.Plural(len(found), "table"))
 	return nil
 }
 
 // judgeUndo leaves the id at 0 if there is nothing to undo, as for a table that an interrupted import never made.
 func (t *importing) judgeUndo(ctx context.Context, conn *connection) error {
-	ctx, cancel := conn.bound(ctx)
+	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(ctx, t.Name)
 	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
@@ -54,7 +55,7 @@ func (t *importing) judgeUndo(ctx context.Context, conn *connection) error {
 	}
 	if files := filesIn(t.Runs); len(t.Runs) > 0 && table.GetFiles() > uint64(files) {
 		return fmt.Errorf("table %q has %s, and the manifest names only %s. An undo takes them all: give a manifest that has them all, or only the table's spec",
-			t.Name, plural(table.GetFiles(), "file"), count(files))
+			t.Name, words.Plural(table.GetFiles(), "file"), words.Count(files))
 	}
 	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: table.GetId(), Undo: true, DryRun: true})
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -20,7 +21,7 @@ type unneededArgs struct {
 
 func (a unneededArgs) with(ctx context.Context, do func(conn *connection, parts []*tampv1.Unneeded, files int) error) error {
 	return a.stream(ctx, func(conn *connection) error {
-		ctx, cancel := conn.bound(ctx)
+		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		parts, err := conn.ListUnneeded(ctx, a.Table)
 		if err != nil {
@@ -50,7 +51,7 @@ func (c *unneededListCmd) Run(ctx context.Context, out *console) error {
 		w := bufio.NewWriter(out.stdout)
 		for _, part := range parts {
 			for _, path := range part.GetPaths() {
-				fmt.Fprintln(w, printable(path))
+				fmt.Fprintln(w, words.Printable(path))
 			}
 		}
 		return w.Flush()
@@ -66,17 +67,17 @@ func (c *unneededReleaseCmd) Run(ctx context.Context, out *console) error {
 	return c.with(ctx, func(conn *connection, parts []*tampv1.Unneeded, files int) error {
 		if files > 0 && !c.Yes {
 			return fmt.Errorf("nothing was changed: this would delete %s, which \"tamp unneeded\" lists. If nothing outside this cluster reads them, add --yes",
-				plural(files, "imported object"))
+				words.Plural(files, "imported object"))
 		}
 		for _, part := range parts {
-			ctx, cancel := conn.bound(ctx)
+			ctx, cancel := conn.Bound(ctx)
 			err := conn.ReleaseUnneeded(ctx, part)
 			cancel()
 			if err != nil {
 				return fmt.Errorf("%w\nSome may be released. Run the same command again for the rest", err)
 			}
 		}
-		fmt.Fprintf(out.stdout, "Released %s, to be deleted after the delete delay.\n", plural(files, "object"))
+		fmt.Fprintf(out.stdout, "Released %s, to be deleted after the delete delay.\n", words.Plural(files, "object"))
 		return nil
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -50,7 +51,7 @@ func (c *upCmd) Run(ctx context.Context, out *console) (err error) {
 	}
 	keysPath := filepath.Join(cluster.Dir, keysFile)
 	if withdraw, err := shareKeys(cluster.Genesis, keysPath); err != nil {
-		fmt.Fprintf(out.stderr, "tamp: other terminals will need \". %s\" before put and scan: %s\n", printable(keysPath), printable(err.Error()))
+		fmt.Fprintf(out.stderr, "tamp: other terminals will need \". %s\" before put and scan: %s\n", words.Printable(keysPath), words.Printable(err.Error()))
 	} else {
 		defer withdraw()
 	}
@@ -113,7 +114,7 @@ func watchChildren(ctx context.Context, cluster *local.Cluster, out *console) {
 		case <-ctx.Done():
 			return
 		case p := <-ended:
-			fmt.Fprintf(out.stderr, "tamp: %s has ended, and the rest go on. Its log is %s.\n", p.Name, printable(p.LogPath))
+			fmt.Fprintf(out.stderr, "tamp: %s has ended, and the rest go on. Its log is %s.\n", p.Name, words.Printable(p.LogPath))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/cli/verify"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -36,7 +37,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 		if c.Contents {
 			config.Formats = []format.Format{sstable.Format, parquet.Strict}
 		}
-		totals, err := verifyTables(ctx, conn, conn.node, config, c.Tables)
+		totals, err := verifyTables(ctx, conn, conn.Node, config, c.Tables)
 		if err = errors.Join(err, printErr); err != nil {
 			return fmt.Errorf("the check is incomplete: %w", err)
 		}
@@ -45,8 +46,8 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 			summary = out.stderr
 		}
 		fmt.Fprintf(summary, "Checked the sizes of %s (%v) in %s, and the contents of %s: %s missing, %s damaged, %s unknown.\n",
-			plural(totals.Files, "file"), byteSize(totals.Bytes), plural(totals.Tables, "table"), count(totals.Read),
-			count(found[verify.Missing]), count(found[verify.Damaged]), count(found[verify.Unknown]))
+			words.Plural(totals.Files, "file"), byteSize(totals.Bytes), words.Plural(totals.Tables, "table"), words.Count(totals.Read),
+			words.Count(found[verify.Missing]), words.Count(found[verify.Damaged]), words.Count(found[verify.Unknown]))
 		if found[verify.Missing]+found[verify.Damaged] > 0 {
 			return errors.New(`some files cannot be read. Put sound copies back at their paths, or see "tamp table replace-file" and "tamp table remove-file"`)
 		}
@@ -71,7 +72,7 @@ func verifyTables(ctx context.Context, conn *connection, node *tampv1.NodeStatus
 			names = append(names, t.Spec.Name)
 		}
 	}
-	config.Client, config.Store, config.Root, config.Timeout = conn.Client, store, node.Settings.GetRoot(), conn.timeout
+	config.Client, config.Store, config.Root, config.Timeout = conn.Client, store, node.Settings.GetRoot(), conn.Timeout
 	return verify.Run(ctx, config, names, whole)
 }
 
@@ -82,6 +83,6 @@ func (c *verifyCmd) print(out *console, f verify.Finding) error {
 	if f.Table != "" {
 		f.Detail = "table " + f.Table + ": " + f.Detail
 	}
-	_, err := fmt.Fprintf(out.stdout, "%s  %s  %s\n", f.Kind, printable(f.Path), printable(f.Detail))
+	_, err := fmt.Fprintf(out.stdout, "%s  %s  %s\n", f.Kind, words.Printable(f.Path), words.Printable(f.Detail))
 	return err
 }

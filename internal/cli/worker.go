@@ -14,27 +14,12 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/exec"
-	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/heap"
 	"github.com/quarrystone/tamp/internal/procs"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
-
-// formats are those that this binary can write, scan and merge.
-var formats = []format.Format{sstable.Format, parquet.Format}
-
-func formatOf(table *tampv1.TableSpec) (format.Format, error) {
-	var names []string
-	for _, f := range formats {
-		if f.Name() == table.Format {
-			return f, nil
-		}
-		names = append(names, f.Name())
-	}
-	return nil, fmt.Errorf("the format of table %q is %q, and only %q are built in, so it needs your own writers, readers and workers", table.Name, table.Format, names)
-}
 
 // programBytes is about what an idle worker takes, mostly in code, which Go's memory limit does not count.
 const programBytes = 72 << 20
@@ -76,7 +61,7 @@ func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
 		return map[string]worker.Merger{c.Format: merger}, err
 	}
 	mergers := map[string]worker.Merger{}
-	for _, f := range formats {
+	for _, f := range builtin.Formats {
 		if c.Format == "" || c.Format == f.Name() {
 			mergers[f.Name()] = format.Merger(f)
 		}

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: internal/cli/manifest/line.proto
+// source: internal/manifest/line.proto
 
 package manifest
 
@@ -55,7 +55,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_internal_cli_manifest_line_proto_msgTypes[0]
+	mi := &file_internal_manifest_line_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -67,7 +67,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cli_manifest_line_proto_msgTypes[0]
+	mi := &file_internal_manifest_line_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -80,7 +80,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_internal_cli_manifest_line_proto_rawDescGZIP(), []int{0}
+	return file_internal_manifest_line_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Line) GetTable() string {
@@ -223,7 +223,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_cli_manifest_line_proto_msgTypes[1]
+	mi := &file_internal_manifest_line_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +235,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cli_manifest_line_proto_msgTypes[1]
+	mi := &file_internal_manifest_line_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +248,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_cli_manifest_line_proto_rawDescGZIP(), []int{1}
+	return file_internal_manifest_line_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Object) GetPath() string {
@@ -396,11 +396,11 @@ func (*Object_MaxKeyText) isObject_Max() {}
 
 func (*Object_MaxKeyBase64) isObject_Max() {}
 
-var File_internal_cli_manifest_line_proto protoreflect.FileDescriptor
+var File_internal_manifest_line_proto protoreflect.FileDescriptor
 
-const file_internal_cli_manifest_line_proto_rawDesc = "" +
+const file_internal_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	" internal/cli/manifest/line.proto\x12\rtamp.manifest\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x04\n" +
+	"\x1cinternal/manifest/line.proto\x12\rtamp.manifest\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x04\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -446,22 +446,22 @@ const file_internal_cli_manifest_line_proto_rawDesc = "" +
 	"\a_digestB\v\n" +
 	"\t_checksumB\x10\n" +
 	"\x0e_column_digestB\r\n" +
-	"\v_tombstonesB3Z1github.com/quarrystone/tamp/internal/cli/manifestb\x06proto3"
+	"\v_tombstonesB/Z-github.com/quarrystone/tamp/internal/manifestb\x06proto3"
 
 var (
-	file_internal_cli_manifest_line_proto_rawDescOnce sync.Once
-	file_internal_cli_manifest_line_proto_rawDescData []byte
+	file_internal_manifest_line_proto_rawDescOnce sync.Once
+	file_internal_manifest_line_proto_rawDescData []byte
 )
 
-func file_internal_cli_manifest_line_proto_rawDescGZIP() []byte {
-	file_internal_cli_manifest_line_proto_rawDescOnce.Do(func() {
-		file_internal_cli_manifest_line_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_cli_manifest_line_proto_rawDesc), len(file_internal_cli_manifest_line_proto_rawDesc)))
+func file_internal_manifest_line_proto_rawDescGZIP() []byte {
+	file_internal_manifest_line_proto_rawDescOnce.Do(func() {
+		file_internal_manifest_line_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_manifest_line_proto_rawDesc), len(file_internal_manifest_line_proto_rawDesc)))
 	})
-	return file_internal_cli_manifest_line_proto_rawDescData
+	return file_internal_manifest_line_proto_rawDescData
 }
 
-var file_internal_cli_manifest_line_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_internal_cli_manifest_line_proto_goTypes = []any{
+var file_internal_manifest_line_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_manifest_line_proto_goTypes = []any{
 	(*Line)(nil),         // 0: tamp.manifest.Line
 	(*Object)(nil),       // 1: tamp.manifest.Object
 	(*v1.TableSpec)(nil), // 2: tamp.v1.TableSpec
@@ -469,7 +469,7 @@ var file_internal_cli_manifest_line_proto_goTypes = []any{
 	(*v1.Retention)(nil), // 4: tamp.v1.Retention
 	(*v1.Joining)(nil),   // 5: tamp.v1.Joining
 }
-var file_internal_cli_manifest_line_proto_depIdxs = []int32{
+var file_internal_manifest_line_proto_depIdxs = []int32{
 	1, // 0: tamp.manifest.Line.files:type_name -> tamp.manifest.Object
 	2, // 1: tamp.manifest.Line.spec:type_name -> tamp.v1.TableSpec
 	3, // 2: tamp.manifest.Line.sequence:type_name -> tamp.v1.Sequence
@@ -482,13 +482,13 @@ var file_internal_cli_manifest_line_proto_depIdxs = []int32{
 	0, // [0:5] is the sub-list for field type_name
 }
 
-func init() { file_internal_cli_manifest_line_proto_init() }
-func file_internal_cli_manifest_line_proto_init() {
-	if File_internal_cli_manifest_line_proto != nil {
+func init() { file_internal_manifest_line_proto_init() }
+func file_internal_manifest_line_proto_init() {
+	if File_internal_manifest_line_proto != nil {
 		return
 	}
-	file_internal_cli_manifest_line_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_cli_manifest_line_proto_msgTypes[1].OneofWrappers = []any{
+	file_internal_manifest_line_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_manifest_line_proto_msgTypes[1].OneofWrappers = []any{
 		(*Object_MinKeyText)(nil),
 		(*Object_MinKeyBase64)(nil),
 		(*Object_MaxKeyText)(nil),
@@ -498,17 +498,17 @@ func file_internal_cli_manifest_line_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cli_manifest_line_proto_rawDesc), len(file_internal_cli_manifest_line_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_manifest_line_proto_rawDesc), len(file_internal_manifest_line_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_cli_manifest_line_proto_goTypes,
-		DependencyIndexes: file_internal_cli_manifest_line_proto_depIdxs,
-		MessageInfos:      file_internal_cli_manifest_line_proto_msgTypes,
+		GoTypes:           file_internal_manifest_line_proto_goTypes,
+		DependencyIndexes: file_internal_manifest_line_proto_depIdxs,
+		MessageInfos:      file_internal_manifest_line_proto_msgTypes,
 	}.Build()
-	File_internal_cli_manifest_line_proto = out.File
-	file_internal_cli_manifest_line_proto_goTypes = nil
-	file_internal_cli_manifest_line_proto_depIdxs = nil
+	File_internal_manifest_line_proto = out.File
+	file_internal_manifest_line_proto_goTypes = nil
+	file_internal_manifest_line_proto_depIdxs = nil
 }
