@@ -13,7 +13,7 @@ func (s *Schema) WithCounts(d *tampv1.Downsampling) (*Schema, error) {
 	var added []*Field
 	has := byName(s.Columns)
 	for _, c := range d.GetColumns() {
-		if c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT && has[c.GetColumn()] == nil {
+		if c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT && has[c.GetColumn()] == nil && !slices.Contains(s.Dropped, c.GetColumn()) {
 			added = append(added, &Field{Name: c.GetColumn(), ID: NoID, Nullable: true, Type: Type{Physical: "INT64"}})
 		}
 	}
@@ -38,7 +38,10 @@ func (s *Schema) CheckDownsampling(d, earlier *tampv1.Downsampling) error {
 	has, listed := byName(s.Columns), map[string]tampv1.Aggregate{}
 	for _, c := range d.GetColumns() {
 		name := c.GetColumn()
+		wasListed := slices.ContainsFunc(earlier.GetColumns(), func(old *tampv1.FoldedColumn) bool { return old.GetColumn() == name })
 		switch _, again := listed[name]; {
+		case wasListed && slices.Contains(s.Dropped, name):
+			continue // A drop leaves the rule as it was, and merges pass over the column.
 		case has[name] == nil:
 			return fmt.Errorf("it has no column %q", name)
 		case again:
@@ -51,7 +54,7 @@ func (s *Schema) CheckDownsampling(d, earlier *tampv1.Downsampling) error {
 		}
 		// Rows that were alike in a column have become one, which no sum or count of it would show.
 		adds := c.GetAggregate() == tampv1.Aggregate_AGGREGATE_SUM || c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT
-		if adds && earlier != nil && !slices.ContainsFunc(earlier.Columns, func(old *tampv1.FoldedColumn) bool { return old.GetColumn() == name }) {
+		if adds && earlier != nil && !wasListed {
 			return fmt.Errorf("rows may already be folded with no %s in column %q, so it would be too low; only min, max and last can be added", AggregateNames[c.GetAggregate()], name)
 		}
 		listed[name] = c.GetAggregate()

@@ -54,6 +54,26 @@ func TestTheIDsOfAnOlderTableStayAsItsOlderWritersAddFields(t *testing.T) {
 	}
 }
 
+func TestADownsamplingCanBeGivenAgainOnceOneOfItsColumnsIsDropped(t *testing.T) {
+	t.Parallel()
+	s := must(Load(optionsOnly(`{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64","n":"INT64"}}`)))
+	rule := &tampv1.Downsampling{StepSeconds: 60, Columns: []*tampv1.FoldedColumn{
+		{Column: "v", Aggregate: tampv1.Aggregate_AGGREGATE_SUM}, {Column: "n", Aggregate: tampv1.Aggregate_AGGREGATE_COUNT},
+	}}
+	for _, name := range []string{"v", "n"} {
+		left := must(s.Drop([]string{name}))
+		if counted, err := left.WithCounts(rule); err != nil || counted != left {
+			t.Errorf("without %s, the rule adds a column: %v", name, err)
+		}
+		if err := left.CheckDownsampling(rule, rule); err != nil {
+			t.Errorf("without %s, the table's own rule gives %v", name, err)
+		}
+		if left.CheckDownsampling(rule, nil) == nil {
+			t.Errorf("a first rule may name the dropped %s", name)
+		}
+	}
+}
+
 func TestADroppedColumnsNameAndIDAreNeverUsedAgain(t *testing.T) {
 	t.Parallel()
 	s := must(Load(optionsOnly(olderOptions)))
