@@ -8,13 +8,15 @@ import (
 )
 
 // Writers in other languages and of earlier releases declare columns by replacing a table's format options. An admin
-// may replace them by any.
+// may replace them by any that its files can bear.
 
 // A Change has the two texts that a table's spec is to have.
 type Change struct {
 	FormatOptions, Schema string
 	// Extends is set if the table only gains columns and wider types.
 	Extends bool
+	// Misfit says why files that were written before would be misread, if they would.
+	Misfit string
 }
 
 // Alter returns what new format options make of a table. Even with an error, the change has those options.
@@ -29,6 +31,9 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 		// No writer can use such options, but a later change may mend them.
 		if table.GetSchema() != "" {
 			change.Schema = jsonText(supplement{Traits: before.Traits})
+		}
+		if len(before.Columns) > 0 {
+			change.Misfit = fmt.Sprintf("be unusable (%.300s)", err)
 		}
 		return change, nil
 	}
@@ -47,9 +52,31 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 	case Extends(table.GetFormatOptions(), formatOptions):
 		return change, err // The writer could not see the ids that it clashes with.
 	default:
-		_, change.Schema = before.replaced(wanted).Numbered().Texts()
+		after = before.replaced(wanted).Numbered()
+		_, change.Schema = after.Texts()
+		change.Misfit = before.misfitOf(after)
 	}
 	return change, nil
+}
+
+// misfitOf says what a schema that replaces s would do to the files of s, or nothing if it reads them as s does.
+func (s *Schema) misfitOf(after *Schema) string {
+	unmatched := byName(after.Columns)
+	for _, c := range s.Columns {
+		switch now := unmatched[c.Name]; {
+		case now == nil:
+			return fmt.Sprintf("leave out column %.200q", c.Name)
+		case now.Text() != c.Text():
+			return fmt.Sprintf("change the type of column %.200q", c.Name)
+		case now.ID != c.ID, now.mark != c.mark && (c.mark != "" || !c.Open): // The first release declared no marks.
+			return fmt.Sprintf("change the field id or the mark of column %.200q", c.Name)
+		}
+		delete(unmatched, c.Name)
+	}
+	if i := slices.IndexFunc(after.Columns, func(c *Field) bool { return unmatched[c.Name] != nil && !c.Nullable }); i >= 0 && len(s.Columns) > 0 {
+		return fmt.Sprintf("add column %.200q, which allows no nulls", after.Columns[i].Name)
+	}
+	return ""
 }
 
 // replaced keeps what the table knows of each column that stays as it was, and the id of one that does not.

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -51,6 +52,35 @@ func TestOnlyAddedColumnsLeaveAnIngestOpen(t *testing.T) {
 			t.Errorf("after v became %s, the commit gives %v", c.kind, err)
 		}
 	}
+}
+
+func TestAnAdminsOptionsMustFitTheFilesOfATable(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	const options = `{"sort_by":["k"],"columns":{"k":"INT64","x":"DOUBLE","i":"INT32"},"marks":{"i":"one"},"field_ids":{"x":7}}`
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: options})
+	check(t, err)
+	ingest, err := s.root.BeginIngest(t.Context(), "rows")
+	check(t, err)
+	_, err = ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("a"), Bytes: 1, Rows: 1}}})
+	check(t, err)
+	alter := func(from, to string) error {
+		_, err := s.root.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "rows", FormatOptions: strings.Replace(options, from, to, 1)})
+		return err
+	}
+	for _, c := range []struct{ from, to, refusal string }{
+		{"DOUBLE", "FLOAT", `the type of column "x"`},
+		{"INT32", "BOOLEAN", `the type of column "i"`},
+		{`"x":"DOUBLE",`, "", `leave out column "x"`},
+		{`"x":7`, `"x":70`, `the field id or the mark of column "x"`},
+		{"one", "two", `the field id or the mark of column "i"`},
+		{`"i":"INT32"`, `"i":"INT32","n":"INT32 NOT NULL"`, `column "n", which allows no nulls`},
+		{"marks", "typo", "unusable"},
+	} {
+		if err := alter(c.from, c.to); err == nil || !strings.Contains(err.Error(), c.refusal) {
+			t.Fatalf("%s for %s gives %v, want %q", c.to, c.from, err, c.refusal)
+		}
+	}
+	check(t, alter(`"i":"one"`, `"i":"one","x":"the first"`))
 }
 
 func arrowSchema(t *testing.T, names ...string) []byte {

@@ -103,6 +103,8 @@ type Command struct {
 	Level uint32 `protobuf:"varint,150,opt,name=level,proto3" json:"level,omitempty"`
 	// With alter_table: the new format options only add to those of this table at this revision, so its files still fit them.
 	Extends *TableRevision `protobuf:"bytes,161,opt,name=extends,proto3" json:"extends,omitempty"`
+	// With alter_table: what the new format options would do to files that were written before, so the table must have none.
+	Misfit string `protobuf:"bytes,163,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	// With a removal of a file: what the door has found in its cell and in the table's garbage, so that no replica's loop need read that.
 	FoundInputs *FoundInputs `protobuf:"bytes,162,opt,name=found_inputs,json=foundInputs,proto3" json:"found_inputs,omitempty"`
 	// Types that are valid to be assigned to Op:
@@ -209,6 +211,13 @@ func (x *Command) GetExtends() *TableRevision {
 		return x.Extends
 	}
 	return nil
+}
+
+func (x *Command) GetMisfit() string {
+	if x != nil {
+		return x.Misfit
+	}
+	return ""
 }
 
 func (x *Command) GetFoundInputs() *FoundInputs {
@@ -1338,11 +1347,12 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xcb\x16\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xe4\x16\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
-	"\aextends\x18\xa1\x01 \x01(\v2\x18.tamp.wire.TableRevisionR\aextends\x12:\n" +
+	"\aextends\x18\xa1\x01 \x01(\v2\x18.tamp.wire.TableRevisionR\aextends\x12\x17\n" +
+	"\x06misfit\x18\xa3\x01 \x01(\tR\x06misfit\x12:\n" +
 	"\ffound_inputs\x18\xa2\x01 \x01(\v2\x16.tamp.wire.FoundInputsR\vfoundInputs\x12\x18\n" +
 	"\x06result\x18\x0e \x01(\tH\x00R\x06result\x12-\n" +
 	"\x05renew\x18\x03 \x01(\v2\x15.tamp.v1.RenewRequestH\x00R\x05renew\x123\n" +

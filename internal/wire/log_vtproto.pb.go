@@ -120,6 +120,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.Misfit) > 0 {
+		i -= len(m.Misfit)
+		copy(dAtA[i:], m.Misfit)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Misfit)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.FoundInputs != nil {
 		size, err := m.FoundInputs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2026,6 +2035,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.FoundInputs != nil {
 		l = m.FoundInputs.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Misfit)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4793,6 +4806,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err := m.FoundInputs.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 163:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Misfit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Misfit = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {

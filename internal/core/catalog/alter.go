@@ -22,14 +22,12 @@ func init() {
 	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
-		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
-			return c.alterTable(req, cmd.GetExtends(), cmd.GetFoundInputs())
-		},
+		applyAs: (*Catalog).alterTable,
 	})
 }
 
 // alterTable carries out all of a request or none.
-func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableRevision, inputs *wire.FoundInputs) *wire.Outcome {
+func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
 	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
@@ -66,17 +64,17 @@ func (c *Catalog) alterTable(req *tampv1.AlterTableRequest, extends *wire.TableR
 	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
 	}
-	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), t.judgeDownsampling(spec, req)); refusal != nil {
+	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), t.judgeDownsampling(spec, req), t.judgeMisfit(cmd.GetMisfit())); refusal != nil {
 		return refusal
 	}
 	routine := t.onlyMovesCutoff(req)
-	extended := TableID(extends.GetTable()) == t.table && extends.GetRevision() == t.revision
+	extended := TableID(cmd.GetExtends().GetTable()) == t.table && cmd.GetExtends().GetRevision() == t.revision
 	if refusal := t.judgeColumns(spec, extended); refusal != nil {
 		return refusal
 	}
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
-		if answer := c.removeFile(t, req.GetRemove(), inputs); answer != nil {
+		if answer := c.removeFile(t, req.GetRemove(), cmd.GetFoundInputs()); answer != nil {
 			return answer
 		}
 	}

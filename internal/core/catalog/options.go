@@ -63,6 +63,15 @@ func (t *tableState) judgeOptions(options string) *wire.Outcome {
 	return nil
 }
 
+// judgeMisfit refuses options under which the door has found that the table's files would be misread.
+func (t *tableState) judgeMisfit(misfit string) *wire.Outcome {
+	if misfit == "" {
+		return nil
+	}
+	return t.judgeEmpty("has files, and these options would " + misfit +
+		`. Add or widen columns in a request that changes nothing else, and drop them with "tamp table drop-columns"`)
+}
+
 // noteOptions precedes a change of a table's spec, at its new revision. Whether the options only extend the old ones is
 // the door's judgement, since the rules for that may grow, and a log must replay as it was applied.
 func (c *Catalog) noteOptions(t *Table, options string, extended bool) {

@@ -45,7 +45,7 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		if change, err = columns.Alter(table.GetSpec(), req.FormatOptions); err != nil && isCurrent {
 			return nil, badRequest(fmt.Errorf("table %q cannot take the options: %w", req.Table, err))
 		}
-		req.FormatOptions, req.Schema = change.FormatOptions, change.Schema
+		req.FormatOptions, req.Schema, cmd.Misfit = change.FormatOptions, change.Schema, change.Misfit
 	}
 	if req.Id == 0 && (change.FormatOptions != "" || req.Iceberg != nil) {
 		req.Id, req.Revision = table.GetId(), table.GetRevision()

@@ -1164,7 +1164,7 @@ type AlterTableRequest struct {
 	Id       uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
-	// A Parquet table that has files keeps its sort_by.
+	// A Parquet table that has files keeps its sort_by and its columns, whose types can only widen.
 	FormatOptions string `protobuf:"bytes,7,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
 	// Set by Tamp, with the format_options of a Parquet table.
 	Schema string `protobuf:"bytes,260,opt,name=schema,proto3" json:"schema,omitempty"`
