@@ -27,11 +27,26 @@ Trino 434 reads the Zstandard frames of Tamp's merges exactly. The others gave w
 | Engine | Fault | What Tamp does |
 | --- | --- | --- |
 | iceberg-go up to 0.6 | Drops rows under filters | Refuses it by its `User-Agent` |
-| iceberg-go 0.7 | Skips row groups that are half null | A known issue |
+| iceberg-go 0.7 | Skips row groups that are half null | Refuses it any table that may have nulls |
 | polars | Takes missing bounds of decimals as 0, and loses the sign of short ones | Writes bounds that it reads rightly |
 | polars | Filters times of day wrongly | Refuses the type |
 | pyiceberg | Misses nulls in dictionaries | Refuses categories |
-| pyiceberg | Takes a null list or map of structs as empty | A known issue |
+| pyiceberg | Takes a null list or map of structs as empty | Refuses such a column if it may be null |
+| pyiceberg | Sends an overwrite that matches no row as an append | Gives it a decoy to match |
+| pyiceberg | `!=` passes every row of a file that lacks the column, and no null of one that has it | A known issue |
+
+**Half nulls.** Leaving out such a chunk's statistics would also work. It was rejected: Python's writer, Go's and every old file would have to change, for one release of one reader.
+The source of 0.8 has the fix, but one of its dependencies could not be had, so it is untested. The tests run 0.7 under another `User-Agent`.
+
+**The decoy.** The two requests are alike, and holding appends to their parent would make them conflict. But pyiceberg's scans skip a file of no rows, while its deletes take one to match any filter.
+So its loads get such a file, and each overwrite then starts with a delete, which is refused. Other engines get none, since those that answer from partitions alone would see one too many. It costs three more objects for each version that pyiceberg loads.
+An `upsert` that matches nothing is a scan and then an append, and still cannot be told from one.
+
+**Not equal.** Three cures were rejected:
+
+- Counts that say the column is all null change nothing, since pyiceberg never prunes by `!=`. The test shows this.
+- The catalog could make pyiceberg plan on the server, and leave such files out. By their sources, planned files lose their bounds in pyiceberg, and polars then fails at a filter.
+- Giving every file every column would rewrite the table at each new column.
 
 ## Appends land once
 

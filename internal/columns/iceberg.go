@@ -45,6 +45,9 @@ func (f *Field) icebergFault() (cause, cure string) {
 		return fmt.Sprintf("has the mark %q", shorten(mark)), "cast it to the plain type that stores it"
 	case f.Size > 0:
 		return "is a list of fixed size", "cast it to a list"
+	// pyiceberg reads and writes such a null as empty.
+	case f.Nullable && (f.Kind == List || f.Kind == Map) && f.Fields[len(f.Fields)-1].Kind == Struct:
+		return "is a list or map of structs that may itself be null", "declare it not null, inside a struct that may be null if you need that"
 	case f.Kind == Struct && f.Type.Logical != "":
 		return "is " + strings.ToLower(f.Type.Logical), "store it as JSON in a string"
 	case f.Dictionary:

@@ -76,7 +76,9 @@ func claim(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snap
 			return ingest, fresh, nil
 		}
 		// The client may have begun it with no call, from what it knew of the table.
-		if ingest.Forget(); err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.GetTableId() >= table.GetId() {
+		if ingest.Forget(); ingest.GetTableId() > table.GetId() {
+			return nil, nil, errDropped
+		} else if err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.GetTableId() == table.GetId() {
 			return nil, nil, outcomeUnknown(err)
 		}
 	}

@@ -48,6 +48,8 @@ func commitFailed(reason string) *failure {
 	return &failure{http.StatusConflict, "CommitFailedException", reason}
 }
 
+var errDropped = commitFailed("the table that was loaded has been dropped, and another has its name; nothing was changed")
+
 // outcomeUnknown keeps an engine from deleting its files, or from writing the same rows as a new snapshot.
 func outcomeUnknown(cause error) *failure {
 	return &failure{http.StatusInternalServerError, "CommitStateUnknownException", fmt.Sprintf("the commit may have been made, and the same request is safe to repeat: %v", cause)}
@@ -89,9 +91,11 @@ func (c *commitRequest) change(uuid string) (wanted change, _ error) {
 		case "assert-create":
 			creates = true
 		case "assert-table-uuid":
-			if required.UUID != uuid {
+			if !metadata.MayBeOneTable(uuid, required.UUID) {
+				return wanted, errDropped
+			} else if required.UUID != uuid {
 				return wanted, &failure{http.StatusInternalServerError, "CommitStateUnknownException",
-					"the table was replaced or taken over, so this request changed nothing, though an earlier copy of it may have: load the table again"}
+					"the cluster was taken over or restored, so this request changed nothing, though an earlier copy of it may have: load the table again"}
 			}
 		case "assert-ref-snapshot-id":
 			if required.Ref != "main" {

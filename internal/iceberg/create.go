@@ -39,6 +39,9 @@ func (s *Server) createTable(r *request) error {
 	}
 	spec := &tampv1.TableSpec{Name: name, Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Iceberg: &tampv1.Iceberg{}}
 	spec.FormatOptions, spec.Schema = schema.Texts()
+	if err := r.checkEngine(spec); err != nil {
+		return err
+	}
 	ctx, cancel := bounded(r.Context())
 	defer cancel()
 	// Tamp's own call succeeds if there is such a table, so that it can be repeated.

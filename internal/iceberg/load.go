@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -41,14 +40,12 @@ type view struct {
 	storeChecked time.Time
 }
 
-var dropsRows = regexp.MustCompile(`^GoIceberg/v?0\.[1-6]\.`)
-
 func (s *Server) loadTable(r *request) error {
-	if dropsRows.MatchString(r.UserAgent()) {
-		return badRequest("iceberg-go before 0.7 leaves rows out of a filtered scan unless every column has bounds, which Tamp does not keep: upgrade it")
-	}
 	asked := time.Now()
 	found, err := r.table()
+	if err == nil {
+		err = r.checkEngine(found.GetSpec())
+	}
 	if err != nil {
 		return err
 	}
@@ -56,7 +53,7 @@ func (s *Server) loadTable(r *request) error {
 }
 
 func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Time) error {
-	answer, err := s.load(r.Context(), r.caller, found, asked)
+	answer, err := s.load(r.Context(), r.caller, found, asked, r.needsDecoy())
 	if err != nil {
 		return err
 	}
@@ -64,7 +61,7 @@ func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Tim
 }
 
 // load returns the answer to one. Callers that have waited for a turn share the work.
-func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time) (_ []byte, err error) {
+func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time, decoy bool) (_ []byte, err error) {
 	t := s.tables.get(found)
 	if err := t.loading.take(ctx); err != nil {
 		return nil, err
@@ -90,7 +87,7 @@ func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked
 	if err != nil {
 		return nil, err
 	}
-	return t.answerWith(ctx, tags)
+	return t.answerWith(ctx, tags, decoy)
 }
 
 // follow brings the table's view up to date. Even with an error, it returns what it learnt of the table.
@@ -158,23 +155,41 @@ type answer struct {
 	shape    *metadata.Shape
 	edition  *manifests.Edition
 	tags     []metadata.Snapshot
-	body     []byte
+	// location is that of the stored metadata.
+	location        string
+	body, withDecoy []byte
 }
 
-// answerWith also stores the metadata, since some engines read it from there.
-func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot) ([]byte, error) {
+// answerWith also stores the metadata, since some engines read it from there. That never has a decoy.
+func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, decoy bool) ([]byte, error) {
 	v, last := t.view, &t.answers[min(len(tags), 1)]
-	if last.snapshot == v.snapshot && last.shape == v.shape && last.edition == v.edition && slices.Equal(last.tags, tags) {
+	if last.snapshot != v.snapshot || last.shape != v.shape || last.edition != v.edition || !slices.Equal(last.tags, tags) {
+		path, described := v.edition.Path(metadata.UUID(v.table)+".metadata.json"), v.describe(v.snapshot.Snapshot, tags)
+		if err := v.bucket.Write(ctx, path, described); err != nil {
+			return nil, err
+		}
+		*last = answer{snapshot: v.snapshot, shape: v.shape, edition: v.edition, tags: tags, location: v.bucket.Address(path)}
+		last.body = v.body(last.location, described)
+	}
+	if !decoy {
 		return last.body, nil
 	}
-	described := metadata.JSON(v.shape.Table(metadata.UUID(v.table), v.bucket.Address(v.edition.GetFolder()+manifests.StagingFolder), v.snapshot.Snapshot, tags))
-	path := v.edition.Path(metadata.UUID(v.table) + ".metadata.json")
-	if err := v.bucket.Write(ctx, path, described); err != nil {
-		return nil, err
+	if last.withDecoy == nil {
+		shown, err := v.bucket.WithDecoy(ctx, v.edition, v.shape, v.snapshot)
+		if err != nil {
+			return nil, err
+		}
+		last.withDecoy = v.body(last.location, v.describe(shown, tags))
 	}
-	body := metadata.JSON(object{"metadata-location": v.bucket.Address(path), "metadata": json.RawMessage(described), "config": storeConfig(v.bucket)})
-	*last = answer{v.snapshot, v.shape, v.edition, tags, body}
-	return body, nil
+	return last.withDecoy, nil
+}
+
+func (v *view) describe(current metadata.Snapshot, tags []metadata.Snapshot) []byte {
+	return metadata.JSON(v.shape.Table(metadata.UUID(v.table), v.bucket.Address(v.edition.GetFolder()+manifests.StagingFolder), current, tags))
+}
+
+func (v *view) body(location string, described json.RawMessage) []byte {
+	return metadata.JSON(object{"metadata-location": location, "metadata": described, "config": storeConfig(v.bucket)})
 }
 
 // storeConfig says where the store is. An engine needs keys of its own.

@@ -173,13 +173,17 @@ func decodeManifest(file []byte) ([]entry, error) {
 	return entries, nil
 }
 
-// listRecord returns a manifest's, in a list.
-func (r *recorder) listRecord(m *manifest) avro.Encoder {
+// listHead returns a manifest's record in a list, up to the ranges of its partitions.
+func (r *recorder) listHead(m *manifest) avro.Encoder {
 	const data = 0
 	out := avro.Encoder(nil).Text(r.bucket + m.path).Long(m.size).Long(int64(m.spec)).Long(data)
 	// No file is ever deleted by its sequence number, so any lower bound of those will do.
 	out = out.Long(r.sequence).Long(1).Long(r.snapshot)
-	out = out.Long(0).Long(m.files).Long(0).Long(0).Long(m.rows).Long(0).Some()
+	return out.Long(0).Long(m.files).Long(0).Long(0).Long(m.rows).Long(0)
+}
+
+func (r *recorder) listRecord(m *manifest) avro.Encoder {
+	out := r.listHead(m).Some()
 	summarize := func(lower, upper []byte) {
 		out = out.Long(1).None().Some().None().Some().Bytes(lower).Some().Bytes(upper)
 	}

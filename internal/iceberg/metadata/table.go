@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,9 +22,14 @@ type Snapshot struct {
 
 // UUID returns a table's. It changes at a takeover, after which a version or an id may recur with other contents.
 func UUID(table *tampv1.Table) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d", table.GetIncarnation(), table.GetId()))
+	lasting, sum := sha256.Sum256(fmt.Append(nil, table.GetId())), sha256.Sum256(fmt.Appendf(nil, "%d %d", table.GetIncarnation(), table.GetId()))
 	sum[6], sum[8] = sum[6]&0x0f|0x80, sum[8]&0x3f|0x80
-	return fmt.Sprintf("%x-%x-%x-%x-%x", sum[:4], sum[4:6], sum[6:8], sum[8:10], sum[10:16])
+	return fmt.Sprintf("%x-%x-%x-%x-%x", lasting[:4], lasting[4:6], sum[6:8], sum[8:10], sum[10:16])
+}
+
+// MayBeOneTable reports whether two UUIDs may be a table's before and after a takeover.
+func MayBeOneTable(present, other string) bool {
+	return strings.HasPrefix(other, present[:len("01234567-89ab")])
 }
 
 var properties = map[string]string{

@@ -1,5 +1,6 @@
 """Engines read tables that are divided into cells, that change, and that have a past."""
 
+import collections
 import concurrent.futures
 import datetime as dt
 import json
@@ -16,6 +17,8 @@ import pytest
 from readers import (
     READERS,
     Filter,
+    Reader,
+    Row,
     catalog,
     check,
     cli,
@@ -24,6 +27,7 @@ from readers import (
     merge,
     planning_catalog,
     publish,
+    scanned,
     sql,
     until,
 )
@@ -148,6 +152,64 @@ def test_windows_that_are_joined_and_expire(name: str) -> None:
     cli("table", "retain", name, f"{age.days}d", "--yes")
     cli("table", "delete-rows", name, "--where", "id IN (70, 100)", "--yes", "--wait")
     assert {row["id"] for row in READERS[0](name, None, "main")} & {30, 70, 71, 100} == {71}
+    check(name, filters)
+
+
+def test_reads_while_a_table_is_downsampled_and_joined(name: str) -> None:
+    schema = EVENTS.append(pa.field("value", pa.int32())).append(pa.field("peak", pa.float64()))
+    publish(name, schema, sort_by=["id", "at"], partition_by="tenant", window_by="at", window_length=HOUR)
+    draw, start = random.Random(1), dt.datetime(2019, 12, 30, tzinfo=dt.UTC)
+
+    def samples(minute: int) -> list[Row]:
+        times = [start + n * HOUR / 6 + dt.timedelta(minutes=minute) for n in range(6 * 72)]
+        return [
+            {"id": series, "tenant": "a", "at": at, "value": draw.randrange(100), "peak": draw.random()}
+            for series in range(3)
+            for at in times
+        ]
+
+    def by_step(rows: list[Row]) -> dict[tuple[int, int], tuple[int, int, float]]:
+        """Returns what no fold or join may change."""
+        steps = collections.defaultdict(list)
+        for row in rows:
+            steps[row["id"], (row["at"] - start) // (HOUR / 2)].append(row)
+        return {
+            key: (sum(r["value"] for r in step), sum(r.get("n") or 1 for r in step), max(r["peak"] for r in step))
+            for key, step in steps.items()
+        }
+
+    written = samples(0)
+    client.append(name, pa.Table.from_pylist(written, schema))
+    whole_steps = [None, Filter("at", ">=", start + 47.5 * HOUR), Filter("id", "=", 1)]
+
+    def read_until(reader: Reader, aged: threading.Event) -> None:
+        while not aged.is_set():
+            for where in whole_steps:
+                wanted = [row for row in written if where is None or where.passes(row)]
+                assert by_step(reader(name, where, "main")) == by_step(wanted), (reader, where)
+
+    check(name)
+    aged = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(READERS)) as pool:
+        reading = [pool.submit(read_until, reader, aged) for reader in READERS]
+        try:
+            # Each day ages in turn, so that reads meet a table that is partly folded.
+            for day in [1, 2, 3]:
+                after = dt.timedelta(hours=(dt.datetime.now(dt.UTC) - start) // HOUR - 24 * day)
+                client.downsample(
+                    name, after=after, step=HOUR / 2, columns={"value": "sum", "n": "count", "peak": "max"}
+                )
+                left = len(written) - day * 3 * 24 * 4
+                until(lambda: len(scanned(name)[1]) <= left)  # noqa: B023
+            cli("table", "alter", name, "--join-windows", "1d@2d")
+            until(lambda: files(name) == 3)
+        finally:
+            aged.set()
+        for each in reading:
+            each.result()
+    filters = [*whole_steps, Filter("n", "IS NULL"), Filter("n", "=", 3), Filter("value", ">", 99)]
+    cli("table", "alter", name, "--merging", "paused")
+    client.append(name, pa.Table.from_pylist(samples(1)[::50], schema))
     check(name, filters)
 
 

@@ -10,6 +10,16 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.expressions import NotEqualTo
+from pyiceberg.expressions.visitors import _InclusiveMetricsEvaluator
+from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO
+from pyiceberg.manifest import DataFile, FileFormat
+from pyiceberg.partitioning import PartitionSpec
+from pyiceberg.schema import Schema
+from pyiceberg.table import FileScanTask
+from pyiceberg.table.metadata import new_table_metadata
+from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
+from pyiceberg.types import LongType, NestedField
 from readers import READERS, Filter, Reader, by_go, by_trino, check, cli, client, differences, merge, publish, typed
 
 import tamp
@@ -49,8 +59,13 @@ NESTED: dict[str, tuple[pa.DataType, list[Any]]] = {
     "map": (pa.map_(pa.string(), pa.int64()), [[], [("a", 1), ("b", None)], [("c", 3)], [("", 0)]]),
     "struct": (POINT, [{"x": 1, "at": None}, {"x": 2, "at": TIMES[2]}, {"x": 3, "at": None}, {"x": 4, "at": None}]),
     "deep": (
-        pa.list_(pa.map_(pa.int32(), pa.list_(POINT))),
-        [[[(1, [{"x": 1, "at": TIMES[2]}, None])]], [None, []], [[(2, None)]], [[(3, [])]]],
+        pa.list_(pa.map_(pa.int32(), pa.list_(pa.timestamp("us", "UTC")))),
+        [[[(1, [TIMES[2], None])]], [None, []], [[(2, None)]], [[(3, [])]]],
+    ),
+    # This is the cure for a list or map of structs that may be null.
+    "wrapped": (
+        pa.struct([pa.field("l", pa.list_(POINT), False), pa.field("m", pa.map_(pa.string(), POINT), False)]),
+        [None, {"l": [], "m": []}, {"l": [{"x": 1}, None], "m": [("a", {"x": 2}), ("b", None)]}, None],
     ),
     "odd_floats": (pa.float64(), [math.nan, -0.0, 0.0, math.nan]),
 }
@@ -119,19 +134,32 @@ def test_decimals_that_are_stored_as_integers(name: str, tmp_path: Path, digits:
     check(name, [Filter("v", "<", Decimal("0.00")), Filter("v", "=", Decimal("2.55"))], filtering("decimal9"))
 
 
-def test_known_bug_iceberg_go_skips_a_row_group_that_is_half_nulls(name: str) -> None:
-    rows = rows_of(pa.int64(), [1, None])
-    publish(name, rows.schema)
-    client.append(name, rows)
-    assert [line.split(",")[0] for line in differences(name, [Filter("v", "=", 1)])] == ["by_go"]
+def test_iceberg_go_is_refused_the_tables_that_it_would_misread(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    rows, filters = rows_of(pa.int64(), [1, None]), [Filter("v", "=", 1)]
+    required = pa.schema(field.with_nullable(False) for field in rows.schema)
+    for table, part in [(name, rows), (name + "_required", rows[:1].cast(required))]:
+        publish(table, part.schema)
+        client.append(table, part)
+    assert [line.split(",")[0] for line in differences(name, filters)] == ["by_go"]
+    monkeypatch.setenv("OWN_NAME", "yes")
+    with pytest.raises(RuntimeError, match="may be null.*upgrade to 0.8"):
+        by_go(name, filters[0], "main")
+    check(name + "_required", filters, [by_go])
 
 
-def test_known_bug_pyiceberg_reads_a_null_list_of_structs_as_empty(name: str) -> None:
-    rows = rows_of(pa.list_(POINT), [None, [{"x": 1}]])
-    publish(name, rows.schema)
-    client.append(name, rows)
-    assert len(differences(name, readers=READERS[:1])) == 1
-    check(name, readers=READERS[3:])
+def test_known_bug_pyicebergs_not_equal_passes_a_file_that_lacks_the_column(tmp_path: Path) -> None:
+    """This uses nothing of Tamp's. Both files' counts say that the column is all null, and that does not help."""
+    schema = Schema(NestedField(1, "id", LongType()), NestedField(2, "v", LongType()))
+    rows, where, tasks = pa.table([[1, 2], [None, None]], schema=schema.as_arrow()), NotEqualTo("v", 7), []
+    for n, part in enumerate([rows[:1].select(["id"]), rows[1:]]):
+        pq.write_table(part, path := f"{tmp_path}/{n}.parquet")
+        counts = {"record_count": 1, "value_counts": {2: 1}, "null_value_counts": {2: 1}}
+        file = DataFile.from_args(file_path=path, file_format=FileFormat.PARQUET, **counts)
+        file.spec_id = 0
+        assert _InclusiveMetricsEvaluator(schema, where).eval(file)
+        tasks.append(FileScanTask(file))
+    table = new_table_metadata(schema, PartitionSpec(), UNSORTED_SORT_ORDER, str(tmp_path))
+    assert ArrowScan(table, PyArrowFileIO(), schema, where).to_table(tasks).to_pylist() == [{"id": 1, "v": None}]
 
 
 def test_columns_that_come_and_go(name: str) -> None:
@@ -167,6 +195,9 @@ def test_columns_that_come_and_go(name: str) -> None:
         (pa.decimal256(50, 0), "decimal128"),
         (pa.null(), "give it its type"),
         (pa.list_(pa.uint64()), "decimal128"),
+        (pa.list_(POINT), "declare it not null"),
+        (pa.map_(pa.string(), POINT), "declare it not null"),
+        (pa.list_(pa.large_list(POINT)), "declare it not null"),
     ],
 )
 def test_refused(name: str, kind: pa.DataType, cure: str) -> None:

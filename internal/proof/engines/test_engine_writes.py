@@ -11,10 +11,13 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.types import LongType, StringType
-from readers import Filter, catalog, check, cli, client, files, publish, run, scanned, sql, typed
+from readers import Filter, catalog, check, cli, client, files, planning_catalog, publish, run, scanned, sql, typed
 from test_engine_tables import EVENTS, HOUR, START, events, store
-from test_engine_types import LEAVES, NESTED
+from test_engine_types import LEAVES, NESTED, POINT
+
+import tamp
 
 
 def ids_of(name: str) -> list[int]:
@@ -105,11 +108,14 @@ def test_every_type_is_created_and_written(name: str) -> None:
     cases = LEAVES | NESTED
     rows = pa.table({"id": [3, 1, 2, 0]} | {case: pa.array(values, kind) for case, (kind, values) in cases.items()})
     catalog().create_table(("default", name), rows.schema).append(rows)
-    sql(f"CREATE TABLE {name}_copy AS SELECT * FROM {name}")
-    sql(f"INSERT INTO {name} SELECT * FROM {name}_copy")
-    for table, copies in [(name, 2), (name + "_copy", 1)]:
+    # Trino would make the fields of this column optional.
+    copied = rows.drop_columns("wrapped")
+    quoted = ", ".join(f'"{column}"' for column in copied.column_names)
+    sql(f"CREATE TABLE {name}_copy AS SELECT {quoted} FROM {name}")
+    sql(f"INSERT INTO {name} SELECT * FROM {name}")
+    for table, wanted in [(name, rows.to_pylist() * 2), (name + "_copy", copied.to_pylist())]:
         kind, stored = scanned(table)
-        assert sorted(map(repr, stored)) == sorted(repr(typed(row, kind)) for row in rows.to_pylist() * copies)
+        assert sorted(map(repr, stored)) == sorted(repr(typed(row, kind)) for row in wanted)
         check(table)
 
 
@@ -161,6 +167,54 @@ def test_other_changes_are_refused(name: str) -> None:
         assert cause in str(refusal.value) + str(getattr(refusal.value, "failure_info", ""))
     assert cli("table", "show", name, "--json") == before
     check(name)
+
+
+@pytest.mark.parametrize("layout", [{}, {"partition_by": "id", "window_by": "at", "window_length": 7 * HOUR}])
+def test_an_overwrite_that_matches_no_row_is_refused(name: str, layout: dict[str, object]) -> None:
+    publish(name, EVENTS, **layout)
+    empty, appended = (catalog().load_table(("default", name)) for _ in range(2))
+    appended.append(rows_of([0]))
+    attempts: list[Callable[[], object]] = [
+        lambda: empty.overwrite(rows_of([9])),
+        lambda: pl.from_arrow(rows_of([9])).write_iceberg(empty, mode="overwrite"),
+        lambda: appended.overwrite(rows_of([9]), "id = 9"),
+        lambda: planning_catalog().load_table(("default", name)).overwrite(rows_of([9]), "id > 5 AND tenant = '1'"),
+        lambda: run(os.environ["GO_ENGINE"], "overwrite", name, "9"),
+        lambda: sql(
+            f"MERGE INTO {name} t USING (VALUES 9) s(id) ON t.id = s.id"
+            " WHEN NOT MATCHED THEN INSERT VALUES (s.id, 'a', now())"
+        ),
+    ]
+    for attempt in attempts:
+        with pytest.raises(Exception, match=".") as refusal:
+            attempt()
+        assert "nothing was changed" in str(refusal.value) + str(getattr(refusal.value, "failure_info", ""))
+    assert ids_of(name) == [0]
+    (decoy,) = (file for file in empty.inspect.files().to_pylist())
+    assert pq.read_table(decoy["file_path"].removeprefix("s3://"), filesystem=store()).num_rows == 0
+
+
+def test_an_append_to_a_table_that_was_dropped_and_made_again_fails(name: str) -> None:
+    publish(name, EVENTS)
+    old = catalog().load_table(("default", name))
+    cli("table", "drop", name, "--yes")
+    publish(name, EVENTS)
+    with pytest.raises(CommitFailedException, match="dropped.*nothing was changed"):
+        old.append(rows_of([0]))
+    assert ids_of(name) == []
+
+
+def test_no_way_leads_to_a_list_of_structs_that_may_be_null(name: str) -> None:
+    optional = pa.schema({"id": pa.int64(), "v": pa.list_(POINT)})
+    with pytest.raises(BadRequestError, match='column "v".*not null'):
+        catalog().create_table(("default", name), optional)
+    table = catalog().create_table(("default", name), optional.set(1, optional.field("v").with_nullable(False)))
+    with pytest.raises(BadRequestError, match='column "v".*not null'):
+        table.update_schema().make_column_optional("v").commit()
+    with pytest.raises(BadRequestError, match='column "w".*not null'):
+        table.update_schema().add_column("w", table.schema().find_type("v")).commit()
+    with pytest.raises(tamp.BadDataError, match='column "v".*not null'):
+        client.append(name, pa.table([[1], [None]], schema=optional))
 
 
 def test_the_readmes_query(capsys: pytest.CaptureFixture[str]) -> None:

@@ -21,8 +21,8 @@ import (
 	_ "github.com/jackc/pgx/v5/stdlib"
 )
 
-// appendIDs is for a table of an id, a tenant and a time.
-func appendIDs(ctx context.Context, t *table.Table, ids []int64) (*table.Table, error) {
+// writeIDs is for a table of an id, a tenant and a time.
+func writeIDs(ctx context.Context, t *table.Table, verb string, ids []int64) (*table.Table, error) {
 	schema, err := table.SchemaToArrowSchema(t.Schema(), nil, false, false)
 	if err != nil {
 		return nil, err
@@ -36,6 +36,8 @@ func appendIDs(ctx context.Context, t *table.Table, ids []int64) (*table.Table, 
 	reader, err := array.NewRecordReader(schema, []arrow.RecordBatch{rows.NewRecordBatch()})
 	if err != nil {
 		return nil, err
+	} else if verb == "overwrite" {
+		return t.Overwrite(ctx, reader, nil, table.WithOverwriteFilter(iceberg.IsIn(iceberg.Reference("id"), ids...)))
 	}
 	return t.Append(ctx, reader, nil)
 }
@@ -82,7 +84,7 @@ func race(ctx context.Context, in catalog.Catalog, id table.Identifier, writers,
 					ids[i] = rand.Int64N(1e9)
 				}
 				began := time.Now()
-				next, err := appendIDs(ctx, own, ids)
+				next, err := writeIDs(ctx, own, "append", ids)
 				mu.Lock()
 				if err == nil {
 					took = append(took, time.Since(began))

@@ -1,7 +1,7 @@
 // Goengine uses a catalog through iceberg-go. That needs other releases of its libraries than Tamp does, so this is a module of its own.
 //
 //	goengine scan TABLE TAG [COLUMN OPERATOR [HEX]]    prints the rows as an Arrow stream
-//	goengine append TABLE ID...
+//	goengine append|overwrite TABLE ID...
 //	goengine race TABLE WRITERS SECONDS                 times appends, in iceberg-go's SQL catalog if POSTGRES has an address
 package main
 
@@ -26,7 +26,12 @@ func main() {
 }
 
 func run(ctx context.Context, verb, name string, args []string) error {
-	catalog, err := rest.NewCatalog(ctx, "tamp", os.Getenv("CATALOG"), rest.WithOAuthToken(os.Getenv("TOKEN")))
+	options := []rest.Option{rest.WithOAuthToken(os.Getenv("TOKEN"))}
+	// Under its own name, this release is refused any table that may have nulls.
+	if os.Getenv("OWN_NAME") == "" {
+		options = append(options, rest.WithHeaders(map[string]string{"User-Agent": "goengine"}))
+	}
+	catalog, err := rest.NewCatalog(ctx, "tamp", os.Getenv("CATALOG"), options...)
 	if err != nil {
 		return err
 	}
@@ -37,8 +42,8 @@ func run(ctx context.Context, verb, name string, args []string) error {
 	switch {
 	case err != nil:
 		return err
-	case verb == "append":
-		_, err := appendIDs(ctx, t, numbers(args))
+	case verb == "append", verb == "overwrite":
+		_, err := writeIDs(ctx, t, verb, numbers(args))
 		return err
 	case verb == "scan":
 		return scan(ctx, t, args[0], args[1:])
