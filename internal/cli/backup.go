@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
 )
 
 // How many missing files a message names.
@@ -38,7 +39,8 @@ type vaultFlags struct {
 // backups is a vault, and the cluster that has its register. That is nil if the flags chose the place.
 type backups struct {
 	*backup.Vault
-	conn *connection
+	place tableops.Backups
+	conn  *connection
 	// caller is set if they were found through a secured cluster.
 	caller *tampv1.Credential
 }
@@ -46,12 +48,13 @@ type backups struct {
 // with calls use while the backups are open.
 func (f vaultFlags) with(ctx context.Context, cluster connectFlags, use func(backups) error) error {
 	if f.StoreEndpoint != "" {
-		vault, err := backup.Open(&tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: cmp.Or(f.Bucket, "tamp")}})
+		place := tableops.Backups{Root: f.Root, Store: &tampv1.Store{Endpoint: f.StoreEndpoint, Region: f.StoreRegion, Bucket: cmp.Or(f.Bucket, "tamp")}}
+		vault, err := backup.Open(&tampv1.Settings{Root: place.Root, Store: place.Store})
 		if err != nil {
 			return err
 		}
 		defer vault.Close()
-		return use(backups{Vault: vault})
+		return use(backups{Vault: vault, place: place})
 	}
 	connected := false
 	err := cluster.stream(ctx, func(conn *connection) error {
@@ -81,48 +84,34 @@ func (f vaultFlags) openBeside(conn *connection) (backups, error) {
 	}
 	settings := proto.CloneOf(node.GetSettings())
 	proto.Merge(settings, &tampv1.Settings{Root: f.Root, Store: &tampv1.Store{Region: f.StoreRegion, Bucket: f.Bucket}})
-	found := backups{caller: node.GetCaller()}
+	found := backups{place: tableops.Backups{Store: settings.Store, Root: settings.Root, StoreOptions: options}, caller: node.GetCaller()}
 	if found.Vault, err = backup.Open(settings, options...); err != nil {
 		return backups{}, err
 	}
 	if settings.Root == node.Settings.Root && settings.Store.Bucket == node.Settings.Store.Bucket {
-		found.conn = conn
-		found.Register = func(ctx context.Context) (*tampv1.HeldBackups, error) {
-			ctx, cancel := conn.Bound(ctx)
-			defer cancel()
-			return conn.HeldBackups(ctx)
-		}
+		found.conn, found.Register = conn, conn.Register
 	}
 	return found, nil
 }
 
 // find takes an id or "latest".
 func (b backups) find(ctx context.Context, name string) (backup.Info, error) {
-	if _, err := backup.ParseID(name); err != nil && name != "latest" {
-		return backup.Info{}, usageError{err}
+	if err := checkBackupName(name); err != nil {
+		return backup.Info{}, err
 	}
 	return b.Find(ctx, name)
+}
+
+func checkBackupName(name string) error {
+	if _, err := backup.ParseID(name); err != nil && name != "latest" {
+		return usageError{err}
+	}
+	return nil
 }
 
 // aloneFlag is for a command that changes the register of backups, and may have no cluster to ask.
 type aloneFlag struct {
 	AcceptDataLoss bool `commandLineOnly:"" help:"With no cluster: take over its history in the store. If the cluster is only stopped, it will then need \"tamp takeover\", which leaves out its last few seconds of commits."`
-}
-
-// mayChange refuses to take a chain over unasked.
-func (f aloneFlag) mayChange(b backups, in backup.Info) error {
-	if b.conn != nil || in.Chain == 0 || f.AcceptDataLoss {
-		return nil
-	}
-	return errors.New("with no cluster, this takes over the cluster's history in the store, and one that is only stopped would lose its last few seconds of commits. " +
-		"If it can run, start it and leave out --store-endpoint. Otherwise add --accept-data-loss")
-}
-
-func adviseOnRunning(err error) error {
-	if errors.Is(err, backup.ErrRunning) {
-		return fmt.Errorf("%w: ask that, by leaving out --store-endpoint, --bucket and --root", err)
-	}
-	return err
 }
 
 // printBackupAge adds a row to the status of a cluster that has a store.
@@ -392,8 +381,8 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 		if why := catalog.WhyKept(in.Uses, c.request(in)); why != "" {
 			return nil, nil, fmt.Errorf("%s %s", in.ID, why)
 		}
-		if err := c.mayChange(vault, in); err != nil {
-			return nil, nil, err
+		if err := remote.MayChangeAlone(in, c.AcceptDataLoss); err != nil && vault.conn == nil {
+			return nil, nil, advise(err)
 		}
 	}
 	if !c.Yes && c.Backup != going[0].ID.String() {
@@ -405,7 +394,7 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 
 func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.Info) error {
 	if vault.conn == nil {
-		return adviseOnRunning(vault.DeleteAlone(ctx, in, c.request(in)))
+		return advise(vault.DeleteAlone(ctx, in, c.request(in)))
 	}
 	ctx, cancel := vault.conn.Bound(ctx)
 	defer cancel()

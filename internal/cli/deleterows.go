@@ -104,7 +104,7 @@ func (c *tableDeleteRowsCmd) wait(ctx context.Context, out *console, conn *conne
 			bar = newProgressBar(out.stderr, "rewritten", left)
 			bar.slow = true
 		} else if bar != nil {
-			bar.add(max(0, bar.total-left-bar.done))
+			bar.show(bar.total - left)
 		}
 	})
 	if bar != nil {

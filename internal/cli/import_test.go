@@ -5,20 +5,19 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
-	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
 )
+
+// An import sends so many files in one request.
+const importBatchFiles = 2000
 
 var lineCheck = regexp.MustCompile(`,"check":"[0-9a-f]{8}"`)
 
@@ -204,36 +203,6 @@ func TestRemovingAFileOfATableWithAVersionColumnMindsLaterFiles(t *testing.T) {
 	r.expect("Removed", "", "table", "remove-file", "t", "old/0", "--yes", "--force")
 }
 
-func TestALargeRunIsRestoredInPiecesThatEachFitACommit(t *testing.T) {
-	run := &tampv1.Run{Partition: "p", Window: 7}
-	for i := range 25_000 {
-		key := fmt.Appendf(nil, "%086d", i)
-		run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint(i), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key})
-	}
-	var files []*tampv1.File
-	want, root := run.Files, strings.Repeat("r", 100)
-	for _, piece := range piecesOf(run, root) {
-		files = append(files, piece.Files...)
-		piece = proto.CloneOf(piece)
-		for i, f := range piece.Files {
-			f.Path = fmt.Sprintf("%s/ffffffff/%d/%[2]d-%d.parquet", root, uint64(1<<63), i)
-		}
-		if piece.SizeVT() > rules.MaxCommandBytes || len(piece.Files) > rules.MaxCommitFiles || cellOf(piece) != cellOf(run) {
-			t.Errorf("a piece has %d files in %d bytes", len(piece.Files), piece.SizeVT())
-		}
-	}
-	if !slices.Equal(files, want) {
-		t.Errorf("the pieces have %d files of %d, or in another order", len(files), len(want))
-	}
-}
-
-func TestADigestDoesNotVouchForACopyWhoseTypesAreUnknown(t *testing.T) {
-	old := &tampv1.File{ColumnDigest: new(uint64(1)), Checksum: new(uint32(1))}
-	if doubtAbout(&tampv1.TableSpec{Format: "parquet", FormatOptions: `{"sort_by":["id"]}`}, old, &tampv1.File{Checksum: new(uint32(2))}) == "" {
-		t.Error("a copy with other bytes was taken without --yes")
-	}
-}
-
 func TestAnotherManifestDoesNotEndAnInterruptedImport(t *testing.T) {
 	r := importRig{t, servertest.Start(t, 1, 1, 1, nil)[0].Address}
 	earlier := manifestOf("t", -2, 0)
@@ -275,7 +244,7 @@ func TestAnotherManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *testing.T) {
 	_ = w.Finish()
 	read, err := manifest.Read(strings.NewReader(right.String()), "tamp", false)
 	if err == nil {
-		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: nameOfImport(read[0]), More: true, Sequences: read[0].Sequences})
+		_, err = node.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: read[0].ImportName(), More: true, Sequences: read[0].Sequences})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -322,7 +291,7 @@ func TestARepeatOfAnEarlierManifestEndsNoImportOfWhichOnlyTheSequencesCame(t *te
 	}
 	table, err := c.GetTable(t.Context(), "t")
 	if err == nil {
-		_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: nameOfImport(later[0]), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
+		_, err = c.Import(t.Context(), &tampv1.ImportRequest{Table: "t", Id: table.GetId(), Name: later[0].ImportName(), More: true, Sequences: []*tampv1.Sequence{{Producer: "p", Last: 3}}})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -373,23 +342,14 @@ func TestABackupsManifestCanBeRepeatedOnceItsRetentionIsResumed(t *testing.T) {
 // endAfterMakingTable runs an import of "old/0" that makes its table and adds nothing.
 func (r importRig) endAfterMakingTable(text string) *client.Client {
 	r.Helper()
-	r.expect("Imported 1 file", manifestOf("other", 0, 1), "import", "-")
 	c, err := client.New(client.Config{Addresses: []string{r.address}})
 	if err != nil {
 		r.Fatal(err)
 	}
 	r.Cleanup(func() { _ = c.Close() })
-	conn := &connection{Cluster: &remote.Cluster{Client: c, Timeout: time.Minute, Node: &tampv1.NodeStatus{}}}
-	tables, _, err := (&importCmd{Manifest: "-"}).read(r.Context(), &console{stdin: strings.NewReader(text)}, conn)
-	if err == nil {
-		err = tables[0].find(r.Context(), conn)
-	}
-	if err != nil {
-		r.Fatal(err)
-	}
-	// Its first run is refused, since the other table has the path.
-	tables[0].fresh = tables[0].Runs
-	if err := tables[0].send(r.Context(), conn, newProgressBar(io.Discard, "", 1)); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
+	// Its first run is refused, since another table takes the path once that has been checked.
+	takePath := func(tableops.Step, int, int) { _, _ = r.run(manifestOf("other", 0, 1), "import", "-") }
+	if _, err := (tableops.Cluster{Client: c}).Import(r.Context(), tableops.ImportOptions{Manifest: strings.NewReader(text), Progress: takePath}); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
 		r.Fatalf("the import gives %v", err)
 	}
 	return c

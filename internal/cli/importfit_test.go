@@ -109,7 +109,7 @@ func TestOnlyAllOfAFolderOrAnExportTakesOverAnImportOfOtherFiles(t *testing.T) {
 		read[0].Folder, read[0].Whole = folder, whole
 		return read[0]
 	}
-	ofFolder, byHand := nameOfImport(of(true, false, 1, 5)), nameOfImport(of(false, false, 1, 5))
+	ofFolder, byHand := of(true, false, 1, 5).ImportName(), of(false, false, 1, 5).ImportName()
 	for what, c := range map[string]struct {
 		name           string
 		by             *manifest.Table
@@ -124,8 +124,7 @@ func TestOnlyAllOfAFolderOrAnExportTakesOverAnImportOfOtherFiles(t *testing.T) {
 		"an edited export":             {byHand, of(false, true, 1, 3), true, false},
 		"a manifest after a program's": {"nightly", of(false, false, 1, 5), false, false},
 	} {
-		taker := &importing{Table: c.by, edited: c.edited, unfinished: &tampv1.Table{ImportName: c.name}}
-		if taker.coversUnfinished() != c.covers {
+		if c.by.Covers(c.name, c.edited) != c.covers {
 			t.Errorf("%s: it covers the import: %v", what, !c.covers)
 		}
 	}

@@ -49,6 +49,9 @@ func shareKeys(genesis *tampv1.Genesis, keysPath string) (withdraw func(), err e
 	return withdraw, os.Symlink(keysPath, link)
 }
 
+// A command reads so many files of the store at once.
+const parallelInspections = 32
+
 // openStore connects to the cluster's store.
 func openStore(status *tampv1.NodeStatus) (*s3store.Store, error) {
 	options, err := storeOptions(status)

@@ -5,11 +5,11 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 
 	"github.com/mattn/go-isatty"
 
 	"github.com/quarrystone/tamp/internal/words"
+	"github.com/quarrystone/tamp/tableops"
 )
 
 const (
@@ -20,16 +20,15 @@ const (
 	minBarTotal = 1000
 )
 
-// A progressBar counts files. It is safe for concurrent use.
+// A progressBar counts files.
 type progressBar struct {
 	out      io.Writer
 	what     string
 	total    int
 	terminal bool
 	// slow is for work of which even a little takes long.
-	slow        bool
-	mu          sync.Mutex
-	done, shown int
+	slow  bool
+	shown int
 }
 
 func newProgressBar(out io.Writer, what string, total int) *progressBar {
@@ -37,18 +36,15 @@ func newProgressBar(out io.Writer, what string, total int) *progressBar {
 	return &progressBar{out: out, what: what, total: total, terminal: ok && isatty.IsTerminal(file.Fd())}
 }
 
-func (b *progressBar) add(n int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.done = min(b.done+n, b.total)
+func (b *progressBar) show(done int) {
 	steps, layout := loggedSteps, "%s\n"
 	if b.terminal {
 		steps, layout = drawnSteps, "\r%s"
 	}
-	if (b.total >= minBarTotal || b.slow) && b.done*steps/b.total > b.shown {
-		b.shown = b.done * steps / b.total
-		bar := strings.Repeat("#", b.done*barWidth/b.total)
-		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, words.Count(b.done), words.Count(b.total), b.what))
+	if (b.total >= minBarTotal || b.slow) && done*steps/b.total > b.shown {
+		b.shown = done * steps / b.total
+		bar := strings.Repeat("#", done*barWidth/b.total)
+		fmt.Fprintf(b.out, layout, fmt.Sprintf("[%-*s] %s of %s files %s", barWidth, bar, words.Count(done), words.Count(b.total), b.what))
 	}
 }
 
@@ -56,4 +52,17 @@ func (b *progressBar) end() {
 	if b.terminal && b.shown > 0 {
 		fmt.Fprintln(b.out)
 	}
+}
+
+// progressBars draws a bar for each step of an operation, until end is called.
+func progressBars(out io.Writer) (draw tableops.ProgressFunc, end func()) {
+	bar := &progressBar{}
+	return func(step tableops.Step, done, total int) {
+		if bar.what != string(step) {
+			bar.end()
+			bar = newProgressBar(out, string(step), total)
+			bar.slow = step == tableops.StepCopy
+		}
+		bar.show(done)
+	}, func() { bar.end() }
 }

@@ -56,20 +56,6 @@ type Table struct {
 	Runs []Run
 }
 
-// Fingerprint is the same for any manifest that has the same sequences for the table, and the same paths in so many first runs.
-func (t *Table) Fingerprint(runs int) uint64 {
-	hash := xxhash.New()
-	for _, s := range t.Sequences {
-		fmt.Fprintf(hash, "%q %d\n", s.GetProducer(), s.GetLast())
-	}
-	for _, run := range t.Runs[:runs] {
-		for _, f := range run.Decode().Files {
-			fmt.Fprintln(hash, f.Path)
-		}
-	}
-	return hash.Sum64()
-}
-
 type reader struct {
 	root   string
 	number int

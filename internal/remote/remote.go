@@ -74,3 +74,10 @@ func (c *Cluster) WithStoredColumns(ctx context.Context, store worker.Store, spe
 		return c.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Unfinished: true})
 	})
 }
+
+// Register returns the backups that the cluster holds, for a vault's field of that name.
+func (c *Cluster) Register(ctx context.Context) (*tampv1.HeldBackups, error) {
+	ctx, cancel := c.Bound(ctx)
+	defer cancel()
+	return c.HeldBackups(ctx)
+}

@@ -13,10 +13,10 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/cli"
-	"github.com/quarrystone/tamp/internal/cli/verify"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/tableops/internal/verify"
 	"github.com/quarrystone/tamp/worker"
 )
 

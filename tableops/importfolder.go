@@ -1,4 +1,4 @@
-package cli
+package tableops
 
 import (
 	"bytes"
@@ -19,19 +19,31 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-// prefixFlags make an import's manifest from the objects in a folder of the bucket.
-type prefixFlags struct {
-	Prefix       string `placeholder:"FOLDER" and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"Import every file in this folder of the bucket. Each folder inside it becomes a partition."`
-	Table        string `and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"The table, which must exist. It gives the format."`
-	Window       *int64 `placeholder:"N" group:"Without a manifest" commandLineOnly:"" help:"The files' window."`
-	NewestByName bool   `group:"Without a manifest" commandLineOnly:"" help:"Of sstables that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers."`
-	Print        bool   `group:"Without a manifest" commandLineOnly:"" help:"Print the manifest, and import nothing."`
+// A Folder of the bucket needs no manifest, if it holds only sstables or Parquet files. Each folder inside it becomes a partition.
+type Folder struct {
+	// Prefix is its path, without the bucket's name.
+	Prefix string
+	// Table must exist. It gives the format.
+	Table string
+	// Window is the files', if it is set.
+	Window *int64
+	// NewestByName says that, of files that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers.
+	NewestByName bool
 }
 
-func (f prefixFlags) folder() string { return strings.TrimSuffix(f.Prefix, "/") + "/" }
+// WriteManifest writes the manifest that Import would make of a folder, and imports nothing. progress may be nil.
+func (c Cluster) WriteManifest(ctx context.Context, to io.Writer, folder Folder, progress ProgressFunc) error {
+	conn, err := c.connect(ctx)
+	if err == nil {
+		_, err = folder.writeManifest(ctx, conn, to, progress)
+	}
+	return err
+}
+
+func (f Folder) folder() string { return strings.TrimSuffix(f.Prefix, "/") + "/" }
 
 // writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns.
-func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *connection, to io.Writer) (*tampv1.TableSpec, error) {
+func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Writer, progress ProgressFunc) (*tampv1.TableSpec, error) {
 	asking, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(asking, f.Table)
@@ -41,7 +53,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 	if !canInspect(table.Spec) {
 		return nil, fmt.Errorf("the format %q is not built in, so its files cannot be read here: write a manifest", table.Spec.Format)
 	}
-	store, err := openStore(conn.Node)
+	store, err := conn.openStore()
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +69,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 		return nil, err
 	}
 	inspector, runs := newInspector(store, spec), make([]*tampv1.Run, len(objects))
-	bar := newProgressBar(out.stderr, "read", len(objects))
-	defer bar.end()
+	done := progress.counter(StepRead, len(objects))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(parallelInspections)
 	for i, object := range objects {
@@ -80,7 +91,7 @@ func (f prefixFlags) writeManifest(ctx context.Context, out *console, conn *conn
 					return fmt.Errorf("%q: %w", object.Path, err)
 				}
 			}
-			bar.add(1)
+			done(1)
 			return nil
 		})
 	}
@@ -164,7 +175,7 @@ func checkDisjoint(runs []*tampv1.Run) error {
 	})
 	for i := 1; i < len(runs); i++ {
 		if a, b := runs[i-1].Files[0], runs[i].Files[0]; runs[i-1].Partition == runs[i].Partition && bytes.Compare(b.MinKey, a.MaxKey) <= 0 {
-			return fmt.Errorf("%q and %q may share keys, so it matters which is newer. If names tell, add --newest-by-name. Otherwise write a manifest", a.Path, b.Path)
+			return markf(ErrUnordered, "%q and %q may share keys, so it matters which is newer", a.Path, b.Path)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package cli
+package tableops
 
 import (
 	"cmp"
@@ -19,9 +19,8 @@ import (
 
 // checkObjects compares the files that are yet to be imported with the objects in the store, and
 // adds the columns of Parquet files to their tables' specs.
-func checkObjects(ctx context.Context, conn *connection, tables []*importing, bar *progressBar) error {
-	defer bar.end()
-	store, err := openStore(conn.Node)
+func checkObjects(ctx context.Context, conn *connection, tables []*importing, done func(files int)) error {
+	store, err := conn.openStore()
 	if err != nil {
 		return err
 	}
@@ -48,7 +47,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 				}
 				if sized == 0 {
 					if sizes, sized, err = nextSizes(checking, store, nextPath); err != nil {
-						return cmp.Or(group.Wait(), fmt.Errorf("%w"+unchecked, err))
+						return cmp.Or[error](group.Wait(), marked{ErrStoreUnread, err})
 					}
 				}
 				sized--
@@ -57,7 +56,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, ba
 					if err := checkObject(checking, sizes, inspectors[i], decoded, f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
 					}
-					bar.add(1)
+					done(1)
 					return nil
 				})
 			}
@@ -102,8 +101,6 @@ func nextSizes(ctx context.Context, store collector.Lister, nextPath func() (str
 	return sizes, len(paths), err
 }
 
-const unchecked = "\nTo import without checking the store, add --no-check-store"
-
 func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspector, run *tampv1.Run, f *tampv1.File) error {
 	size, stored := sizes[f.Path]
 	switch {
@@ -116,7 +113,7 @@ func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspect
 	}
 	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error { return parquet.CheckRun(ctx, inspector.spec, object, size, run) })
 	if _, down := errors.AsType[*worker.StoreDownError](err); down {
-		return fmt.Errorf("%w"+unchecked, err)
+		return marked{ErrStoreUnread, err}
 	}
 	if err == nil {
 		err = checkDeclared(f, found)

@@ -1,69 +1,24 @@
-package cli
+package tableops
 
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // This file checks that what an import adds fits with what its table already has.
 
-func cellOf(run *tampv1.Run) catalog.Cell {
-	return catalog.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
-}
-
-// eachLiveRun visits one version of a table, whose listing may be too large to hold or to fetch within the timeout.
-// Its import may be unfinished.
-func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
-	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
-		if phase := catalog.PhaseOf(part.GetTable()); phase == catalog.PhaseRestoring {
-			return errors.New(phase.NoReads(table))
-		}
-		for _, run := range part.Runs {
-			if err := visit(run); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // onlySpecs reports whether a manifest is one that gives up its tables' unfinished imports. One that has something for another table is not.
 func onlySpecs(tables []*importing) bool {
 	return !slices.ContainsFunc(tables, func(t *importing) bool { return len(t.Runs) > 0 || len(t.Sequences) > 0 || t.Whole })
-}
-
-// An import's name says enough of its manifest to tell whether a later one has all of that.
-const importNameFormat = "%s of %d runs, %016x"
-
-func nameOfImport(t *manifest.Table) string {
-	kind := "manifest"
-	if t.Folder {
-		kind = "folder"
-	}
-	return fmt.Sprintf(importNameFormat, kind, len(t.Runs), t.Fingerprint(len(t.Runs)))
-}
-
-// coversUnfinished reports whether the manifest has all that the unfinished import was to add, given that it names the last run that came.
-// A folder's must be no smaller than before, or it may be a subfolder's. An export is like any manifest, since nothing in it says how old it is.
-func (t *importing) coversUnfinished() bool {
-	var (
-		kind        string
-		runs        uint
-		fingerprint uint64
-	)
-	if _, err := fmt.Sscanf(t.unfinished.GetImportName(), importNameFormat, &kind, &runs, &fingerprint); err != nil || runs > uint(len(t.Runs)) {
-		return false
-	}
-	return kind == "folder" && t.Folder && !t.edited || t.Fingerprint(int(runs)) == fingerprint
 }
 
 // checkGoesOn refuses to end an unfinished import with another manifest, which would pass off a part of the first as all of it.
@@ -76,7 +31,7 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	case name == catalog.UnknownImport:
 		return fmt.Errorf("table %q has an unfinished import that an earlier release began, and nothing shows whether this manifest has all of it. "+
 			"End it by importing a manifest with only the table's spec, and then repeat the whole import before anything reads or writes the table", t.Name)
-	case !t.coversUnfinished():
+	case !t.Covers(name, t.edited):
 		return t.otherManifest(fmt.Sprintf("is called %q, and may have files that this one lacks", name))
 	}
 	var last *tampv1.Run
@@ -117,8 +72,7 @@ func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) er
 }
 
 func (t *importing) otherManifest(which string) error {
-	return fmt.Errorf("table %q has an unfinished import of another manifest, which %s. Import that one again first, or take it back with --undo, "+
-		"or give up on its rest by importing a manifest with only the table's spec", t.Name, which)
+	return markf(ErrOtherImport, "table %q has an unfinished import of another manifest, which %s", t.Name, which)
 }
 
 // checkRetention refuses a table that would drop windows which the manifest's would keep.
@@ -133,16 +87,12 @@ func (t *importing) checkRetention() error {
 	case wants == nil && t.Whole || wants.GetPaused() && !isRepeat:
 		keeps = "for ever"
 	case span(wants) > span(has):
-		keeps = fmt.Sprint("for ", period(span(wants)))
+		keeps = fmt.Sprint("for ", words.Period(span(wants)))
 	}
 	if keeps == "" {
 		return nil
 	}
-	return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, period(span(has)), keeps)
-}
-
-func (c *connection) isOwn(f *tampv1.File) bool {
-	return strings.HasPrefix(f.Path, c.Node.GetSettings().GetRoot()+"/")
+	return fmt.Errorf(`table %q drops windows after %v, and the manifest keeps them %s: first change or end that with "tamp table retain"`, t.Name, words.Period(span(has)), keeps)
 }
 
 // checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.
@@ -153,13 +103,13 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 	firstName := map[catalog.Cell]string{}
 	for _, encoded := range slices.Backward(t.fresh) {
 		run := encoded.Decode()
-		firstName[cellOf(run)] = run.Files[0].Path
+		firstName[rules.CellOf(run)] = run.Files[0].Path
 	}
 	rivals := map[catalog.Cell][]*tampv1.File{}
 	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
 		for _, file := range run.Files {
-			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cellOf(run)]) > 0 {
-				rivals[cellOf(run)] = append(rivals[cellOf(run)], file)
+			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[rules.CellOf(run)]) > 0 {
+				rivals[rules.CellOf(run)] = append(rivals[rules.CellOf(run)], file)
 			}
 		}
 		return nil
@@ -181,11 +131,10 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 	}
 	for _, encoded := range t.fresh {
 		run := encoded.Decode()
-		file, files, reach := run.Files[0], rivals[cellOf(run)], furthest[cellOf(run)]
+		file, files, reach := run.Files[0], rivals[rules.CellOf(run)], furthest[rules.CellOf(run)]
 		n := sort.Search(len(files), func(i int) bool { return bytes.Compare(files[i].MinKey, file.MaxKey) > 0 })
 		if n > 0 && bytes.Compare(reach[n-1].MaxKey, file.MinKey) >= 0 {
-			return fmt.Errorf("%q may share keys with %q, which the table already has, and would count as newer. If their names say so, add --newest-by-name to --prefix. "+
-				"Otherwise import the older files first, or write a manifest", file.Path, reach[n-1].Path)
+			return markf(ErrMayHideRows, "%q may share keys with %q, which the table already has, and would count as newer", file.Path, reach[n-1].Path)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package cli
+package tableops
 
 import (
 	"context"
@@ -64,9 +64,8 @@ func (t *importing) checkExport(ctx context.Context, conn *connection) error {
 		cell := t.cellOf(run)
 		mayHaveShrunk := t.uncompared && used[cell] && t.spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
 		if lacking[cell] > 0 && !mayHaveShrunk && !t.expiresInBoth(run.LastWindow()) {
-			return fmt.Errorf("table %q no longer has rows in partition %q and window %d that this export names. They were imported, "+
-				`and have since been dropped, removed or merged away: %s. Or, to do without them, delete the export's "begin" and "end" lines, and import it with --edited`,
-				t.Name, cell.Partition, cell.Window, t.wayToStartAgain(ctx, conn))
+			return markf(ErrRowsGone, "table %q no longer has rows in partition %q and window %d that this export names. They were imported, "+
+				"and have since been dropped, removed or merged away: %s", t.Name, cell.Partition, cell.Window, t.wayToStartAgain(ctx, conn))
 		}
 	}
 	return nil

@@ -1,0 +1,113 @@
+package tableops
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/remote"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// Backups says where a cluster that does not run has left its backups.
+type Backups struct {
+	Store        *tampv1.Store
+	StoreOptions []s3store.Option
+	// Root is the one that was given at init. Empty means "tamp".
+	Root string
+	// AcceptDataLoss allows taking over the cluster's history in the store, which marking a backup needs.
+	// If the cluster is only stopped, it will then need a takeover, which leaves out its last few seconds of commits.
+	AcceptDataLoss bool
+}
+
+// ExportWithoutCluster is [Cluster.Export] for a cluster that is lost. The options must name a backup.
+func ExportWithoutCluster(ctx context.Context, from Backups, to io.Writer, o ExportOptions) (ExportReport, error) {
+	vault, err := backup.Open(&tampv1.Settings{Store: from.Store, Root: from.Root}, from.StoreOptions...)
+	if err != nil {
+		return ExportReport{}, err
+	}
+	defer vault.Close()
+	in, err := vault.Find(ctx, o.Backup)
+	if err != nil {
+		return ExportReport{}, err
+	}
+	if err := remote.MayChangeAlone(in, from.AcceptDataLoss); err != nil && !o.Unpaused {
+		return ExportReport{}, markf(ErrFilesNotKept, "nothing was exported: %w", err)
+	}
+	return o.exportBackup(ctx, vault, in, to, func() error { return vault.ExportAlone(ctx, in) })
+}
+
+func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, to io.Writer) (ExportReport, error) {
+	vault, err := conn.openBackups()
+	if err != nil {
+		return ExportReport{}, err
+	}
+	defer vault.Close()
+	if err := remote.NeedAdmin(conn.Node.GetCaller()); err != nil && !o.Unpaused {
+		return ExportReport{}, err
+	}
+	in, err := vault.Find(ctx, o.Backup)
+	if err != nil {
+		return ExportReport{}, err
+	}
+	return o.exportBackup(ctx, vault, in, to, func() error {
+		ctx, cancel := conn.Bound(ctx)
+		defer cancel()
+		return conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}})
+	})
+}
+
+// exportBackup holds one shard in memory at a time. It calls keep, to mark the backup, before it ends the manifest.
+func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, keep func() error) (ExportReport, error) {
+	w := manifest.NewWriter(to)
+	exported := map[string]bool{}
+	var files uint64
+	for shard := range in.Shards {
+		state, err := vault.Load(ctx, in, shard)
+		if err == nil {
+			err = vault.EncryptAs(state.Settings())
+		}
+		if err != nil {
+			return ExportReport{}, fmt.Errorf("the manifest is incomplete: %w", err)
+		}
+		for t := range state.TablesAfter(0) {
+			name := t.Spec().GetName()
+			if t.Dropped() || len(o.Tables) > 0 && !slices.Contains(o.Tables, name) {
+				continue
+			}
+			if err := exportImage(t.Image(), w); err != nil {
+				return ExportReport{}, fmt.Errorf("the manifest is incomplete: table %q: %w", name, err)
+			}
+			exported[name], files = true, files+t.Info().GetFiles()
+		}
+	}
+	for _, name := range o.Tables {
+		if !exported[name] {
+			return ExportReport{}, fmt.Errorf("the manifest is incomplete: the backup has no table %q", name)
+		}
+	}
+	if !o.Unpaused {
+		if err := keep(); err != nil {
+			return ExportReport{}, markf(ErrFilesNotKept, "the manifest is incomplete: cannot keep the backup from expiring: %w", err)
+		}
+	}
+	return ExportReport{Tables: len(exported), Files: files, Backup: in.ID.String()}, w.Finish()
+}
+
+func exportImage(image *catalog.Image, w *manifest.Writer) error {
+	if unfinished := image.Phase().Unfinished(); unfinished != "" {
+		return fmt.Errorf("its own %s was unfinished: name the other tables", unfinished)
+	}
+	err := w.TableOfBackup(image.Info(), slices.Collect(image.Sequences))
+	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))
+		return err == nil
+	})
+	return err
+}

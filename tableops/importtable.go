@@ -1,0 +1,171 @@
+package tableops
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/builtin"
+	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/manifest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// An importing is one table's part of an import.
+type importing struct {
+	*manifest.Table
+	id    uint64         // 0 if the table is yet to be made.
+	fresh []manifest.Run // Those that are not yet imported.
+	// spec is the table's. Checking the store adds the columns of Parquet files, which makes it differ from declared.
+	spec     *tampv1.TableSpec
+	declared *tampv1.TableSpec
+	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
+	retention *tampv1.Retention
+	altered   bool
+	joining   *tampv1.Joining // The table's.
+	// importName comes from the manifest, so that a repeat has the same.
+	importName string
+	edited     bool
+	// unfinished is the table, if an import that may be another has not ended. givesUp is set if the manifest is meant to end that as it is.
+	unfinished *tampv1.Table
+	givesUp    bool
+	// uncompared is set if an export adds nothing to a table that has been in use, and so may have other rows by now.
+	uncompared bool
+}
+
+func filesIn(runs []manifest.Run) (files int) {
+	for _, run := range runs {
+		files += run.Files()
+	}
+	return files
+}
+
+// judge finds the runs that are left to import, and any reason why they cannot be.
+func (t *importing) judge(ctx context.Context, conn *connection, done func(files int)) error {
+	if err := t.find(ctx, conn); err != nil {
+		return fmt.Errorf("line %d: %w", t.Line, err)
+	}
+	firstFresh := map[catalog.Cell]int{}
+	err := t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
+		for i, run := range runs {
+			cell := t.cellOf(run)
+			switch line := firstFresh[cell]; {
+			case present[i] && line != 0:
+				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
+			case !present[i]:
+				firstFresh[cell] = batch[i].Line
+				t.addFresh(batch[i])
+			}
+		}
+		done(filesIn(batch))
+		return nil
+	})
+	if err != nil || t.id == 0 {
+		return err
+	}
+	if err := t.checkGoesOn(ctx, conn); err != nil {
+		return err
+	}
+	if err := t.checkRetention(); err != nil || !t.Whole {
+		return err
+	}
+	return t.checkExport(ctx, conn)
+}
+
+// addFresh shares the manifest's list for as long as all its runs are fresh.
+func (t *importing) addFresh(run manifest.Run) {
+	if n := len(t.fresh); t.Runs[n] == run {
+		t.fresh = slices.Clip(t.Runs[:n+1])
+	} else {
+		t.fresh = append(t.fresh, run)
+	}
+}
+
+// find leaves an existing table's policy as it is, since an operator may have changed it after an earlier try.
+func (t *importing) find(ctx context.Context, conn *connection) error {
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(ctx, t.Name)
+	missing := client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND)
+	switch has := table.GetSpec(); {
+	case missing && t.Spec == nil:
+		return fmt.Errorf(`there is no table %q: make it, or add a line {"spec":{"name":…,"format":…}}`, t.Name)
+	case missing:
+		t.spec, t.declared = t.Spec, t.Spec
+		if f, notBuiltIn := builtin.Of(t.Spec); notBuiltIn == nil {
+			_, err = f.Codec(t.Spec)
+			return err
+		}
+		return nil
+	case err == nil && t.Spec != nil &&
+		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
+		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
+	case err == nil && !knowsFolds(has.GetDownsampling(), t.Spec.GetDownsampling()):
+		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
+	}
+	t.id, t.retention, t.joining = table.GetId(), table.GetRetention(), table.GetJoining()
+	if table.GetImporting() && table.GetImportName() != t.importName {
+		t.unfinished = table
+	}
+	// A new table has revision 0, and an import raises that once, when it pauses the merging.
+	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
+	t.spec, t.declared = table.GetSpec(), table.GetSpec()
+	return err
+}
+
+// knowsFolds reports whether a table would refuse all that the one which folded some rows did, and fold them further in the same way.
+func knowsFolds(table, manifest *tampv1.Downsampling) bool {
+	return manifest == nil || table.GetBefore() >= manifest.Before && table.FoldsLike(manifest)
+}
+
+// hasOptions lets a Parquet table have more columns than a manifest says, since an earlier try may have declared them.
+func hasOptions(table *tampv1.TableSpec, options string) bool {
+	return table.FormatOptions == options || table.Format == parquet.Name && columns.Extends(options, table.FormatOptions)
+}
+
+func (t *importing) send(ctx context.Context, conn *connection, done func(files int)) error {
+	if t.id == 0 {
+		ctx, cancel := conn.Bound(ctx)
+		defer cancel()
+		table, err := conn.CreateTableToImport(ctx, t.Spec, t.importName)
+		if err != nil {
+			return err
+		}
+		t.id = table.GetId()
+	}
+	// Before the runs, so that no reader sees a file whose columns the table lacks.
+	if t.spec.GetFormatOptions() != t.declared.GetFormatOptions() || t.spec.GetSchema() != t.declared.GetSchema() {
+		ctx, cancel := conn.Bound(ctx)
+		defer cancel()
+		if err := parquet.Declare(ctx, conn.Client, t.spec); err != nil {
+			return err
+		}
+	}
+	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
+		done(filesIn(batch))
+		return nil
+	})
+	if err != nil || t.altered || t.retention != nil || t.Retention == nil {
+		return err
+	}
+	return t.retain(ctx, conn)
+}
+
+// retain keeps the manifest's cutoff. The cluster refuses an old one, so an old export loses no rows unasked.
+func (t *importing) retain(ctx context.Context, conn *connection) error {
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(ctx, t.Name)
+	if err != nil {
+		return err
+	}
+	table, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
+	t.retention = table.GetRetention()
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
+		return nil
+	}
+	return err
+}

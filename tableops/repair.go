@@ -1,0 +1,215 @@
+package tableops
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/remote"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// RemoveOptions name the file that RemoveFile removes.
+type RemoveOptions struct {
+	Table, Path string
+	// Force removes it even if older values may show again, or the files that it was merged from still exist.
+	Force bool
+	// DryRun checks everything, and changes nothing.
+	DryRun bool
+}
+
+// A RemoveReport says which rows went, or in a dry run, would go.
+type RemoveReport struct {
+	Partition string
+	Window    int64
+	File      *tampv1.File
+}
+
+// RemoveFile takes a lost or damaged file out of its table, rows and all. This cannot be undone.
+func (c Cluster) RemoveFile(ctx context.Context, o RemoveOptions) (RemoveReport, error) {
+	conn, err := c.connect(ctx)
+	if err != nil {
+		return RemoveReport{}, err
+	}
+	table, run, err := findFile(ctx, conn, o.Table, o.Path)
+	if err != nil {
+		return RemoveReport{}, err
+	}
+	request := remote.AlterationOf(table)
+	cell := &tampv1.Cells{Partition: &run.Partition, MinWindow: &run.Window, MaxWindow: &run.Window}
+	request.Remove = &tampv1.FileRemoval{Path: o.Path, In: cell, Force: o.Force, DryRun: o.DryRun}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	if _, err := conn.AlterTable(ctx, request); err != nil {
+		return RemoveReport{}, err
+	}
+	return RemoveReport{run.Partition, run.Window, fileIn(run, o.Path)}, nil
+}
+
+// ReplaceOptions name the files that ReplaceFiles mends.
+type ReplaceOptions struct {
+	Table string
+	// Copies has one for each bad file of one run.
+	Copies []Copy
+	// TrustCopies takes a copy although no digest or checksum shows that it has the same rows in the same order.
+	TrustCopies bool
+}
+
+// A Copy pairs a bad file's Path in the store with a Local file that has the same rows.
+type Copy struct{ Path, Local string }
+
+// A ReplaceReport has the new files, and the table's first version with them.
+type ReplaceReport struct {
+	Files   []*tampv1.File
+	Version uint64
+}
+
+// ReplaceFiles writes a quarantined run afresh, from sound copies and its other files, and puts that in its place.
+// In a large run, only the bad file is written.
+func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceReport, error) {
+	if len(o.Copies) == 0 {
+		return ReplaceReport{}, errors.New("nothing was changed: give a copy of each bad file")
+	}
+	conn, err := c.connect(ctx)
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	table, run, err := findFile(ctx, conn, o.Table, o.Copies[0].Path)
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	copies := map[string]string{}
+	for _, given := range o.Copies {
+		copies[given.Path] = given.Local
+		if fileIn(run, given.Path) == nil {
+			return ReplaceReport{}, fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", given.Path, o.Copies[0].Path)
+		}
+	}
+	if run, err = quarantinedPart(ctx, conn, o.Table, run, copies); err != nil {
+		return ReplaceReport{}, err
+	}
+	return o.replace(ctx, conn, table.Spec, run, copies)
+}
+
+func (o ReplaceOptions) replace(ctx context.Context, conn *connection, spec *tampv1.TableSpec, run *tampv1.Run, copies map[string]string) (ReplaceReport, error) {
+	store, err := conn.openStore()
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	defer store.Close()
+	asking, cancel := conn.Bound(ctx)
+	defer cancel()
+	ingest, err := conn.BeginIngest(asking, o.Table)
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	defer ingest.Close()
+	task, files := worker.NewTask(ingest.Lease.Lease, store, ingest), make([]*tampv1.File, len(run.Files))
+	for i, old := range run.Files {
+		if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err == nil {
+			err = checkCopy(ctx, store, spec, old, files[i])
+		}
+		if err != nil {
+			return ReplaceReport{}, fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
+		}
+		if copies[old.Path] == "" || o.TrustCopies {
+			continue
+		}
+		doubt := doubtAbout(spec, old, files[i])
+		if doubt == "" {
+			if doubt, err = doubtAboutOrder(ctx, store, spec, old, files[i]); err != nil {
+				return ReplaceReport{}, fmt.Errorf("nothing was changed: %w", err)
+			}
+		}
+		if doubt != "" {
+			return ReplaceReport{}, markf(ErrUnprovenCopy, "nothing was changed: nothing shows that %s has the rows of %q, since %s", copies[old.Path], old.Path, doubt)
+		}
+	}
+	committing, cancel := conn.Bound(ctx)
+	defer cancel()
+	version, err := ingest.Replace(committing, o.Copies[0].Path, files...)
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	return ReplaceReport{files, version}, nil
+}
+
+func fileIn(run *tampv1.Run, path string) *tampv1.File {
+	if i := slices.IndexFunc(run.Files, func(f *tampv1.File) bool { return f.Path == path }); i >= 0 {
+		return run.Files[i]
+	}
+	return nil
+}
+
+// findFile returns the table, and the run that holds a live file.
+func findFile(ctx context.Context, conn *connection, table, path string) (*tampv1.Table, *tampv1.Run, error) {
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, run := range listing.Runs {
+		if fileIn(run, path) != nil {
+			return listing.Table, run, nil
+		}
+	}
+	return nil, nil, fmt.Errorf(`nothing was changed: table %q has no live file %q. See "tamp files"`, table, path)
+}
+
+// quarantinedPart returns the files of a run that must be written afresh. In a large run only the bad file is
+// quarantined, and it can be replaced alone.
+func quarantinedPart(ctx context.Context, conn *connection, table string, run *tampv1.Run, copies map[string]string) (*tampv1.Run, error) {
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	failing, err := conn.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})
+	for _, status := range failing.GetJobs() {
+		if state := status.GetState(); state != tampv1.JobState_JOB_STATE_QUARANTINED && state != tampv1.JobState_JOB_STATE_SUSPECTED {
+			continue
+		}
+		part := status.GetJob().GetInputs()[0]
+		if len(copies) == 1 && len(part.GetFiles()) == 1 && copies[part.GetFiles()[0].GetPath()] != "" {
+			return part, nil
+		}
+	}
+	return run, err
+}
+
+var plainExtension = regexp.MustCompile(`^\.[A-Za-z0-9]{1,16}$`)
+
+func nameOfCopy(number int, old *tampv1.File) string {
+	return fmt.Sprint(number) + plainExtension.FindString(path.Ext(old.Path))
+}
+
+// rewrite stores a local file, or else the old object, under a new name. It is declared as the old one was.
+func rewrite(ctx context.Context, task *worker.Task, number int, old *tampv1.File, local string) (*tampv1.File, error) {
+	open := func() (io.ReadCloser, error) { return os.Open(local) }
+	if local == "" {
+		open = func() (io.ReadCloser, error) { return task.Open(ctx, old) }
+	}
+	source, err := open()
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	output := task.Create(nameOfCopy(number, old))
+	defer output.Close()
+	if _, err := io.Copy(output, source); err != nil {
+		return nil, err
+	}
+	stored, err := output.Finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file := proto.CloneOf(old)
+	file.Path, file.Bytes, file.Checksum = stored.Path, stored.Bytes, stored.Checksum
+	return file, nil
+}

@@ -1,0 +1,78 @@
+package tableops
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/builtin"
+	"github.com/quarrystone/tamp/internal/columns"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops/internal/verify"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// checkCopy has only the size to go by in a format that is not built in.
+func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
+	if f, notBuiltIn := builtin.Of(spec); notBuiltIn == nil {
+		err := verify.Contents(ctx, store, f, spec, file)
+		if err == nil && spec.Format == parquet.Name {
+			// A digest leaves out what the stored values mean, such as a decimal's scale.
+			_, err = newInspector(store, spec).inspect(ctx, file.Path, int64(file.Bytes), nil)
+		}
+		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
+			return bad.Err
+		}
+		return err
+	}
+	if file.Bytes != old.Bytes {
+		return fmt.Errorf("it has %d bytes, not %d, and its format is not built in, so its rows cannot be checked", file.Bytes, old.Bytes)
+	}
+	return nil
+}
+
+// doubtAbout says why a copy that has passed checkCopy could still hold other rows, or nothing if it cannot.
+func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
+	_, notBuiltIn := builtin.Of(spec)
+	// A digest says nothing of types, so in Parquet it shows little unless the table declares them.
+	declared, err := columns.Parse(spec.FormatOptions)
+	typed := spec.Format != parquet.Name || err == nil && len(declared.Columns) > 0
+	switch {
+	case notBuiltIn == nil && typed && (old.Digest != nil || old.ColumnDigest != nil):
+		return ""
+	case old.Checksum == nil:
+		return "the old file has no digest that can be checked here, and no checksum"
+	case !sameBytes(old, file):
+		return "its bytes differ, and the old file has no digest that can be checked here"
+	}
+	return ""
+}
+
+func sameBytes(old, file *tampv1.File) bool {
+	return old.Checksum != nil && old.GetChecksum() == file.GetChecksum() && old.Bytes == file.Bytes
+}
+
+// doubtAboutOrder is for a copy that has the old file's digest, which is the same for its rows in any order.
+func doubtAboutOrder(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) (doubt string, _ error) {
+	if sameBytes(old, file) || spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+		return "", nil
+	}
+	f, err := builtin.Of(spec)
+	if err != nil {
+		return "", err
+	}
+	var lastKey []byte
+	var lastHash, rows uint64
+	err = format.Scan(ctx, store, f, spec, []*tampv1.Run{{Files: []*tampv1.File{file}}}, func(_ *tampv1.Run, row *format.Row) error {
+		hash := row.Hash()
+		if rows > 0 && hash != lastHash && bytes.Equal(row.Key, lastKey) {
+			doubt = "its bytes differ, and a digest does not show the order of rows with equal keys"
+		}
+		lastKey, lastHash, rows = append(lastKey[:0], row.Key...), hash, rows+1
+		return nil
+	})
+	return doubt, err
+}

@@ -1,0 +1,351 @@
+package tableops
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A restore keeps no state of its own. It is a producer, whose name says which backup or time, and which table, it copies, and whose
+// sequence counts the batches that are committed. So it can be killed anywhere, and two can even run at once.
+const restorerPrefix = "restore "
+
+// RestoreOptions say which past state of a table Restore copies. Give either Backup or At.
+type RestoreOptions struct {
+	// Table is the name that it had.
+	Table string
+	// Backup is an id, or "latest".
+	Backup string
+	// At is a time within the delete delay.
+	At time.Time
+	// As is the new table's name, which must be free. Empty means the same name.
+	As string
+	// UndoDeletions goes on although the copy may have rows that have since been deleted.
+	UndoDeletions bool
+	// Progress is optional.
+	Progress ProgressFunc
+}
+
+// A RestoreReport describes a restored table.
+type RestoreReport struct {
+	// Name is the new table's, and Source the backup's id or the time.
+	Name, Source string
+	// Was is the old table as it was then. The new one has its rows and files, and no retention.
+	Was *tampv1.Table
+	// Producers should replay their input from just after these sequences.
+	Producers []*tampv1.Sequence
+	// Undone has the deletions to repeat on the copy, or is nil. It comes with ErrUnfinished too.
+	Undone *tampv1.UndoneDeletions
+}
+
+// Restore makes a new table with the rows that one had in the past. It copies the objects inside the store, and needs an
+// admin's credential. After [ErrUnfinished], repeat it or call [Cluster.CancelRestore]. The new table's merging is left paused.
+func (c Cluster) Restore(ctx context.Context, o RestoreOptions) (RestoreReport, error) {
+	r, err := c.findRestore(ctx, o)
+	if err != nil {
+		return RestoreReport{}, err
+	}
+	defer r.vault.Close()
+	if !r.at.IsZero() {
+		pin, err := r.pin(ctx, o.Table)
+		if err != nil {
+			return RestoreReport{}, fmt.Errorf("nothing was changed: %w", err)
+		}
+		defer pin.Close()
+	}
+	image, err := r.load(ctx, o.Table)
+	if err == nil && image.Phase().Unfinished() != "" {
+		err = errors.New("the table was still being filled then; use a later backup or time")
+	}
+	var undone *tampv1.UndoneDeletions
+	if err == nil {
+		undone, err = r.undoneDeletions(ctx, image)
+	}
+	if undone != nil && r.table == nil && !o.UndoDeletions {
+		err = markf(ErrUndoesDeletions, "the copy may have the rows of these deletions:\n%s", strings.TrimSuffix(words.Undone(undone), "\n"))
+	}
+	if err != nil {
+		return RestoreReport{}, fmt.Errorf("nothing was changed: %w", err)
+	}
+	switch err := r.run(ctx, image); {
+	case errors.Is(err, ErrUnfinished):
+		return RestoreReport{Undone: undone}, err
+	case err != nil:
+		return RestoreReport{}, err
+	}
+	return RestoreReport{Name: r.name, Source: r.source(), Was: image.Info(), Producers: producersOf(image), Undone: undone}, nil
+}
+
+// CancelRestore gives up the unfinished restore that has these options. It drops what that has made, and lets the backup expire.
+func (c Cluster) CancelRestore(ctx context.Context, o RestoreOptions) error {
+	r, err := c.findRestore(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer r.vault.Close()
+	return r.cancel(ctx)
+}
+
+// A tableRestore is one try at a restore.
+type tableRestore struct {
+	conn     *connection
+	vault    *backup.Vault
+	progress ProgressFunc
+	// It copies from a backup, unless at is set.
+	from backup.Info
+	at   time.Time
+	// name and table are the new table's. table is nil until that exists.
+	name  string
+	table *tampv1.Table
+}
+
+// findRestore leaves the vault for its caller to close.
+func (c Cluster) findRestore(ctx context.Context, o RestoreOptions) (r *tableRestore, err error) {
+	if (o.Backup == "") == o.At.IsZero() {
+		return nil, errors.New("nothing was changed: give either a backup or a time")
+	}
+	r = &tableRestore{name: cmp.Or(o.As, o.Table), at: o.At.Truncate(time.Millisecond), progress: o.Progress}
+	if r.conn, err = c.connect(ctx); err != nil {
+		return nil, err
+	}
+	if r.vault, err = r.conn.openBackups(); err != nil {
+		return nil, err
+	}
+	if err = remote.NeedAdmin(r.conn.Node.GetCaller()); err == nil {
+		err = r.find(ctx, o.Backup)
+	}
+	if err != nil {
+		r.vault.Close()
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
+	return r, nil
+}
+
+// find looks up the new table and the backup. A restore that is under way stays with its backup, though a later one is now the latest.
+func (r *tableRestore) find(ctx context.Context, backupName string) (err error) {
+	asking, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	r.table, err = r.conn.GetTable(asking, r.name)
+	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return err
+	}
+	if !r.at.IsZero() {
+		return nil
+	}
+	if words := strings.Fields(r.table.GetSpec().GetRestoring()); len(words) > 1 && backupName == "latest" && isBackupID(words[1]) {
+		backupName = words[1]
+	}
+	r.from, err = r.vault.Find(ctx, backupName)
+	return err
+}
+
+// undoneDeletions returns those whose rows a copy of the image may have, or nil.
+func (r *tableRestore) undoneDeletions(ctx context.Context, image *catalog.Image) (*tampv1.UndoneDeletions, error) {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	list, err := r.conn.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: image.Spec().GetName(), Id: uint64(image.ID())})
+	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return nil, err
+	}
+	if undone := image.UndoneByCopy(list.GetDeletions()); len(undone.Deletions) > 0 || undone.Unlisted > 0 {
+		return undone, nil
+	}
+	return nil, nil
+}
+
+func isBackupID(text string) bool {
+	_, err := backup.ParseID(text)
+	return err == nil
+}
+
+// source names the state that is copied, in one word.
+func (r *tableRestore) source() string {
+	if r.at.IsZero() {
+		return r.from.ID.String()
+	}
+	return backup.ShowTime(r.at)
+}
+
+// pin keeps the files that a table had at a time, and is refused if any is condemned.
+func (r *tableRestore) pin(ctx context.Context, table string) (*client.Snapshot, error) {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, MinWindow: new(int64(math.MaxInt64))})
+}
+
+func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, error) {
+	if r.at.IsZero() {
+		past, err := r.vault.LoadTable(ctx, r.from, table)
+		return past.Image, err
+	}
+	held, err := r.vault.Register(ctx)
+	if err != nil {
+		return nil, err
+	}
+	past, err := r.vault.LoadTableAt(ctx, held.GetChain(), r.conn.Node.GetGenesis().GetShards(), table, r.at, "") // The pin has shown that it reaches that time.
+	return past.Image, err
+}
+
+func (r *tableRestore) run(ctx context.Context, image *catalog.Image) error {
+	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.source(), image.ID())
+	batches, split := batchesOf(image, r.conn.Node.GetSettings().GetRoot())
+	if split {
+		producer += " split" // Its sequences are not those of a restore that keeps every run whole.
+	}
+	var committed uint64
+	if r.table != nil {
+		asking, cancel := r.conn.Bound(ctx)
+		defer cancel()
+		var err error
+		if committed, err = r.conn.Sequence(asking, r.name, producer); err != nil {
+			return err
+		}
+		switch restoring := r.table.Spec.Restoring; {
+		case restoring == "" && committed == uint64(len(batches)):
+			// An earlier run has ended, or was killed just before this.
+			return cmp.Or(r.release(ctx), r.checkUnchanged(ctx, batches))
+		case restoring != producer:
+			return r.nameTaken()
+		}
+	}
+	if r.at.IsZero() {
+		if err := r.use(ctx, &tampv1.KeepBackupRequest{Id: r.source()}); err != nil {
+			return fmt.Errorf("nothing was changed: cannot keep the backup from expiring: %w", err)
+		}
+	}
+	var err error
+	if committed == 0 {
+		err = r.create(ctx, image, producer)
+	}
+	if err == nil {
+		err = r.fill(ctx, producer, batches, committed)
+	}
+	if err == nil {
+		asking, cancel := r.conn.Bound(ctx)
+		defer cancel()
+		request := remote.AlterationOf(r.table)
+		request.Restored = true
+		_, err = r.conn.AlterTable(asking, request)
+	}
+	if err == nil {
+		err = r.release(ctx)
+	}
+	if err != nil {
+		return marked{ErrUnfinished, err}
+	}
+	return nil
+}
+
+func (r *tableRestore) nameTaken() error {
+	return markf(ErrNameTaken, "nothing was changed: table %q exists", r.name)
+}
+
+// checkUnchanged requires a table that was restored before to be as its restore left it, since the report would otherwise be false.
+func (r *tableRestore) checkUnchanged(ctx context.Context, batches [][]*tampv1.Run) error {
+	left := slices.Concat(batches...)
+	sameCopy := func(a, b *tampv1.File) bool {
+		a = proto.CloneOf(a)
+		a.Path = b.Path
+		return proto.Equal(a, b)
+	}
+	err := eachLiveRun(ctx, r.conn, r.name, func(run *tampv1.Run) error {
+		if len(left) == 0 || rules.CellOf(run) != rules.CellOf(left[0]) || !slices.EqualFunc(run.Files, left[0].Files, sameCopy) {
+			return r.nameTaken()
+		}
+		left = left[1:]
+		return nil
+	})
+	if err == nil && (len(left) > 0 || !r.table.MergingPaused || r.table.Retention != nil) {
+		return r.nameTaken()
+	}
+	return err
+}
+
+// isRestorer tells the producer of an earlier restore from a writer's, whose name may begin alike.
+func isRestorer(s *tampv1.Sequence) bool {
+	words := strings.Fields(s.Producer)
+	if len(words) < 3 || !strings.HasPrefix(s.Producer, restorerPrefix) {
+		return false
+	}
+	_, notTime := backup.ParseTime(words[1])
+	_, notTable := strconv.ParseUint(words[2], 10, 64)
+	return (isBackupID(words[1]) || notTime == nil) && notTable == nil
+}
+
+func producersOf(image *catalog.Image) []*tampv1.Sequence {
+	return slices.DeleteFunc(slices.Collect(image.Producers), isRestorer)
+}
+
+// create makes the table, pauses its merging and gives it the backup's joined windows and producers. Each step is safe to repeat.
+func (r *tableRestore) create(ctx context.Context, image *catalog.Image, producer string) (err error) {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	if r.table == nil {
+		spec := proto.CloneOf(image.Spec())
+		spec.Name, spec.Restoring = r.name, producer
+		if r.table, err = r.conn.CreateTable(ctx, spec); err != nil {
+			return err
+		}
+	}
+	pause := remote.AlterationOf(r.table)
+	pause.MergingPaused = new(true)
+	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
+		return err
+	}
+	if image.Joining() != nil {
+		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Joining: image.Joining()}); err != nil {
+			return err
+		}
+	}
+	for sequences := range slices.Chunk(producersOf(image), importBatchSequences/2) {
+		if _, err := r.conn.Import(ctx, &tampv1.ImportRequest{Table: r.name, Id: r.table.Id, Sequences: sequences}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// use begins or ends the new table's use of a backup.
+func (r *tableRestore) use(ctx context.Context, request *tampv1.KeepBackupRequest) error {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	request.Uses = &tampv1.BackupUses{Copies: []string{r.name}}
+	return r.conn.KeepBackup(ctx, request)
+}
+
+// release ends every use under the new table's name, which is no longer being restored. One may be left from a run
+// that was killed when another backup was the latest, or whose table was dropped.
+func (r *tableRestore) release(ctx context.Context) error {
+	return r.use(ctx, &tampv1.KeepBackupRequest{End: true})
+}
+
+func (r *tableRestore) cancel(ctx context.Context) error {
+	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.source()+" ") {
+		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.source())
+	}
+	if r.table != nil {
+		ctx, cancel := r.conn.Bound(ctx)
+		defer cancel()
+		if err := r.conn.DropTable(ctx, r.name, r.table.Id); err != nil {
+			return err
+		}
+	}
+	// The use goes last. If the drop is refused, the restore can still go on.
+	return r.release(ctx)
+}

@@ -1,0 +1,135 @@
+package tableops
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+const (
+	// A batch is what an interruption can waste. A restore that is under way counts on these staying as they are.
+	restoreBatchFiles    = 500
+	restoreBatchBytes    = 8 << 30
+	restoreBatchMetadata = 512 << 10
+	// A batch whose lease ran out is copied again.
+	batchTries     = 3
+	parallelCopies = 64
+	// A run is copied as several if its new paths could take it past what one commit holds.
+	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
+)
+
+// batchesOf cuts the table's runs into commits, in order, and reports whether it split any run. A table with no runs has one batch, which records the restore.
+func batchesOf(image *catalog.Image, root string) (batches [][]*tampv1.Run, split bool) {
+	batches = [][]*tampv1.Run{nil}
+	var files, metadata int
+	var bytes uint64
+	image.List(&tampv1.ListFilesRequest{}, func(whole *tampv1.Run) bool {
+		pieces := piecesOf(proto.CloneOf(whole), root)
+		split = split || len(pieces) > 1
+		for _, run := range pieces {
+			if files > 0 && (files+len(run.Files) > restoreBatchFiles || metadata+run.SizeVT() > restoreBatchMetadata || bytes > restoreBatchBytes) {
+				batches, files, metadata, bytes = append(batches, nil), 0, 0, 0
+			}
+			files, metadata = files+len(run.Files), metadata+run.SizeVT()
+			for _, f := range run.Files {
+				bytes += f.Bytes
+			}
+			batches[len(batches)-1] = append(batches[len(batches)-1], run)
+		}
+		return true
+	})
+	return batches, split
+}
+
+// piecesOf cuts a run that one commit cannot hold. Its files share no key, so the pieces read as it does.
+func piecesOf(run *tampv1.Run, root string) (pieces []*tampv1.Run) {
+	const restOfPath = 80 // An incarnation, a table, a token, a number and an extension.
+	first, metadata := 0, 0
+	for i, f := range run.Files {
+		size := f.SizeVT() - len(f.Path) + len(root) + restOfPath
+		if metadata += size; i > first && (metadata > restoreRunMetadata || i-first == rules.MaxCommitFiles) {
+			pieces = append(pieces, &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files[first:i]})
+			first, metadata = i, size
+		}
+	}
+	run.Files = run.Files[first:]
+	return append(pieces, run)
+}
+
+func (r *tableRestore) fill(ctx context.Context, producer string, batches [][]*tampv1.Run, committed uint64) error {
+	store, err := r.conn.openStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	left := 0
+	for _, run := range slices.Concat(batches[committed:]...) {
+		left += len(run.Files)
+	}
+	done := r.progress.counter(StepCopy, left)
+	for sequence := committed + 1; sequence <= uint64(len(batches)); sequence++ {
+		for try := 1; ; try++ {
+			err := r.copyBatch(ctx, store, producer, sequence, batches[sequence-1], done)
+			// The producer is this restore's own, so a sequence always has the same rows.
+			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
+				break
+			}
+			if try == batchTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, producer string, sequence uint64, batch []*tampv1.Run, done func(files int)) error {
+	asking, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	ingest, err := r.conn.BeginIngest(asking, r.name)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	if ingest.TableId != r.table.Id {
+		return fmt.Errorf("table %q was dropped meanwhile", r.name)
+	}
+	objects, err := store.At(ingest.Location())
+	if err != nil {
+		return err
+	}
+	group, copying := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCopies)
+	runs, named := make([]*tampv1.Run, len(batch)), 0
+	for i, old := range batch {
+		runs[i] = &tampv1.Run{Partition: old.Partition, Window: old.Window}
+		for _, f := range old.Files {
+			file := proto.CloneOf(f)
+			file.Path = ingest.Path(nameOfCopy(named, f))
+			runs[i].Files, named = append(runs[i].Files, file), named+1
+			group.Go(func() error {
+				if err := objects.(*s3store.Store).Copy(copying, f.Path, file.Path, int64(f.Bytes)); err != nil {
+					return err
+				}
+				ingest.Progress()
+				done(1)
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	committing, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	_, err = ingest.CommitSequence(committing, producer, sequence, runs...)
+	return err
+}
