@@ -51,6 +51,8 @@ type Chain struct {
 	LostShards []uint32 `protobuf:"varint,14,rep,packed,name=lost_shards,json=lostShards,proto3" json:"lost_shards,omitempty"`
 	// The store has refused a link for lack of room.
 	Full bool `protobuf:"varint,15,opt,name=full,proto3" json:"full,omitempty"`
+	// The last that each shard is known to have found. By rising shard.
+	Rollbacks []*Rollback `protobuf:"bytes,16,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// A checkpoint. Every piece from before it that it does not have is condemned.
 	Floor string `protobuf:"bytes,50,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Why a migration waits for an operator. A change of stage ends that.
@@ -194,6 +196,13 @@ func (x *Chain) GetFull() bool {
 	return false
 }
 
+func (x *Chain) GetRollbacks() []*Rollback {
+	if x != nil {
+		return x.Rollbacks
+	}
+	return nil
+}
+
 func (x *Chain) GetFloor() string {
 	if x != nil {
 		return x.Floor
@@ -280,6 +289,60 @@ func (x *Epoch) GetSparedBelow() uint64 {
 	return 0
 }
 
+// A shard has found that the store lost links, and so may have lost a twin's.
+type Rollback struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It tells one from the next.
+	Mark          uint64 `protobuf:"fixed64,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollback) Reset() {
+	*x = Rollback{}
+	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollback) ProtoMessage() {}
+
+func (x *Rollback) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
+func (*Rollback) Descriptor() ([]byte, []int) {
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rollback) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Rollback) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 type LinkDigest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
@@ -290,7 +353,7 @@ type LinkDigest struct {
 
 func (x *LinkDigest) Reset() {
 	*x = LinkDigest{}
-	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +365,7 @@ func (x *LinkDigest) String() string {
 func (*LinkDigest) ProtoMessage() {}
 
 func (x *LinkDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +378,7 @@ func (x *LinkDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDigest.ProtoReflect.Descriptor instead.
 func (*LinkDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkDigest) GetCount() uint64 {
@@ -335,7 +398,7 @@ func (x *LinkDigest) GetDigest() uint64 {
 // Every step is safe against any delay or repetition. Its outcome has the shard's Chain.
 type ChainStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Apart from ask, want and sibling, a step of another tenure does nothing.
+	// Apart from ask, want, sibling and rollback, a step of another tenure does nothing.
 	Tenure uint64 `protobuf:"fixed64,1,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
@@ -350,6 +413,7 @@ type ChainStep struct {
 	//	*ChainStep_Full
 	//	*ChainStep_Enter
 	//	*ChainStep_Compare
+	//	*ChainStep_Rollback
 	//	*ChainStep_Floor
 	Step          isChainStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
@@ -358,7 +422,7 @@ type ChainStep struct {
 
 func (x *ChainStep) Reset() {
 	*x = ChainStep{}
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +434,7 @@ func (x *ChainStep) String() string {
 func (*ChainStep) ProtoMessage() {}
 
 func (x *ChainStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +447,7 @@ func (x *ChainStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStep.ProtoReflect.Descriptor instead.
 func (*ChainStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChainStep) GetTenure() uint64 {
@@ -499,6 +563,15 @@ func (x *ChainStep) GetCompare() bool {
 	return false
 }
 
+func (x *ChainStep) GetRollback() *Rollback {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Rollback); ok {
+			return x.Rollback
+		}
+	}
+	return nil
+}
+
 func (x *ChainStep) GetFloor() string {
 	if x != nil {
 		if x, ok := x.Step.(*ChainStep_Floor); ok {
@@ -560,6 +633,10 @@ type ChainStep_Compare struct {
 	Compare bool `protobuf:"varint,12,opt,name=compare,proto3,oneof"`
 }
 
+type ChainStep_Rollback struct {
+	Rollback *Rollback `protobuf:"bytes,13,opt,name=rollback,proto3,oneof"`
+}
+
 type ChainStep_Floor struct {
 	// Raises the floor.
 	Floor string `protobuf:"bytes,50,opt,name=floor,proto3,oneof"`
@@ -587,6 +664,8 @@ func (*ChainStep_Enter) isChainStep_Step() {}
 
 func (*ChainStep_Compare) isChainStep_Step() {}
 
+func (*ChainStep_Rollback) isChainStep_Step() {}
+
 func (*ChainStep_Floor) isChainStep_Step() {}
 
 // Names a link, which ends with this entry.
@@ -608,7 +687,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +699,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +712,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cut) GetName() string {
@@ -681,7 +760,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +772,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +785,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settled) GetName() string {
@@ -733,7 +812,7 @@ type Sibling struct {
 
 func (x *Sibling) Reset() {
 	*x = Sibling{}
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +824,7 @@ func (x *Sibling) String() string {
 func (*Sibling) ProtoMessage() {}
 
 func (x *Sibling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +837,7 @@ func (x *Sibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sibling.ProtoReflect.Descriptor instead.
 func (*Sibling) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sibling) GetShard() uint32 {
@@ -788,7 +867,7 @@ type Condemn struct {
 
 func (x *Condemn) Reset() {
 	*x = Condemn{}
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +879,7 @@ func (x *Condemn) String() string {
 func (*Condemn) ProtoMessage() {}
 
 func (x *Condemn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +892,7 @@ func (x *Condemn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemn.ProtoReflect.Descriptor instead.
 func (*Condemn) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condemn) GetTable() uint64 {
@@ -850,7 +929,7 @@ type Condemned struct {
 
 func (x *Condemned) Reset() {
 	*x = Condemned{}
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +941,7 @@ func (x *Condemned) String() string {
 func (*Condemned) ProtoMessage() {}
 
 func (x *Condemned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +954,7 @@ func (x *Condemned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemned.ProtoReflect.Descriptor instead.
 func (*Condemned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Condemned) GetThrough() uint64 {
@@ -903,7 +982,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\x80\x04\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xb3\x04\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -921,18 +1000,22 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05rival\x18\r \x01(\v2\x0e.tamp.v1.RivalR\x05rival\x12\x1f\n" +
 	"\vlost_shards\x18\x0e \x03(\rR\n" +
 	"lostShards\x12\x12\n" +
-	"\x04full\x18\x0f \x01(\bR\x04full\x12\x14\n" +
+	"\x04full\x18\x0f \x01(\bR\x04full\x121\n" +
+	"\trollbacks\x18\x10 \x03(\v2\x13.tamp.wire.RollbackR\trollbacks\x12\x14\n" +
 	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"{\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x04R\x04link\x12!\n" +
-	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\":\n" +
+	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\"4\n" +
+	"\bRollback\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\x06R\x04mark\":\n" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xbf\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf2\x03\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -946,7 +1029,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x04full\x18\n" +
 	" \x01(\bH\x00R\x04full\x12+\n" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
-	"\acompare\x18\f \x01(\bH\x00R\acompare\x12\x16\n" +
+	"\acompare\x18\f \x01(\bH\x00R\acompare\x121\n" +
+	"\brollback\x18\r \x01(\v2\x13.tamp.wire.RollbackH\x00R\brollback\x12\x16\n" +
 	"\x05floor\x182 \x01(\tH\x00R\x05floorB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
@@ -984,38 +1068,41 @@ func file_internal_wire_chain_proto_rawDescGZIP() []byte {
 	return file_internal_wire_chain_proto_rawDescData
 }
 
-var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_chain_proto_goTypes = []any{
 	(*Chain)(nil),      // 0: tamp.wire.Chain
 	(*Epoch)(nil),      // 1: tamp.wire.Epoch
-	(*LinkDigest)(nil), // 2: tamp.wire.LinkDigest
-	(*ChainStep)(nil),  // 3: tamp.wire.ChainStep
-	(*Cut)(nil),        // 4: tamp.wire.Cut
-	(*Settled)(nil),    // 5: tamp.wire.Settled
-	(*Sibling)(nil),    // 6: tamp.wire.Sibling
-	(*Condemn)(nil),    // 7: tamp.wire.Condemn
-	(*Condemned)(nil),  // 8: tamp.wire.Condemned
-	(*v1.Store)(nil),   // 9: tamp.v1.Store
-	(v1.ChainPhase)(0), // 10: tamp.v1.ChainPhase
-	(*v1.Rival)(nil),   // 11: tamp.v1.Rival
+	(*Rollback)(nil),   // 2: tamp.wire.Rollback
+	(*LinkDigest)(nil), // 3: tamp.wire.LinkDigest
+	(*ChainStep)(nil),  // 4: tamp.wire.ChainStep
+	(*Cut)(nil),        // 5: tamp.wire.Cut
+	(*Settled)(nil),    // 6: tamp.wire.Settled
+	(*Sibling)(nil),    // 7: tamp.wire.Sibling
+	(*Condemn)(nil),    // 8: tamp.wire.Condemn
+	(*Condemned)(nil),  // 9: tamp.wire.Condemned
+	(*v1.Store)(nil),   // 10: tamp.v1.Store
+	(v1.ChainPhase)(0), // 11: tamp.v1.ChainPhase
+	(*v1.Rival)(nil),   // 12: tamp.v1.Rival
 }
 var file_internal_wire_chain_proto_depIdxs = []int32{
-	9,  // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
-	10, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
+	10, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
+	11, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
 	1,  // 2: tamp.wire.Chain.epoch:type_name -> tamp.wire.Epoch
-	2,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
-	11, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
-	4,  // 5: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
-	5,  // 6: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
-	2,  // 7: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
-	11, // 8: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
-	6,  // 9: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
-	10, // 10: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
+	12, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
+	2,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
+	5,  // 6: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
+	6,  // 7: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
+	3,  // 8: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
+	12, // 9: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
+	7,  // 10: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
+	11, // 11: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
+	2,  // 12: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_chain_proto_init() }
@@ -1023,7 +1110,7 @@ func file_internal_wire_chain_proto_init() {
 	if File_internal_wire_chain_proto != nil {
 		return
 	}
-	file_internal_wire_chain_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_wire_chain_proto_msgTypes[4].OneofWrappers = []any{
 		(*ChainStep_Ask)(nil),
 		(*ChainStep_Want)(nil),
 		(*ChainStep_Cut)(nil),
@@ -1035,6 +1122,7 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Full)(nil),
 		(*ChainStep_Enter)(nil),
 		(*ChainStep_Compare)(nil),
+		(*ChainStep_Rollback)(nil),
 		(*ChainStep_Floor)(nil),
 	}
 	type x struct{}
@@ -1043,7 +1131,7 @@ func file_internal_wire_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_chain_proto_rawDesc), len(file_internal_wire_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,19 +35,24 @@ The rows stay in the old store, where they were acknowledged, until someone empt
 | Try the note more often, or watch longer after a cold start | The store may answer the image and not the original, for any time. |
 | A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
 
-## Where the cluster does know
+## Where the cluster does know (fixed)
 
 A review found that the original also swept such an upload when it had a sign of a twin, or of links that it would never see:
 
 - It was Lost or Halted, and went on by itself once the store was put back.
+- Any of its shards found that the store had lost links.
 - It moved with `--old-store-gone`.
 
 Each now raises the floor of the sweep to the next token. Uploads below it are counted and removed as an earlier epoch's. A whole new epoch would do too, but brings a backup and a watch that nothing here needs.
-The tests are in `internal/chores/shipper/knows_test.go`.
+The price is that files which a rollback brings back wait for the operator. The tests are in `internal/chores/shipper/knows_test.go`.
 
-**Still open:** a leader that only finds the head older than its own settled link sweeps as before. Raising the floor there was tried in 8970d782, and fixes that test.
-But the chaos runs swap the store and then demand that every orphan goes by itself, so they must first learn to remove earlier uploads.
-A stranger's link that is not whole should raise no floor: stray objects in the chain then kept orphans from being swept.
+| Who raises the floor after a rollback | Result |
+| --- | --- |
+| Only the shard that misses a link | An idle shard misses none, and sweeps. So does a sweep that has judged, and meets the rollback as it settles its link. |
+| That shard tells the others | One that is down never hears, and another may sweep before shard 0 has looked. |
+| It tells them, and each sweep has shard 0 settle a link and then asks every shard (chosen) | A batch of orphans costs one more link, and an entry in each shard. A shard that is down stops all sweeps, but not the deletion of replaced files. |
+
+A stranger's link that is not whole raises no floor. That was tried, and stray objects in the chain then kept orphans from being swept.
 
 ## What the simulator excuses
 

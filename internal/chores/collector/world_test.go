@@ -170,6 +170,8 @@ func (g guard) Confirm(ctx context.Context) (state chainstate.State, err error) 
 	return state, g.Look(ctx, state)
 }
 
+func (g guard) ConfirmSweep(ctx context.Context) (chainstate.State, error) { return g.Confirm(ctx) }
+
 func (g guard) Look(context.Context, chainstate.State) error {
 	var trouble error
 	err := g.request(func() {

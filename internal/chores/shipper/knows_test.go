@@ -1,7 +1,8 @@
 package shipper_test
 
 import (
-	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -35,50 +36,117 @@ func wantSparedIn(c onebox.Table, store *onebox.Store, paths ...string) {
 	time.Sleep(aWhile)
 	want(0, orphan.Path)
 	want(1, paths...)
-	if got := c.Status(0).GetEarlierUploads(); got != uint64(len(paths)) {
+	if got := c.Status(c.Shard).GetEarlierUploads(); got != uint64(len(paths)) {
 		c.T.Errorf("status counts %d earlier uploads, want %d", got, len(paths))
 	}
-	salvager := salvage.Salvager{Env: chores.Machine{}, Shards: 1, Cluster: c}
+	salvager := salvage.Salvager{Env: chores.Machine{}, Shards: c.Genesis.GetShards(), Cluster: c}
 	if _, err := salvager.EarlierUploads(c.T.Context(), true); err != nil {
 		c.T.Fatal(err)
 	}
 	want(0, paths...)
 }
 
-// The original never sees the image, but finds that the store has lost links of its own.
-func TestKnownBugAClusterThatFindsARollbackSweepsWhatAnImageAcknowledged(t *testing.T) {
-	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
-		c.Ingest(1)
+// cutOff leaves the cluster's shippers waiting for the store, which others can still reach. After the mending, shard 0 waits longest.
+func cutOff(c onebox.Table) (mend func()) {
+	first, mended := folderOf(c), make(chan struct{})
+	first.Shard = 0
+	c.Store.Before(func(r onebox.Request) error {
+		if <-mended; strings.HasPrefix(r.Path, first.Prefix()) {
+			time.Sleep(time.Minute)
+		}
+		return onebox.ErrDown
+	})
+	time.Sleep(aWhile)
+	c.Store.Before(nil)
+	return func() { close(mended) }
+}
+
+// commitInAnImageAndRollBack ends when the original, which has seen nothing of the image, has had time to sweep the upload.
+func commitInAnImageAndRollBack(c onebox.Table, rolledBackBy time.Duration) (path string) {
+	c.T.Helper()
+	upload := c.Upload(c.Do(c.BeginIngest()), 1)
+	time.Sleep(aWhile)
+	if err := chores.Settle(c.T.Context(), c, 0); err != nil {
+		c.T.Fatal(err)
+	}
+	earlier := c.Store.Copy()
+	time.Sleep(rolledBackBy)
+	mend := cutOff(c)
+	image := c.Image().Start(c.T).Table(c.Name)
+	time.Sleep(20 * time.Second)
+	if !acknowledges(image, upload) {
+		c.T.Error("the image did not acknowledge the upload")
+	}
+	image.Stop()
+	c.Store.Mount(earlier)
+	mend()
+	c.Do(upload.Release)
+	time.Sleep(2 * aWhile)
+	return upload.Path
+}
+
+func inShard(c onebox.Table, shard uint32) onebox.Table {
+	for c.Shard != shard {
+		c = c.Create(c.Name + "t")
+	}
+	return c
+}
+
+// Only shard 0 finds that the store has lost links of its own, since the other is idle.
+func TestAClusterThatFindsARollbackKeepsWhatAnImageAcknowledged(t *testing.T) {
+	for shard := range uint32(2) {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+				c = inShard(c, shard)
+				c.Ingest(1)
+				wantSpared(c, commitInAnImageAndRollBack(c, 20*time.Second))
+			})
+		})
+	}
+}
+
+func TestAShardThatWasNotToldOfARollbackAsksBeforeItSweeps(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		upload, other := c.Upload(c.Do(c.BeginIngest()), 1), 1-c.Shard
+		step := &wire.ChainStep{Step: &wire.ChainStep_Rollback{Rollback: &wire.Rollback{Shard: other, Mark: 1}}}
+		if _, err := chores.LogChain(c.T.Context(), c, other, step); err != nil {
+			c.T.Fatal(err)
+		}
+		c.Do(upload.Release)
+		time.Sleep(aWhile)
+		wantSpared(c, upload.Path)
+	})
+}
+
+// The other shard is told at once, so that it does not spare later uploads too.
+func TestARollbackThatOnlyOneLookHasSeenCounts(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+		first := folderOf(inShard(c, 0)).Prefix()
+		c = inShard(c, 1)
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		time.Sleep(aWhile)
 		earlier := c.Store.Copy()
 		time.Sleep(20 * time.Second)
-		asked, rolledBack := make(chan struct{}), make(chan struct{})
+		listsFirst := func(r onebox.Request) bool { return r.Verb == "LIST" && r.Path == first }
 		c.Store.Before(func(r onebox.Request) error {
-			if r.Verb != "PUT" {
-				return nil
+			if listsFirst(r) {
+				present := c.Store.Mount(earlier)
+				c.Store.Before(nil)
+				c.Store.After(func(r onebox.Request) error {
+					if listsFirst(r) {
+						c.Store.Mount(present)
+						c.Store.After(nil)
+					}
+					return nil
+				})
 			}
-			c.Store.Before(nil)
-			close(asked)
-			<-rolledBack
-			return onebox.ErrDown
+			return nil
 		})
-		<-asked
-		image := c.Image().Start(c.T).Table("t")
-		time.Sleep(time.Second)
-		if !acknowledges(image, upload) {
-			c.T.Error("setup: not acknowledged")
-		}
-		image.Stop()
-		c.Store.Mount(earlier)
-		close(rolledBack)
-		c.Do(upload.Release)
 		time.Sleep(aWhile)
-		var wrong error
-		if len(c.Store.Paths(upload.Path)) == 0 {
-			wrong = errors.New("an acknowledged upload was swept")
-		}
-		known.Bug(c.T, wrong)
+		later := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Do(upload.Release)
+		c.Do(later.Release)
+		wantSpared(c, upload.Path)
 	})
 }
 
@@ -108,19 +176,31 @@ func TestALoserThatGoesOnKeepsWhatItsRivalAcknowledged(t *testing.T) {
 	})
 }
 
+const secondStore = "http://new.invalid"
+
+func withASecondStore(t *testing.T, test func(c onebox.Table, next *onebox.Store)) {
+	t.Helper()
+	stores := map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), secondStore: onebox.NewStore()}
+	inCluster(t, onebox.Options{Shipper: noHints, Stores: stores}, func(c onebox.Table) { test(c, stores[secondStore]) })
+}
+
+func moveWithNoSeal(c onebox.Table) {
+	c.T.Helper()
+	moved := &tampv1.Store{Endpoint: secondStore}
+	if _, err := c.Operator().Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true}); err != nil {
+		c.T.Fatal(err)
+	}
+}
+
 // The original knows that it left no seal.
 func TestAMoveWithNoSealKeepsEarlierUploads(t *testing.T) {
-	old, next, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	o := onebox.Options{Shipper: noHints, Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: next}}
-	inCluster(t, o, func(c onebox.Table) {
+	withASecondStore(t, func(c onebox.Table, next *onebox.Store) {
 		c.Ingest(1)
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		time.Sleep(aWhile)
-		next.Mount(old.Copy())
-		old.Before(down)
-		if _, err := c.Operator().Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true}); err != nil {
-			c.T.Fatal(err)
-		}
+		next.Mount(c.Store.Copy())
+		c.Store.Before(down)
+		moveWithNoSeal(c)
 		c.Ask(upload.Release)
 		time.Sleep(2 * aWhile)
 		wantSparedIn(c, next, upload.Path)

@@ -54,15 +54,22 @@ func endsTurn(err error) bool {
 }
 
 // ownLook is look for the chore that ships, which then goes back to rule 1 if it must.
-func (s *Shipper) ownLook(ctx context.Context, at site) error {
+func (s *Shipper) ownLook(ctx context.Context, v view, at site) error {
 	s.doubted.Store(false)
-	listing, err := s.look(ctx, at, s.turn.Load())
+	t := s.turn.Load()
+	listing, err := s.look(ctx, at, t)
 	s.lookedAt = s.env.Now()
 	if listing == nil {
 		s.doubted.Store(true)
 		return err
 	}
 	s.noteFaults(listing)
+	if errors.Is(err, chain.ErrBroken) && t.lacksLinksIn(listing) {
+		if err := s.noteRollback(ctx, v); err != nil {
+			s.doubted.Store(true)
+			return err
+		}
+	}
 	if endsTurn(err) {
 		if errors.Is(err, chain.ErrBroken) {
 			s.rotten.Store(true)
@@ -74,7 +81,7 @@ func (s *Shipper) ownLook(ctx context.Context, at site) error {
 
 // settle looks, and logs that the turn's last link is settled.
 func (s *Shipper) settle(ctx context.Context, v view, at site) error {
-	if err := s.ownLook(ctx, at); err != nil {
+	if err := s.ownLook(ctx, v, at); err != nil {
 		return err
 	}
 	s.update(func(t *turn) { t.settled = t.count })

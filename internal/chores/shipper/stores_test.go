@@ -85,7 +85,8 @@ func TestARolledBackStoreKeepsWhatCameBackUntilTheLiveFilesAreThere(t *testing.T
 		c.Store.Edit(func(d onebox.Disk) { d[output] = newer[output] })
 		time.Sleep(aWhile)
 		wantRestorable(c, output, more[0])
-		c.WantFiles(deleted, inputs...)
+		wantSpared(c, inputs...)
+		c.WantFiles(kept, output, more[0])
 	})
 }
 

@@ -137,7 +137,7 @@ func (s *Shipper) claim(ctx context.Context, term uint64, at site, head *chain.H
 	return claim, at.PutClaim(ctx, claim)
 }
 
-// readOwnHead fails unless the head is in the shard's past. It logs the news that it is not, or that it is again.
+// readOwnHead fails unless the head is in the shard's past. It logs the news that it is not, that it is again, or that links have gone.
 func (s *Shipper) readOwnHead(ctx context.Context, tenure uint64) (v view, at site, head *chain.Head, err error) {
 	if v, err = s.view(ctx); err != nil {
 		return v, at, nil, err
@@ -149,11 +149,11 @@ func (s *Shipper) readOwnHead(ctx context.Context, tenure uint64) (v view, at si
 		return v, at, nil, err
 	}
 	s.noteFaults(head.Listing)
-	before := v.GetTenure()
+	before := v
 	// A name is logged before it is written, so a view that is later than the listing knows all its own.
 	switch v, err = s.view(ctx); {
 	case err != nil:
-	case before != tenure || v.GetTenure() != tenure:
+	case before.GetTenure() != tenure || v.GetTenure() != tenure:
 		err = errNewTenure
 	case head.Link.Name != "" && !v.Owns(string(head.Link.Name)):
 		err = s.lose(ctx, v, head.Link)
@@ -161,6 +161,8 @@ func (s *Shipper) readOwnHead(ctx context.Context, tenure uint64) (v view, at si
 		err = s.regain(ctx, v, head)
 	case !v.MayClaim():
 		err = errNewTenure
+	case string(head.Link.Name) < before.GetSettledName() && v.Phase() != chainstate.Arriving:
+		err = s.noteRollback(ctx, v)
 	}
 	return v, at, head, err
 }
@@ -225,6 +227,9 @@ func (s *Shipper) lose(ctx context.Context, v view, head chain.Link) error {
 func (s *Shipper) regain(ctx context.Context, v view, head *chain.Head) error {
 	if head.Link.Name == "" || head.LastLink() != head.Link.Name || s.cfg.FilesAreThere(ctx) != nil {
 		return waiting{"", stuckRest}
+	}
+	if err := s.noteRollback(ctx, v); err != nil {
+		return err
 	}
 	if _, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Found{Found: v.GetRival().GetLink()}}); err != nil {
 		return err

@@ -20,33 +20,12 @@ func acknowledges(c onebox.Table, upload onebox.Upload) bool {
 
 // To the original, the writer has only given up.
 func TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload(t *testing.T) {
-	inCluster(t, onebox.Options{Shipper: noHints}, func(c onebox.Table) {
-		files, upload := c.Ingest(1), c.Upload(c.Do(c.BeginIngest()), 1)
-		time.Sleep(aWhile)
-		asked, rolledBack := make(chan struct{}), make(chan struct{})
-		c.Store.Before(func(r onebox.Request) error {
-			if r.Verb != "PUT" {
-				return nil
-			}
-			c.Store.Before(nil)
-			close(asked)
-			<-rolledBack
-			return onebox.ErrDown
-		})
-		<-asked
-		earlier, image := c.Store.Copy(), c.Image().Start(c.T).Table("t")
-		time.Sleep(time.Second)
-		saved := acknowledges(image, upload)
-		image.Stop()
-		c.Store.Mount(earlier)
-		close(rolledBack)
-
-		c.Do(upload.Release)
-		time.Sleep(aWhile)
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		files, upload := c.Ingest(1), commitInAnImageAndRollBack(c, 0)
 		wantRestorable(c, files...)
 		c.WantFiles(kept, files...)
 		var wrong error
-		if saved && len(c.Store.Paths(upload.Path)) == 0 {
+		if len(c.Store.Paths(upload)) == 0 {
 			wrong = errors.New("an acknowledged upload was swept")
 		}
 		known.Bug(c.T, wrong)
@@ -55,24 +34,20 @@ func TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload(t *te
 
 // To the image, there has only been a power cut.
 func TestKnownBugAnImageGoesOnInAStoreThatHasYetToHearOfAMove(t *testing.T) {
-	old, next, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	o := onebox.Options{Shipper: noHints, Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: next}}
-	inCluster(t, o, func(c onebox.Table) {
+	withASecondStore(t, func(c onebox.Table, next *onebox.Store) {
 		files, upload := c.Ingest(1), c.Upload(c.Do(c.BeginIngest()), 1)
 		time.Sleep(aWhile)
 		disks, tried := c.Image(), make(chan struct{})
-		next.Mount(old.Copy())
+		next.Mount(c.Store.Copy())
 		// The old store comes back just after one try of the note.
-		old.Before(func(r onebox.Request) error {
+		c.Store.Before(func(r onebox.Request) error {
 			if r.Verb == "PUT" && strings.Contains(r.Path, "/left/") {
-				old.Before(nil)
+				c.Store.Before(nil)
 				close(tried)
 			}
 			return onebox.ErrDown
 		})
-		if _, err := c.Operator().Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true}); err != nil {
-			c.T.Fatal(err)
-		}
+		moveWithNoSeal(c)
 		<-tried
 		image := disks.Start(c.T).Table("t")
 		time.Sleep(2 * time.Second)

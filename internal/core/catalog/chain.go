@@ -51,6 +51,9 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
 	case step.GetWant() && !c.chain.MayShip() && (c.chain.Phase() != chainstate.Migrating || c.chain.GetHeldUp() != ""):
 		return c.refusalOfPhase()
+	case !c.chain.HasHeard(step.GetRollback()):
+		c.chain = c.chain.Hear(step.GetRollback())
+		c.spareUploads()
 	default:
 		c.setChain(c.chain.Step(step))
 	}

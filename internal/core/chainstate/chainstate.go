@@ -157,6 +157,29 @@ func (s State) Spare(below uint64) State {
 	return s.with(func(c *wire.Chain) { c.Epoch = epoch })
 }
 
+// RollbackIn returns the last that a shard is known to have found, or nil.
+func (s State) RollbackIn(shard uint32) *wire.Rollback {
+	for _, known := range s.GetRollbacks() {
+		if known.GetShard() == shard {
+			return known
+		}
+	}
+	return nil
+}
+
+// HasHeard reports whether a rollback is nil or known.
+func (s State) HasHeard(news *wire.Rollback) bool {
+	return news == nil || proto.Equal(s.RollbackIn(news.GetShard()), news)
+}
+
+// Hear makes a rollback known.
+func (s State) Hear(news *wire.Rollback) State {
+	known := slices.DeleteFunc(slices.Clone(s.GetRollbacks()), func(r *wire.Rollback) bool { return r.GetShard() == news.GetShard() })
+	known = append(known, &wire.Rollback{Shard: news.GetShard(), Mark: news.GetMark()})
+	slices.SortFunc(known, func(a, b *wire.Rollback) int { return cmp.Compare(a.GetShard(), b.GetShard()) })
+	return s.with(func(c *wire.Chain) { c.Rollbacks = known })
+}
+
 // FirstSwept returns the lowest counter whose uploads a sweep may take. Only an operator removes the others.
 func (s State) FirstSwept() uint64 {
 	return max(s.GetEpoch().GetFirstCounter(), s.GetEpoch().GetSparedBelow())

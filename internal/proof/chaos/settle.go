@@ -9,7 +9,6 @@ import (
 	"maps"
 	"path"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -44,7 +43,7 @@ func (r *run) plantDecoys(ctx context.Context, table string) error {
 	}
 	folder := path.Dir(prefix) + "/"
 	for _, name := range decoys {
-		if err := r.store.Put(ctx, folder+name, strings.NewReader(name), int64(len(name))); err != nil {
+		if err := r.plant(ctx, folder+name); err != nil {
 			return err
 		}
 		r.mu.Lock()
@@ -65,6 +64,12 @@ func (r *run) settle(ctx context.Context) error {
 	r.sayf("the load and the faults are over")
 	if _, err := r.cluster.awaitWhole(ctx); err != nil {
 		return err
+	}
+	if r.storeWasLost.Load() {
+		// A shard that was down at the time hears of the rollback only when it has something to sweep.
+		if err := r.abandonUploads(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.finishSideTables(ctx); err != nil {
 		return err
@@ -98,12 +103,31 @@ func (r *run) settle(ctx context.Context) error {
 		return err
 	}
 	r.sayf("waiting until the store holds only the %d live files", len(live))
-	if err := await(ctx, settleTime, time.Second, 11, "garbage left", func(ctx context.Context) error { return r.garbageLeft(ctx, live, swept) }); err != nil {
+	if err := r.awaitCollected(ctx, live, swept); err != nil {
 		return err
 	}
 	r.facts.Collected = time.Duration(r.history.now())
 	_, err = r.cluster.awaitWhole(ctx)
 	return err
+}
+
+// awaitCollected helps only after a rollback, and then demands that new orphans go by themselves again.
+func (r *run) awaitCollected(ctx context.Context, live map[string]bool, swept epochs) error {
+	if r.storeWasLost.Load() {
+		err := await(ctx, settleTime, time.Second, 11, "garbage left", func(ctx context.Context) error {
+			if err := r.removeEarlierUploads(ctx); err != nil {
+				return err
+			}
+			return r.garbageLeft(ctx, live, swept)
+		})
+		if err == nil {
+			err = r.abandonUploads(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return await(ctx, settleTime, time.Second, 11, "garbage left", func(ctx context.Context) error { return r.garbageLeft(ctx, live, swept) })
 }
 
 func (r *run) backlogLeft(ctx context.Context) error {

@@ -23,6 +23,7 @@ type change struct {
 
 // loseStore undoes, for the coordinators, the changes of the last so long.
 func (w *world) loseStore(age time.Duration) func() {
+	w.linksHidden = true
 	s := w.store
 	if s.loss != nil {
 		return nil

@@ -19,7 +19,7 @@ const (
 
 // A universe is one run: a clock, a source of chance, the stores, and every history of the cluster.
 type universe struct {
-	// linksHidden says that a history has lost to another, or has left a store with no seal.
+	// linksHidden says that a history has lost to another, or that a store has hidden links for a while, or been left with no seal.
 	linksHidden bool
 
 	*rand.Rand

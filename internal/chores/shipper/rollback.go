@@ -1,0 +1,77 @@
+package shipper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A store that has lost one shard's links may have lost a twin's, in any shard. Those may have an ingest under any
+// token so far, so each shard that hears of it leaves all its uploads until then to the operator.
+
+const parallelShards = 32
+
+// lacksLinksIn reports whether a name that the turn has seen or written is absent, and not just damaged.
+func (t *turn) lacksLinksIn(listing *chain.Listing) bool {
+	return listing.Last < t.mine || slices.ContainsFunc(t.path.Links(), func(link chain.Name) bool { return !listing.HasTraceOf(link) })
+}
+
+// noteRollback follows a reading of the store that lacks links which it had. A repeat changes nothing.
+func (s *Shipper) noteRollback(ctx context.Context, v view) error {
+	news := &wire.Rollback{Shard: s.id, Mark: v.GetTenure() + v.GetSettled()}
+	if v.HasHeard(news) {
+		return nil
+	}
+	if err := s.tellOfRollback(ctx, s.id, news); err != nil {
+		return err
+	}
+	s.log.Warn(`the store has lost links, so no upload from before now is swept: see "tamp salvage --help"`)
+	return s.eachOtherShard(func(other uint32) error {
+		_ = s.tellOfRollback(ctx, other, news) // One that is down asks before it sweeps.
+		return nil
+	})
+}
+
+var errRolledBack = errors.New("the store has lost links, so what was to be deleted must be judged again")
+
+// ConfirmSweep is Confirm for deleting orphans. It fails if another shard can tell of a rollback that the state lacks.
+func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
+	decided, err := s.Confirm(ctx)
+	if err != nil {
+		return decided, err
+	}
+	if s.id != catalog.ClusterShard {
+		// It is never idle, so it misses links after a rollback that takes none of this shard's.
+		if err := chores.Settle(ctx, s.shard, catalog.ClusterShard); err != nil {
+			return decided, err
+		}
+	}
+	return decided, s.eachOtherShard(func(other uint32) error {
+		theirs, err := chores.AskChain(ctx, s.shard, other)
+		if news := theirs.RollbackIn(other); err == nil && !decided.HasHeard(news) {
+			return cmp.Or(s.tellOfRollback(ctx, s.id, news), errRolledBack)
+		}
+		return err
+	})
+}
+
+func (s *Shipper) tellOfRollback(ctx context.Context, shard uint32, news *wire.Rollback) error {
+	_, err := chores.LogChain(ctx, s.shard, shard, &wire.ChainStep{Step: &wire.ChainStep_Rollback{Rollback: news}})
+	return err
+}
+
+func (s *Shipper) eachOtherShard(do func(uint32) error) error {
+	return chores.Each(s.env, int(s.genesis.GetShards()), parallelShards, func(i int) error {
+		if uint32(i) == s.id {
+			return nil
+		}
+		return do(uint32(i))
+	})
+}
