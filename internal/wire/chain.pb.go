@@ -921,8 +921,10 @@ type Condemned struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Through uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
 	// The count of the first link that says so. Those up to earlier are in a link that was settled and agreed before.
-	Link          uint64 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
-	Earlier       uint64 `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Link    uint64 `protobuf:"varint,2,opt,name=link,proto3" json:"link,omitempty"`
+	Earlier uint64 `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The rising numbers of later removals whose files are condemned already. A rewind moved them there.
+	Ahead         []uint64 `protobuf:"varint,4,rep,packed,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +978,13 @@ func (x *Condemned) GetEarlier() uint64 {
 		return x.Earlier
 	}
 	return 0
+}
+
+func (x *Condemned) GetAhead() []uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 var File_internal_wire_chain_proto protoreflect.FileDescriptor
@@ -1050,11 +1059,12 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\aCondemn\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\aR\vincarnation\"S\n" +
+	"\vincarnation\x18\x03 \x01(\aR\vincarnation\"i\n" +
 	"\tCondemned\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\x04R\x04link\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\x04R\aearlierB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\aearlier\x18\x03 \x01(\x04R\aearlier\x12\x14\n" +
+	"\x05ahead\x18\x04 \x03(\x04R\x05aheadB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_chain_proto_rawDescOnce sync.Once

@@ -1,6 +1,11 @@
 package catalog
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -101,7 +106,8 @@ func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 	}
 	if through := req.GetThrough(); through > t.condemnedThrough() && c.dueThrough(t, through) {
 		c.touch(t)
-		t.condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t)}
+		passed, _ := slices.BinarySearch(t.condemned.GetAhead(), through+1)
+		t.condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t), Ahead: t.condemned.GetAhead()[passed:]}
 		if c.chain.GetFull() {
 			c.wantLink() // In a full store, a link is written only when one is wanted.
 		}
@@ -109,9 +115,25 @@ func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 	return &wire.Outcome{}
 }
 
-// condemnedThrough returns the number of the last removal that is condemned.
+// condemnedThrough returns the number up to which every removal is condemned.
 func (t *tableState) condemnedThrough() uint64 {
 	return max(t.condemned.GetThrough(), t.garbage.Collected())
+}
+
+func (t *tableState) isCondemned(number uint64) bool {
+	_, ahead := slices.BinarySearch(t.condemned.GetAhead(), number)
+	return ahead || number <= t.condemnedThrough()
+}
+
+// condemnAhead keeps any table from taking back the files of the removals after a number. They are still deleted only in their turn.
+func (t *tableState) condemnAhead(after uint64) {
+	if after == t.garbage.Last() {
+		return
+	}
+	t.condemned = cmp.Or(proto.CloneOf(t.condemned), &wire.Condemned{})
+	for number := after + 1; number <= t.garbage.Last(); number++ {
+		t.condemned.Ahead = append(t.condemned.Ahead, number)
+	}
 }
 
 // deletableThrough returns the number of the last removal that every later history will have condemned too.
@@ -132,7 +154,10 @@ func (t *tableState) Uncondemned(yield func(string) bool) {
 			return
 		}
 	}
-	for _, packed := range t.garbage.PackedAfter(t.condemnedThrough()) {
+	for number, packed := range t.garbage.PackedAfter(t.condemnedThrough()) {
+		if t.isCondemned(number) {
+			continue
+		}
 		for from, name := range garbage.Parse(packed).Files {
 			if !yield(t.path(from, name)) {
 				return

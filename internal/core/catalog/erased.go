@@ -71,6 +71,24 @@ func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
 	}
 }
 
+// reviveKeepers follows a rewind, given the deletions that had ended in the state that it left, and whether it has moved garbage.
+// If one had not ended there, an earlier rewind had brought its rows back, so they have only now left the table.
+func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved bool) {
+	if len(t.deletions.GetEnded()) == 0 {
+		return
+	}
+	ended := c.changeDeletions(t).Ended
+	for i := range ended {
+		d := copyOfDeletion(ended[i])
+		ended[i] = d
+		if j := indexOfRequest(hadEnded, d.Shown.Request); j >= 0 && hadEnded[j].Shown.State == d.Shown.State && !moved {
+			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
+		} else {
+			c.noteKeepers(t, d)
+		}
+	}
+}
+
 // followKeepers follows the making of garbage from files that left the table earlier: dropped runs, or all those that ended backups had kept.
 func (c *Catalog) followKeepers(t *Table, released bool) {
 	waits := func(d *wire.SavedDeletion) bool { return d.LastMark != 0 || released && d.LastHold != 0 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -104,6 +105,7 @@ func (c *Catalog) revive(old *Table) {
 	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
+	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)
 }
 
 // changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.
@@ -123,7 +125,7 @@ func changedSuccessors(past, present *Table) map[string]string {
 	return changed
 }
 
-// successors yields the path and the packed successor of each file that has left the table and is not condemned.
+// successors yields the path and the packed successor of each file that has left the table and may still be in the store.
 func (t *tableState) successors(yield func(path, by string) bool) {
 	each := func(by Successor, files iter.Seq2[Origin, string]) bool {
 		packed := string(runstore.AppendSuccessor(nil, by))
@@ -139,9 +141,11 @@ func (t *tableState) successors(yield func(path, by string) bool) {
 			return
 		}
 	}
-	for _, packed := range t.garbage.PackedAfter(t.condemnedThrough()) {
-		if record := garbage.Parse(packed); !each(record.By, record.Files) {
-			return
+	for _, log := range []*garbage.Log{&t.garbage, &t.unneeded} {
+		for record := range log.All {
+			if !each(record.By, record.Files) {
+				return
+			}
 		}
 	}
 }
@@ -169,37 +173,72 @@ func (c *Catalog) unkeep(t *Table, q *keptQueue, files *fileset.Set, successors 
 	}
 }
 
-// takeOutOfGarbage keeps every record, so that their numbers stay. Files with new successors move to new records.
+// movedFiles are those on their way to new records of garbage, by their packed successor.
+type movedFiles map[string]fileGroup
+
+type fileGroup struct {
+	names        []byte
+	files, bytes uint64
+}
+
+func (g fileGroup) with(from Origin, name string, bytes uint64) fileGroup {
+	return fileGroup{garbage.AppendFile(g.names, from, name), g.files + 1, g.bytes + bytes}
+}
+
+// takeOutOfGarbage keeps every record, so that their numbers stay. Files with new successors move to new records,
+// where those that were condemned stay so: a delete may be on its way.
 func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[string]string) {
-	type group struct {
-		names        []byte
-		files, bytes uint64
-	}
-	moved := map[string]group{}
-	before := *t.garbage.Queue()
-	t.garbage = garbage.Resume(c.pager, before.Dropped(), t.garbage.SavedHeld())
-	before.Drop(before.Last(), func(number uint64, packed string) {
+	strip := func(packed string, moved movedFiles) ([]byte, fileGroup) {
 		record := garbage.Parse(packed)
 		bytesEach := record.Bytes / max(record.CountFiles(), 1) // Their own sizes are not kept.
-		var names []byte
-		var left uint64
+		var left fileGroup
 		for from, name := range record.Files {
 			path := t.path(from, name)
-			if files.Has(path, 0) {
-				continue
-			}
-			if by, changed := successors[path]; changed {
-				g := moved[by]
-				moved[by] = group{garbage.AppendFile(g.names, from, name), g.files + 1, g.bytes + bytesEach}
-			} else {
-				names, left = garbage.AppendFile(names, from, name), left+1
+			switch by, changed := successors[path]; {
+			case files.Has(path, 0):
+			case changed:
+				moved[by] = moved[by].with(from, name, bytesEach)
+			default:
+				left = left.with(from, name, bytesEach)
 			}
 		}
-		record.Bytes = bytesEach * left
-		if t.garbage.Append(append(garbage.AppendHead(nil, record), names...), left, record.Bytes); number%recordsPerRelief == 0 {
+		record.Bytes = left.bytes
+		return append(garbage.AppendHead(nil, record), left.names...), left
+	}
+	condemned, others := movedFiles{}, movedFiles{}
+	c.rewriteLog(t, &t.garbage, func(number uint64, packed string) ([]byte, fileGroup) {
+		if t.isCondemned(number) {
+			return strip(packed, condemned)
+		}
+		return strip(packed, others)
+	})
+	if len(successors) > 0 {
+		c.rewriteLog(t, &t.unneeded, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
+	}
+	before := t.garbage.Last()
+	c.addMoved(t, condemned)
+	t.condemnAhead(before)
+	c.addMoved(t, others)
+}
+
+// rewriteLog replaces each record of one of a table's logs, held or not.
+func (c *Catalog) rewriteLog(t *Table, log *garbage.Log, rewrite func(number uint64, packed string) ([]byte, fileGroup)) {
+	var held []*wire.HeldGarbage
+	for _, h := range log.SavedHeld() {
+		record, _ := rewrite(h.GetNumber(), string(h.GetRecord()))
+		held = append(held, &wire.HeldGarbage{Number: h.GetNumber(), Record: record, Mended: h.GetMended()})
+	}
+	before := *log.Queue()
+	*log = garbage.Resume(c.pager, before.Dropped(), held)
+	before.Drop(before.Last(), func(number uint64, packed string) {
+		record, left := rewrite(number, packed)
+		if log.Append(record, left.files, left.bytes); number%recordsPerRelief == 0 {
 			c.relieve(t)
 		}
 	})
+}
+
+func (c *Catalog) addMoved(t *Table, moved movedFiles) {
 	for _, by := range slices.Sorted(maps.Keys(moved)) {
 		g, packed := moved[by], runstore.NewReader(by)
 		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.garbage.Last()%recordsPerRelief == 0 {

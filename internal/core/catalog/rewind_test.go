@@ -38,50 +38,99 @@ func TestAReplicaThatRestartsAgreesOnTheLastDropOfARevivedTable(t *testing.T) {
 	}
 }
 
+func (c *backedUp) rewindTo(t *testing.T, past *Catalog) {
+	if err := c.Rewind(reloaded(t, past)); err != nil {
+		t.Fatal(err)
+	}
+	adopted, err := Load(bytes.NewReader(snapshotOf(t, c.Catalog)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Catalog = reloaded(t, adopted)
+}
+
+func (c *backedUp) mergeAll() {
+	_, positions := liveIn(c.Catalog)
+	c.do(c.beginJob(positions))
+}
+
+// collectAll reports every condemned removal as deleted, or as held.
+func (c *backedUp) collectAll(hold bool) {
+	report := &wire.Collected{Table: uint64(c.Table("t").table), Incarnation: c.Incarnation()}
+	for removal := range c.DueGarbage(1)[0].Due {
+		if report.Through = removal.Number; hold {
+			report.Hold = append(report.Hold, removal.Number)
+		}
+	}
+	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Collected{Collected: report}}}})
+}
+
 func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
-	for _, tc := range []struct{ mergedAgain, backedUp bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+	for _, tc := range []struct{ mergedAgain, backedUp, condemned, held, imported bool }{
+		{},
+		{mergedAgain: true},
+		{backedUp: true},
+		{mergedAgain: true, backedUp: true},
+		{mergedAgain: true, condemned: true},
+		{mergedAgain: true, condemned: true, held: true},
+		{mergedAgain: true, condemned: true, imported: true},
+	} {
 		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
 			c := newBackedUp()
-			rewind := func(past *Catalog) {
-				if err := c.Rewind(past); err != nil {
-					t.Fatal(err)
+			if tc.imported {
+				req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").table)}
+				for _, path := range []string{"old/a", "old/b"} {
+					req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}})
 				}
-				adopted, err := Load(bytes.NewReader(snapshotOf(t, c.Catalog)))
-				if err != nil {
-					t.Fatal(err)
-				}
-				c.Catalog = reloaded(t, adopted)
+				c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
+				resume := &tampv1.AlterTableRequest{Table: "t", Id: req.Id, Revision: c.Table("t").Info().Revision, MergingPaused: new(false)}
+				c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}})
+			} else {
+				c.do(c.beginIngest(2))
 			}
-			merge := func() {
-				_, positions := liveIn(c.Catalog)
-				c.do(c.beginJob(positions))
-			}
-			c.do(c.beginIngest(2))
 			inputs, _ := liveIn(c.Catalog)
 			unmerged := reloaded(t, c.Catalog)
-			merge()
+			c.mergeAll()
 			output, _ := liveIn(c.Catalog)
 			merged := reloaded(t, c.Catalog)
-			rewind(unmerged)
+			c.rewindTo(t, unmerged)
 			c.do(c.beginIngest(1)) // It leaves with the inputs, but was never one.
 			if tc.backedUp {
 				c.do(c.backUp()...)
 			}
 			if tc.mergedAgain {
-				merge()
+				c.mergeAll()
 			}
-			known := slices.Sorted(c.Table("t").Known)
-			rewind(merged)
+			if tc.condemned {
+				// The output would be condemned before its inputs, but for a backup that names it and not them.
+				mergedAgain := reloaded(t, c.Catalog)
+				c.rewindTo(t, merged)
+				c.do(c.backUp()...)
+				c.rewindTo(t, mergedAgain)
+				condemnAll(c.Catalog)
+			}
+			if tc.held || tc.imported {
+				c.collectAll(tc.held)
+			}
+			known := slices.Collect(c.Table("t").Known)
+			for unneeded := range c.Table("t").Image().Unneeded(1) {
+				known = append(known, unneeded.Paths...)
+			}
+			slices.Sort(known)
+			c.rewindTo(t, merged)
 			if tc.backedUp {
 				c.end(c.Backups().LastId)
 			}
 			if now := slices.Sorted(c.Table("t").Known); !slices.Equal(now, known) {
 				t.Errorf("the table knew %q, and now knows %q", known, now)
 			}
+			if path := CondemnedOf(unmerged.Table("t").Image(), c.Table("t").Image()); (path != "") != tc.condemned {
+				t.Errorf("of the inputs, %q is condemned", path)
+			}
 			condemnAll(c.Catalog)
 			waiting := map[string]bool{}
 			for removal := range c.DueGarbage(1)[0].Due {
-				for _, path := range removal.Paths {
+				for _, path := range slices.Concat(removal.Paths, removal.Imported()) {
 					if len(removal.Outputs) == 1 && output[removal.Outputs[0].Path] {
 						waiting[path] = true
 					}
@@ -91,5 +140,28 @@ func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
 				t.Errorf("%v wait for the check of %v, whose inputs are %v", waiting, output, inputs)
 			}
 		})
+	}
+}
+
+func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T) {
+	c := newBackedUp()
+	writeWindows(c.Catalog, 0, 0)
+	before := reloaded(t, c.Catalog)
+	c.do(deleteKey(c.Catalog, 11, "k"))
+	c.do(dropOf(c, &tampv1.Cells{}))
+	c.finishTidying()
+	c.do(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: surveyOf(c.Catalog)}})
+	after := reloaded(t, c.Catalog)
+	c.rewindTo(t, before)
+	condemnAll(c.Catalog)
+	c.collectAll(false)
+	c.rewindTo(t, after)
+	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_DONE {
+		t.Errorf("beside %q, the deletion is %v", slices.Collect(c.Table("t").Known), d)
+	}
+	condemnAll(c.Catalog)
+	c.collectAll(false)
+	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_ERASED {
+		t.Errorf("with no file left, the deletion is %v", d)
 	}
 }
