@@ -72,7 +72,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 			return usageError{err}
 		}
 	} else if c.takeoverFlags != (takeoverFlags{}) || c.At != "" {
-		return usagef("--at, --accept-data-loss, --moved-to, --old-store-gone and --allow-missing are for --restore")
+		return usagef("--at, --accept-data-loss, --moved-to, --old-store-gone, --allow-missing and --give-up-commits are for --restore")
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))
 	defer cancel()

@@ -47,7 +47,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 			"If there is no other way, add --accept-data-loss",
 			c.Address, recovery)
 	}
-	req := &tampv1.OverrideRequest{MovedTo: c.MovedTo, OldStoreGone: c.OldStoreGone, AllowMissing: c.AllowMissing}
+	req := &tampv1.OverrideRequest{MovedTo: c.MovedTo, OldStoreGone: c.OldStoreGone, AllowMissing: c.AllowMissing, GiveUpCommits: c.GiveUpCommits}
 	if _, err := cl.OverrideWith(ctx, c.Address, req); err != nil {
 		return err
 	}

@@ -19,10 +19,13 @@ type takeoverFlags struct {
 	MovedTo        string `commandLineOnly:"" placeholder:"URL" help:"Go on in the store at this address, to which the cluster has moved or the bucket was copied."`
 	OldStoreGone   bool   `commandLineOnly:"" help:"Go on in a store that the cluster has left, since the one that it went to is gone. With --moved-to, mark the present store as left."`
 	AllowMissing   bool   `commandLineOnly:"" help:"Give up the files that the store lacks."`
+	GiveUpCommits  bool   `commandLineOnly:"" help:"Go on from a history that lacks commits which had been saved to a store. No salvage brings those back."`
 }
 
 func (f takeoverFlags) request() *tampv1.TakeoverRequest {
-	return &tampv1.TakeoverRequest{AcceptDataLoss: f.AcceptDataLoss, MovedTo: f.MovedTo, OldStoreGone: f.OldStoreGone, AllowMissing: f.AllowMissing}
+	return &tampv1.TakeoverRequest{
+		AcceptDataLoss: f.AcceptDataLoss, MovedTo: f.MovedTo, OldStoreGone: f.OldStoreGone, AllowMissing: f.AllowMissing, GiveUpCommits: f.GiveUpCommits,
+	}
 }
 
 const afterTakeover = `Deleting and retention are paused. Run "tamp salvage", have writers replay from their sequences, and run "tamp verify". Then: tamp resume --all --deleting; tamp resume --all --retention`

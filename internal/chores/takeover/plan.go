@@ -276,16 +276,13 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 // refuseEarlierBranch keeps a shard from adopting a state that lacks a link which it has settled. It remembers only its
 // unsettled ingests, so a salvage would miss the others. Such a history began in a copy of the bucket, or after a rollback.
 func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Catalog) error {
-	const lacks = "the history in %s lacks links that shard %d has saved, and no salvage would bring back their commits. "
-	switch settled := s.chain.GetSettledName(); {
-	case state == nil || settled == "" || s.recovery.GetRestoring() || state.Chain().Owns(settled) || p.req.GetOldStoreGone():
-	case s.old != nil || s.chain.GetStage() == chainstate.Arriving:
-		return refusef(lacks+"To keep them, go on in the store that has them: give its address with --moved-to, and add --old-store-gone. "+
-			"To give them up, add only --old-store-gone", p.target.location.GetEndpoint(), s.shard)
-	case !p.req.GetAllowMissing():
-		return refusef(lacks+"Bring back the store that has them, or to give them up add --allow-missing", p.target.location.GetEndpoint(), s.shard)
+	settled := s.chain.GetSettledName()
+	if state == nil || settled == "" || s.recovery.GetRestoring() || state.Chain().Owns(settled) || p.req.GetGiveUpCommits() {
+		return nil
 	}
-	return nil
+	return refusef("the history in %s lacks links that shard %d has saved, and no salvage would bring back their commits. To keep them, bring back the store that has them. "+
+		"If that has another address, as after a move, give it with --moved-to, and add --old-store-gone. To give them up, add --give-up-commits",
+		p.target.location.GetEndpoint(), s.shard)
 }
 
 // loadSeal returns the last state of the store that a shard is leaving, if that answers and ends with a seal which the shard lacks.

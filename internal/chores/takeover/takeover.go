@@ -133,12 +133,12 @@ func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
 		}
 		s.report.Files.Checked, s.report.Files.Missing = nil, firstFew(s.report.Files.Missing)
 		switch files := s.report.Files; {
+		case state != nil && s.head.Gap != "" && !p.req.GetGiveUpCommits():
+			return refusef("%s lacks %s%s, and has later links that need it, so shard %d would go back to %s. Put it back, or to give up what followed add --give-up-commits",
+				p.target.location.GetEndpoint(), p.target.OfShard(s.shard).Prefix(), s.head.Gap, s.shard, backup.ShowTime(time.UnixMilli(s.report.HeadUnixMs)))
 		case p.req.GetAllowMissing():
 		case files.MissingFiles > 0:
 			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
-		case state != nil && s.head.Gap != "":
-			return refusef("%s lacks %s%s, and has later links that need it, so shard %d would go back to %s. Put it back, or to give up what followed add --allow-missing",
-				p.target.location.GetEndpoint(), p.target.OfShard(s.shard).Prefix(), s.head.Gap, s.shard, backup.ShowTime(time.UnixMilli(s.report.HeadUnixMs)))
 		case s.rolledBack:
 			return refusef("%s lacks links that shard %d has saved there, so it is empty, rolled back or the wrong store, and may lack later revocations and exports too. "+
 				"Bring the right one back, or to give those up add --allow-missing", p.target.location.GetEndpoint(), s.shard)

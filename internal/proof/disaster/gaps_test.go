@@ -15,6 +15,7 @@ func TestARestoreThatWouldStopAtAMissingLinkNeedsConsent(t *testing.T) {
 	links := r.store.paths(fmt.Sprintf("tamp/chain/%016x/0/", r.Genesis.ClusterId))
 	r.store.remove(links[len(links)-2])
 	r.wantFailure("lacks "+links[len(links)-2]+", and has later links", r.restore("latest", r.store)...)
-	r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+	r.wantFailure("add --give-up-commits", r.restore("latest", r.store, "--allow-missing")...)
+	r.tamp(r.restore("latest", r.store, "--give-up-commits")...)
 	r.wantRows("t", 1)
 }

@@ -80,7 +80,7 @@ func TestARolledBackStoreIsRestoredFrom(t *testing.T) {
 	r.returnTo(nil)
 	// The cluster may have written a link since the rollback, which shows that some are missing.
 	if _, err := r.run("", r.restore("latest", r.store)...); strings.Contains(fmt.Sprint(err), "has later links that need it") {
-		r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+		r.tamp(r.restore("latest", r.store, "--give-up-commits")...)
 	} else {
 		must(t, err)
 	}

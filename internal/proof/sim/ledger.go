@@ -174,6 +174,9 @@ func (s *store) reviewChain(shard uint32) {
 			s.fork() // That seal never settled.
 		}
 	}
+	if head != nil {
+		s.noteArrival(head)
+	}
 	s.checkHead(shard)
 }
 

@@ -55,6 +55,8 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
 	case !refused:
 		return false
+	case advises("--give-up-commits"):
+		return w.keepOrGiveUpCommits(req, at, advises("--moved-to"))
 	case advises("--allow-missing") && !req.GetAllowMissing() && (at.lacksFiles() || at.rolledBackAt != 0 || len(w.stores) > 1):
 		w.reach("files given up")
 		req.AllowMissing, at.incomplete = true, true
@@ -72,10 +74,36 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	return true
 }
 
+// keepOrGiveUpCommits names the other store if that has what a shard has saved and this one lacks. Only a rollback or a copy
+// of the bucket can leave a store without such links.
+func (w *world) keepOrGiveUpCommits(req *tampv1.TakeoverRequest, at *store, mayGoBack bool) bool {
+	savedInOther := func(g *group) bool {
+		h := w.leaderOf(g)
+		if h == nil {
+			return false
+		}
+		l := w.links[w.chainFolder(g.id)+h.chain.GetSettledName()]
+		return l != nil && w.otherStore(at).written[l] && !w.includes(at.heads[g.id], l)
+	}
+	switch tried := req.GetMovedTo() != "" && req.GetOldStoreGone(); {
+	case mayGoBack && !tried && len(w.stores) > 1 && slices.ContainsFunc(w.groups, savedInOther):
+		w.reach("takeover goes back for saved commits")
+		req.MovedTo, req.OldStoreGone, req.AllowMissing = w.otherStore(at).address.GetEndpoint(), true, false
+		w.fork()
+	case !req.GetGiveUpCommits() && (at.rolledBackAt != 0 || len(w.stores) > 1):
+		w.reach("saved commits given up")
+		req.GiveUpCommits = true
+	default:
+		return false
+	}
+	return true
+}
+
 // followSeal names the other store. Unless every shard has sealed this one, the two may then go separate ways.
 func (w *world) followSeal(req *tampv1.TakeoverRequest, from *store) bool {
 	w.reach("takeover follows a seal")
-	req.MovedTo = w.otherStore(from).address.GetEndpoint()
+	// What was given up in this store says nothing of the other.
+	req.MovedTo, req.AllowMissing, req.GiveUpCommits = w.otherStore(from).address.GetEndpoint(), false, false
 	for _, g := range w.groups {
 		if head := from.heads[g.id]; head == nil || !head.sealed {
 			w.fork()

@@ -116,7 +116,9 @@ func (r ownShard) Read(ctx context.Context, f func(*catalog.Catalog)) error {
 
 // Override implements tampv1.TampServer.
 func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
-	take := &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: req.GetMovedTo(), OldStoreGone: req.GetOldStoreGone(), AllowMissing: req.GetAllowMissing()}
+	take := &tampv1.TakeoverRequest{
+		AcceptDataLoss: true, MovedTo: req.GetMovedTo(), OldStoreGone: req.GetOldStoreGone(), AllowMissing: req.GetAllowMissing(), GiveUpCommits: req.GetGiveUpCommits(),
+	}
 	var survivors []takeover.Survivor
 	var shards []uint32
 	err := s.node.PreviewOverride(ctx, func(c *catalog.Catalog) {

@@ -32,6 +32,8 @@ type TakeoverRequest struct {
 	OldStoreGone bool `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
 	// Go on though the store lacks files that the tables or the backups need.
 	AllowMissing bool `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// Go on from a history that lacks commits which had been saved to a store. No salvage brings those back.
+	GiveUpCommits bool `protobuf:"varint,5,opt,name=give_up_commits,json=giveUpCommits,proto3" json:"give_up_commits,omitempty"`
 	// Take only the shards of a clone or a restore that have yet to get their first state.
 	OnlyUnborn    bool `protobuf:"varint,290,opt,name=only_unborn,json=onlyUnborn,proto3" json:"only_unborn,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -92,6 +94,13 @@ func (x *TakeoverRequest) GetOldStoreGone() bool {
 func (x *TakeoverRequest) GetAllowMissing() bool {
 	if x != nil {
 		return x.AllowMissing
+	}
+	return false
+}
+
+func (x *TakeoverRequest) GetGiveUpCommits() bool {
+	if x != nil {
+		return x.GiveUpCommits
 	}
 	return false
 }
@@ -558,12 +567,13 @@ var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\"\xc3\x01\n" +
+	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\"\xeb\x01\n" +
 	"\x0fTakeoverRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
 	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +
-	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12 \n" +
+	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12&\n" +
+	"\x0fgive_up_commits\x18\x05 \x01(\bR\rgiveUpCommits\x12 \n" +
 	"\vonly_unborn\x18\xa2\x02 \x01(\bR\n" +
 	"onlyUnborn\"x\n" +
 	"\x0eTakeoverReport\x12.\n" +

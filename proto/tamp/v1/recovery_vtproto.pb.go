@@ -60,6 +60,16 @@ func (m *TakeoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.GiveUpCommits {
+		i--
+		if m.GiveUpCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AllowMissing {
 		i--
 		if m.AllowMissing {
@@ -561,6 +571,9 @@ func (m *TakeoverRequest) SizeVT() (n int) {
 	if m.AllowMissing {
 		n += 2
 	}
+	if m.GiveUpCommits {
+		n += 2
+	}
 	if m.OnlyUnborn {
 		n += 3
 	}
@@ -874,6 +887,26 @@ func (m *TakeoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowMissing = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveUpCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GiveUpCommits = bool(v != 0)
 		case 290:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnlyUnborn", wireType)

@@ -2273,6 +2273,7 @@ type OverrideRequest struct {
 	MovedTo       string                 `protobuf:"bytes,2,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	OldStoreGone  bool                   `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
 	AllowMissing  bool                   `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	GiveUpCommits bool                   `protobuf:"varint,5,opt,name=give_up_commits,json=giveUpCommits,proto3" json:"give_up_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2325,13 @@ func (x *OverrideRequest) GetOldStoreGone() bool {
 func (x *OverrideRequest) GetAllowMissing() bool {
 	if x != nil {
 		return x.AllowMissing
+	}
+	return false
+}
+
+func (x *OverrideRequest) GetGiveUpCommits() bool {
+	if x != nil {
+		return x.GiveUpCommits
 	}
 	return false
 }
@@ -2643,11 +2651,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x10ConfigureRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12$\n" +
 	"\rallow_missing\x18\xf0\x01 \x01(\bR\fallowMissing\x12%\n" +
-	"\x0eold_store_gone\x18\xf1\x01 \x01(\bR\foldStoreGoneJ\x04\bd\x10e\"}\n" +
+	"\x0eold_store_gone\x18\xf1\x01 \x01(\bR\foldStoreGoneJ\x04\bd\x10e\"\xa5\x01\n" +
 	"\x0fOverrideRequest\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
 	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +
-	"\rallow_missing\x18\x04 \x01(\bR\fallowMissingJ\x04\b\x01\x10\x02\"\x9a\x01\n" +
+	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12&\n" +
+	"\x0fgive_up_commits\x18\x05 \x01(\bR\rgiveUpCommitsJ\x04\b\x01\x10\x02\"\x9a\x01\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +

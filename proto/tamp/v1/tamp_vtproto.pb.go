@@ -2177,6 +2177,16 @@ func (m *OverrideRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GiveUpCommits {
+		i--
+		if m.GiveUpCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AllowMissing {
 		i--
 		if m.AllowMissing {
@@ -3188,6 +3198,9 @@ func (m *OverrideRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.AllowMissing {
+		n += 2
+	}
+	if m.GiveUpCommits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8337,6 +8350,26 @@ func (m *OverrideRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowMissing = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveUpCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GiveUpCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

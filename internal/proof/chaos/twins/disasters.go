@@ -124,7 +124,7 @@ func (r *run) restoreAfter(ctx context.Context, rollback bool) (excuse, error) {
 		Restore: "latest", Settings: &tampv1.Settings{Store: r.inUse.location()}, Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true},
 	}
 	if _, err = r.owner.client.Init(ctx, options); rollback && strings.Contains(fmt.Sprint(err), "has later links that need it") {
-		options.Takeover.AllowMissing = true
+		options.Takeover.GiveUpCommits, options.Takeover.AllowMissing = true, true
 		_, err = r.owner.client.Init(ctx, options)
 	}
 	if err != nil {

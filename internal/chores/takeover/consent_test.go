@@ -1,0 +1,36 @@
+package takeover_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A flag that was added for a missing file or a seal is no consent to this.
+func TestSavedCommitsAreGivenUpOnlyByTheirOwnFlag(t *testing.T) {
+	store := onebox.NewStore()
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: store}}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(aWhile)
+		earlier := store.Copy()
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		original := c.Image()
+		c.Stop()
+		store.Mount(earlier)
+		c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{}).Stop()
+		c = original.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+
+		_, err := operatorOf(c.Cluster).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, AllowMissing: true, OldStoreGone: true})
+		if !strings.Contains(fmt.Sprint(err), "add --give-up-commits") {
+			c.T.Fatalf("the takeover gave %v", err)
+		}
+		c.TakeOver(&tampv1.TakeoverRequest{GiveUpCommits: true})
+		wantLive(c, append(files, c.Ingest(1)...)...)
+	})
+}
