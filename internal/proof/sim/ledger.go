@@ -220,7 +220,9 @@ func (u *universe) noteSettled(l *link) {
 			continue
 		}
 		u.reach("checked: settled links")
-		s.settled[l.shard] = l
+		if s.settled[l.shard] = l; l.shard == catalog.BackupShard {
+			s.registers = append(s.registers, l)
+		}
 		s.checkHead(l.shard)
 		if u.err != nil {
 			return

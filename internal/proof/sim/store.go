@@ -35,8 +35,8 @@ type store struct {
 	takenInto bool
 	// mixed says that one shard's chain was copied in beside another's, which may be of a rival. No design makes one backup of those.
 	mixed bool
-	// endedTags holds the backups that have left the register of a head here, whatever a rollback did afterwards.
-	endedTags map[backup.ID]bool
+	// registers holds each link that shard 0 has settled here. The other shards may have followed one that a rollback then took.
+	registers []*link
 	// lapsed holds the backups that had ended, and that a rollback has brought back.
 	lapsed  map[backup.ID]bool
 	mirror  *mirror
@@ -80,8 +80,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
-		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{},
-		lapsed: map[backup.ID]bool{}, endedTags: map[backup.ID]bool{},
+		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{},
 	}
