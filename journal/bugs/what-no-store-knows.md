@@ -7,9 +7,9 @@ Both tests are in `internal/chores/shipper/unknowable_test.go`.
 
 1. The original grants an ingest, and the writer uploads. The store's disks are copied, and so are the coordinators'.
 2. The original is cut off. The image starts, settles a link with that ingest, and acknowledges it.
-3. The store is put back to its copy, and the original reaches it again. It sweeps the upload.
+3. The store is put back to its copy, which has every link of the original's, and the original reaches it again. It sweeps the upload.
 
-**The other run:** no image starts, and the writer dies. The original's disks, its messages and every byte of the store are the same. Promise 11 makes it delete the upload.
+**The other run:** the store is only down, no image starts, and the writer dies. The original's disks, its messages and every byte of the store are the same. Promise 11 makes it delete the upload.
 Nor can the image refuse for good. To it there has only been a power cut, and writers must be able to go on after one.
 
 | Option | Why it fails |
@@ -18,7 +18,20 @@ Nor can the image refuse for good. To it there has only been a power cut, and wr
 | The image leaves a mark beside the upload | The rollback takes the mark. |
 | Sweeps wait for a day | It only puts the loss off, since nothing arrives in that day to tell the original. |
 
-**Untried:** spare earlier uploads, as below, after any silence from the store that outlasts the watch of 7 s. With the default hints an image can win only in such a silence, and the test turns them off. It rests on timing, and each outage would leave its orphans to the operator.
+### Sparing uploads after a silence
+
+After a cold start, an image can win only while the original's shard 0 writes no link for 7 s. So that shard was made to treat any such gap as a rollback that it had noticed.
+The test's upload then stays. But the commit is lost all the same: no table has its rows, and nothing in the original or the store says that they were acknowledged.
+
+And every ordinary outage pays for it. These are runs in one process, with default settings and no image or rollback. A writer gives up as the store goes down, at ten points of the 5 s between links.
+
+| The store is down for | 1 s | 3 s | 5 s | 10 s |
+| --- | --- | --- | --- | --- |
+| Orphans that are not swept, of 10, with that rule | 0 | 3 | 7 | 10 |
+| Without it | 0 | 0 | 0 | 0 |
+
+Outages are when most orphans are made, so this gives up promise 11 under an everyday fault. It was left out.
+Sparing only the ingests that ran out in the silence (not built) would leave fewer, but those are exactly the other run above.
 
 Had the copy been made a moment before the upload, the rollback alone would have lost those rows. So this is one way in which a rollback loses later commits.
 
