@@ -1,7 +1,7 @@
 # Shared rounds, and one pacing rule
 
 **Decision (stands).** A node's door and shards take turns in one queue, on as few goroutines as keep up. A round's messages and writes leave together. One rule, in `internal/core/pace`,
-says when commands are forwarded and cut. [Architecture](../docs/architecture.md#rounds-and-pacing) describes it.
+says when commands are forwarded and cut. [Architecture](../internal/node/README.md#rounds-and-pacing) describes it.
 [The cycle on three machines](the-cycle-on-three-machines.md) later took replication out of the queue, and the leader's beat out of a busy node.
 
 ## The problem

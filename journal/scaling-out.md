@@ -5,7 +5,7 @@
 **Problem.** Every door talks to every shard, so the links grow with the square of the nodes, and each carries smaller batches. The target was for nine coordinators to do 2.4 times the best `cycle` rate of three.
 At 2cef4ad they did 2.0 times: 146,000 jobs/s against 73,000, and 330,000 on `commit`. Nine processes on one machine, a core each, had given 1.9 and 2.2.
 
-**Choice.** [At saturation](../docs/architecture.md#rounds-and-pacing), send fewer and larger messages (de1816e), and let a slow member hand its shards over (211770c).
+**Choice.** [At saturation](../internal/node/README.md#rounds-and-pacing), send fewer and larger messages (de1816e), and let a slow member hand its shards over (211770c).
 Nine now do [2.3 times](first-release/scaling.md#the-scaling-curve) the work of three, on other and quicker machines. **The target is still missed.**
 
 ## Where the rest went

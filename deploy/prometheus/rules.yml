@@ -1,5 +1,5 @@
 # Rules for Prometheus. Scrape each cluster as a job of its own, whose name starts with "tamp".
-# Each alert has a section in docs/runbook.md. Test changes with: promtool test rules rules_test.yml
+# Each alert names its section in docs/. Test changes with: promtool test rules rules_test.yml
 groups:
   - name: tamp
     rules:
@@ -99,7 +99,7 @@ groups:
       - alert: TampStoreIsNotItsOwn
         expr: max by (job) (tamp_store_is_foreign) > 0
         labels: {severity: page}
-        annotations: {summary: "Another copy of the cluster has its store, or its folders are copies.", runbook: "runbook.md#the-store-is-not-the-clusters-own"}
+        annotations: {summary: "Another copy of the cluster has its store, or its folders are copies.", runbook: "recovery.md#take-over"}
 
       - alert: TampChangesAreNotSaved
         expr: max by (job) (tamp_unsaved_seconds and tamp_saving_is_late > 0)

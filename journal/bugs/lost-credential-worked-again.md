@@ -23,7 +23,7 @@ The credential is one that an admin made, and whose revocation was never acknowl
 But a node that restarts while shard 0 is down would serve no credential but the root one, even with no override. `TestARevocationSeenInACopyIsNeverUndoneAndIsFinished` failed too: such a node ignored a revocation in the copies, and later let its holder in. It was undone.
 
 **Why the members cannot close it.** Take two histories in which every member of shard 1 stops after the credential is made, and starts again once every other member is down. In one there was an override in between, and in the other none.
-Shard 1's disks and messages are the same in both, so it answers alike. It must vouch in the second, since [other shards go on](../../docs/limits.md#a-shard-without-a-quorum) without shard 0. So it vouches in the first.
+Shard 1's disks and messages are the same in both, so it answers alike. It must vouch in the second, since [other shards go on](../../internal/node/README.md#slow-links-and-a-shard-without-a-quorum) without shard 0. So it vouches in the first.
 The override cannot wait for shard 1, since one accident may have taken both. The argument is a model's, and holds for a cluster without a store, or one whose store is down.
 
 **Closed later.** With a store, a credential is copied only once it is settled, so no override loses it. Without one, a shard vouches only if most of its members have heard from shard 0 since they started, or some member knows of the override.

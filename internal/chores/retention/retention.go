@@ -1,5 +1,9 @@
 // Package retention moves tables' cutoffs on as the wall clock moves. It is the only part of Tamp that
 // lets a wall clock remove data, so it trusts the clock only close to the last cutoff that was logged, and only as far as others bear it out.
+//
+// The clocks are the members', with the store's as one more if there are under three. If the leader's is far ahead
+// of most, retention goes on by the slower ones, and is reported as stalled. The first cutoff, and that of a resume,
+// come from the caller's clock, and are refused if they are over 10 minutes ahead of the node's or of most members'.
 package retention
 
 import (

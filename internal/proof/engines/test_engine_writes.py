@@ -218,9 +218,7 @@ def test_no_way_leads_to_a_list_of_structs_that_may_be_null(name: str) -> None:
 
 
 def test_the_readmes_query(capsys: pytest.CaptureFixture[str]) -> None:
-    rows = pa.table({"host": ["a", "a"], "ms": [1000, 234]})
-    publish("requests", rows.schema, sort_by=["host"])
-    client.append("requests", rows)
+    cli("table", "create", "requests", "--format=parquet", '--format-options={"sort_by": ["host"]}', "--iceberg")
     (code,) = re.findall(r"```python\n(import polars.*?)```", Path("../../../README.md").read_text(), re.DOTALL)
     secured = f"{os.environ['CATALOG']!r}, token={os.environ['TOKEN']!r}"
     exec(code.replace('"http://127.0.0.1:7404"', secured), {})  # noqa: S102

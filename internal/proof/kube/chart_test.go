@@ -90,7 +90,7 @@ func (r release) forward(to pod) (address string) {
 
 // makeOwnKeys runs the manual's commands.
 func (r release) makeOwnKeys() {
-	manual, err := os.ReadFile("../../../docs/kubernetes.md")
+	manual, err := os.ReadFile("../../../deploy/helm/README.md")
 	check(r.t, err)
 	commands := regexp.MustCompile(`(?s)tamp secure keys.*?\ndone`).FindString(string(manual))
 	commands = strings.NewReplacer("NAMESPACE", r.namespace, "kubectl", "kubectl -n "+r.namespace).Replace(commands)
