@@ -65,7 +65,7 @@ The price is that files which a rollback brings back wait for the operator. The 
 | That shard tells the others | One that is down never hears, and another may sweep before shard 0 has looked. |
 | It tells them, and each sweep has shard 0 settle a link and then asks every shard (chosen) | A batch of orphans costs one more link, and an entry in each shard. A shard that is down stops all sweeps, but not the deletion of replaced files. |
 
-A stranger's link that is not whole raises no floor. That was tried, and stray objects in the chain then kept orphans from being swept.
+Neither a damaged link nor a stranger's that is not whole raises the floor. Both were tried, and rot or stray objects in the chain then kept orphans from being swept.
 
 ## What the simulator excuses
 

@@ -117,12 +117,12 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	if d.link.Name == "" {
 		link, err := at.PutLink(ctx, d.name, d.parent, d.header, d.entries)
 		if err != nil {
-			return s.lookAfter(ctx, v, at, err)
+			return s.lookAfter(ctx, at, err)
 		}
 		d.link, d.entries = link, nil
 	}
 	if err := s.planUpload(ctx, at, d); err != nil {
-		return s.lookAfter(ctx, v, at, err)
+		return s.lookAfter(ctx, at, err)
 	}
 	var first chain.Checkpoint
 	if s.turn.Load().needsCheckpoint {
@@ -139,7 +139,7 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 			s.endTurn()
 			return err
 		} else if err != nil {
-			return s.lookAfter(ctx, v, at, err)
+			return s.lookAfter(ctx, at, err)
 		}
 	} else if d.state != nil {
 		s.unsaved.Store(&frozenLink{v.GetTenure(), d.count, d.link, d.state, d.upload})
@@ -162,9 +162,9 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 }
 
 // lookAfter follows a write that failed. A store that takes none may still show that the turn is over.
-func (s *Shipper) lookAfter(ctx context.Context, v view, at site, cause error) error {
+func (s *Shipper) lookAfter(ctx context.Context, at site, cause error) error {
 	if s.since(s.lookedAt) >= stuckRest {
-		if err := s.ownLook(ctx, v, at); s.turn.Load() == nil {
+		if err := s.ownLook(ctx, at); s.turn.Load() == nil {
 			return errors.Join(cause, err)
 		}
 	}

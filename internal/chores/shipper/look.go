@@ -54,7 +54,7 @@ func endsTurn(err error) bool {
 }
 
 // ownLook is look for the chore that ships, which then goes back to rule 1 if it must.
-func (s *Shipper) ownLook(ctx context.Context, v view, at site) error {
+func (s *Shipper) ownLook(ctx context.Context, at site) error {
 	s.doubted.Store(false)
 	t := s.turn.Load()
 	listing, err := s.look(ctx, at, t)
@@ -64,8 +64,8 @@ func (s *Shipper) ownLook(ctx context.Context, v view, at site) error {
 		return err
 	}
 	s.noteFaults(listing)
-	if errors.Is(err, chain.ErrBroken) && t.lacksLinksIn(listing) {
-		if err := s.noteRollback(ctx, v); err != nil {
+	if errors.Is(err, chain.ErrBroken) {
+		if err := s.reviewBreak(ctx, t, listing); err != nil {
 			s.doubted.Store(true)
 			return err
 		}
@@ -81,7 +81,7 @@ func (s *Shipper) ownLook(ctx context.Context, v view, at site) error {
 
 // settle looks, and logs that the turn's last link is settled.
 func (s *Shipper) settle(ctx context.Context, v view, at site) error {
-	if err := s.ownLook(ctx, v, at); err != nil {
+	if err := s.ownLook(ctx, at); err != nil {
 		return err
 	}
 	s.update(func(t *turn) { t.settled = t.count })

@@ -18,9 +18,21 @@ import (
 
 const parallelShards = 32
 
-// lacksLinksIn reports whether a name that the turn has seen or written is absent, and not just damaged.
-func (t *turn) lacksLinksIn(listing *chain.Listing) bool {
-	return listing.Last < t.mine || slices.ContainsFunc(t.path.Links(), func(link chain.Name) bool { return !listing.HasTraceOf(link) })
+// reviewBreak notes a rollback if a listing lacks the turn's last name or the last settled link. Other faults are only damage.
+func (s *Shipper) reviewBreak(ctx context.Context, t *turn, listing *chain.Listing) error {
+	// The link of an earlier view may have been trimmed since.
+	v, err := s.view(ctx)
+	settled := chain.Name(v.GetSettledName())
+	if err == nil && (listing.Last < t.mine || slices.Contains(t.path.Links(), settled) && !listing.HasTraceOf(settled)) {
+		return s.noteRollback(ctx, v)
+	}
+	return err
+}
+
+// wasRolledBack reports whether the store has no trace of a link that was settled before its head was read.
+func wasRolledBack(head *chain.Head, before view) bool {
+	settled := chain.Name(before.GetSettledName())
+	return before.Phase() != chainstate.Arriving && head.Link.Name < settled && !head.HasTraceOf(settled)
 }
 
 // noteRollback follows a reading of the store that lacks links which it had. A repeat changes nothing.

@@ -161,7 +161,7 @@ func (s *Shipper) readOwnHead(ctx context.Context, tenure uint64) (v view, at si
 		err = s.regain(ctx, v, head)
 	case !v.MayClaim():
 		err = errNewTenure
-	case string(head.Link.Name) < before.GetSettledName() && v.Phase() != chainstate.Arriving:
+	case wasRolledBack(head, before):
 		err = s.noteRollback(ctx, v)
 	}
 	return v, at, head, err
