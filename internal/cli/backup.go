@@ -198,7 +198,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		}
 		infos, err := list(ctx)
 		switch {
-		case err != nil:
+		case err != nil && (len(infos) == 0 || !errors.Is(err, backup.ErrGap)):
 			return err
 		case c.JSON:
 			for _, in := range infos {
@@ -217,7 +217,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		for _, in := range infos {
 			g.row(in.ID.String(), time.Since(in.ID.Time()).Round(time.Second).String(), in.Shards, byteSize(uint64(in.Bytes)), c.stateOf(in))
 		}
-		return g.flush()
+		return cmp.Or(g.flush(), err)
 	})
 }
 

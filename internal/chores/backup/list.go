@@ -48,6 +48,7 @@ const (
 )
 
 // List returns the backups, complete or not, oldest first. It reads every object of their states, so it can take long.
+// With ErrGap, it returns those that it can find.
 func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, byReading) }
 
 // ListUnread is List by the word of the store's listings. A backup that it calls complete may yet fail to load.
@@ -55,10 +56,10 @@ func (v *Vault) ListUnread(ctx context.Context) ([]Info, error) { return v.list(
 
 func (v *Vault) list(ctx context.Context, d depth) ([]Info, error) {
 	infos, _, err := v.known(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrGap) {
 		return nil, err
 	}
-	return infos, v.lookFor(ctx, infos, d)
+	return infos, cmp.Or(v.lookFor(ctx, infos, d), err)
 }
 
 // Latest returns the newest complete backup. An epoch's, or another cluster's, will do only if there is no other.
@@ -99,7 +100,7 @@ func (v *Vault) FindSound(ctx context.Context, id ID) (Info, error) {
 
 func (v *Vault) find(ctx context.Context, id ID, d depth) (Info, error) {
 	infos, _, err := v.known(ctx)
-	if infos = slices.DeleteFunc(infos, func(in Info) bool { return in.ID != id }); err == nil {
+	if infos = slices.DeleteFunc(infos, func(in Info) bool { return in.ID != id }); err == nil || errors.Is(err, ErrGap) && len(infos) > 0 && infos[0].finished {
 		err = v.lookFor(ctx, infos, d)
 	}
 	switch {
@@ -129,6 +130,7 @@ func (v *Vault) Find(ctx context.Context, name string) (Info, error) {
 }
 
 // known returns the backups, oldest first, and how many clusters may have made them. It has yet to look for those of a register.
+// It returns them with ErrGap too.
 func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err error) {
 	if v.Register != nil {
 		held, err := v.Register(ctx)
@@ -142,19 +144,21 @@ func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err erro
 	if err != nil {
 		return nil, 0, err
 	}
+	var gap error
 	for _, id := range chains {
-		c, _, err := v.folder(id, catalog.BackupShard).LoadHead(ctx)
+		f := v.folder(id, catalog.BackupShard)
+		c, head, err := f.LoadHead(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
-		if c != nil {
+		if gap = cmp.Or(gap, gapIn(f, head)); c != nil {
 			some, _ := infosOf(Held(id, c.Backups())) // Held writes what it reads.
 			infos = append(infos, some...)
 		}
 	}
 	infos, clusters, err = v.withUnregistered(ctx, infos, chains)
 	slices.SortStableFunc(infos, func(a, b Info) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
-	return infos, clusters, err
+	return infos, clusters, cmp.Or(err, gap)
 }
 
 // withUnregistered adds the backups of the old layout that no chain has taken over.

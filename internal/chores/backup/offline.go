@@ -25,6 +25,16 @@ const (
 // ErrRunning means that a cluster is writing the chain.
 var ErrRunning = errors.New("its cluster is running")
 
+// ErrGap means that a register can be read only as it was at some earlier time.
+var ErrGap = errors.New("later backups cannot be found")
+
+func gapIn(f chain.Folder, head *chain.Head) error {
+	if head.Gap == "" {
+		return nil
+	}
+	return fmt.Errorf(`the store %s, so %w. Put it back, or to give up what followed, run "tamp init --restore" with --give-up-commits`, f.DescribeGap(head), ErrGap)
+}
+
 // ExportAlone keeps a backup from expiring, with no cluster.
 func (v *Vault) ExportAlone(ctx context.Context, in Info) error {
 	if in.Chain == 0 {
@@ -128,6 +138,9 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 
 // checkHead refuses a chain that has gone on, be it in another store or in links that cannot be read.
 func checkHead(ctx context.Context, f chain.Folder, head *chain.Head) error {
+	if err := gapIn(f, head); err != nil {
+		return err
+	}
 	if i := slices.IndexFunc(head.Faults, func(f *chain.Fault) bool { return !errors.Is(f, chain.ErrStray) }); i >= 0 {
 		return fmt.Errorf("the chain may have gone on from where it can be read, so restore the cluster first: %w", head.Faults[i])
 	}

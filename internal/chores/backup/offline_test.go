@@ -2,10 +2,12 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -122,4 +124,37 @@ func TestABackupIsDeletedWithNoClusterOnlyAsItWouldBeWithOne(t *testing.T) {
 		w.wantBackups()
 		w.restoreLatest().wantAfterAWhile(deleted, files...)
 	})
+}
+
+func TestWithNoClusterAHoleInTheChainHidesNoBackupAndIsNotWrittenOver(t *testing.T) {
+	for _, how := range []string{"absent", "damaged"} {
+		t.Run(how, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w world) {
+				files, first := w.Ingest(1), w.backUp()
+				w.must(chores.Settle(t.Context(), w, 0))
+				hole := fmt.Sprintf("tamp/chain/%016x/0/%s", w.chain, w.Status(0).GetChain().GetSettledLink())
+				files = append(files, w.Ingest(1)...)
+				second := w.backUp()
+				w.Stop()
+				link := w.Store.Copy()[hole]
+				w.Store.Edit(func(d onebox.Disk) {
+					if delete(d, hole); how == "damaged" {
+						d[hole] = make([]byte, len(link))
+					}
+				})
+
+				ctx, vault, in := t.Context(), w.alone(), w.find(first)
+				_, listErr := vault.List(ctx)
+				_, latestErr := vault.Latest(ctx)
+				_, findErr := vault.FindComplete(ctx, second)
+				for i, err := range []error{listErr, latestErr, findErr, vault.ExportAlone(ctx, in), vault.DeleteAlone(ctx, in, nil)} {
+					if !strings.Contains(fmt.Sprint(err), hole) {
+						t.Errorf("call %d gave %v", i, err)
+					}
+				}
+				w.Store.Edit(func(d onebox.Disk) { d[hole] = link })
+				w.restoreLatest().wantBackup(second, files...)
+			})
+		})
+	}
 }

@@ -17,8 +17,16 @@ type Head struct {
 	*Listing
 	Link Link
 	Path Path
-	// Gap is an absent link that some listed link above the head needs, or "". The history went on past the head.
-	Gap Name
+	// Gap is an absent or damaged link above the head, or "". The history went on at least to Beyond, which needs it.
+	Gap, Beyond Name
+}
+
+// DescribeGap says what the store "lacks" or "has", of a head with a gap.
+func (f Folder) DescribeGap(head *Head) string {
+	if _, listed := slices.BinarySearch(head.links, head.Gap); listed {
+		return fmt.Sprintf("has damage in %s%s or its checkpoint, and has later links that need it", f.Prefix(), head.Gap)
+	}
+	return fmt.Sprintf("lacks %s%s, and has later links that need it", f.Prefix(), head.Gap)
 }
 
 // A search finds paths in one listing. It takes damaged objects out of that as it comes upon them.
@@ -31,7 +39,7 @@ type search struct {
 	gaps      []gap
 }
 
-// A gap is a parent that the listing lacks, with the listed links that lead to it.
+// A gap is a parent that cannot be used, with the listed links that lead to it.
 type gap struct {
 	parent Name
 	above  []listed
@@ -84,7 +92,10 @@ func (s *search) pathTo(ctx context.Context, g goal) (Path, error) {
 		if name, err = s.parentOf(ctx, name); err != nil {
 			return Path{}, err
 		}
-		if _, listed := slices.BinarySearch(s.links, name); !listed && name != "" {
+		if last := len(links) - 1; name == "" {
+			// No link follows one that has no parent until that has its checkpoint.
+			s.gaps = append(s.gaps, gap{links[last].name, links[:last]})
+		} else if !s.has(string(name)) {
 			s.gaps = append(s.gaps, gap{name, links})
 		}
 	}
@@ -153,31 +164,31 @@ func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head
 			return nil, err
 		}
 		if p.End() != "" {
-			absent, err := s.gapAbove(ctx, name)
+			lost, beyond, err := s.gapAbove(ctx, name)
 			if err != nil {
 				return nil, err
 			}
-			return &Head{Listing: s.Listing, Link: link, Path: p, Gap: absent}, nil
+			return &Head{Listing: s.Listing, Link: link, Path: p, Gap: lost, Beyond: beyond}, nil
 		}
 	}
 	return &Head{Listing: s.Listing}, nil
 }
 
-// gapAbove returns an absent link above the head, or "". A stray object with a link's name is no sign of one.
-func (s *search) gapAbove(ctx context.Context, head Name) (Name, error) {
-	for _, g := range slices.Backward(s.gaps) {
+// gapAbove returns the gap below the highest link that needs one above the head, and that link. A stray object with a link's name is no sign of one.
+func (s *search) gapAbove(ctx context.Context, head Name) (lost, beyond Name, err error) {
+	for _, g := range s.gaps {
 		if g.parent <= head {
 			continue
 		}
 		for _, l := range g.above {
 			if _, err := s.Header(ctx, l.name); err == nil {
-				return g.parent, nil
+				return g.parent, l.name, nil
 			} else if !s.setAside(err) {
-				return "", err
+				return "", "", err
 			}
 		}
 	}
-	return "", nil
+	return "", "", nil
 }
 
 func (s *search) listedHead(ctx context.Context) (*Head, error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -33,4 +34,38 @@ func TestSavedCommitsAreGivenUpOnlyByTheirOwnFlag(t *testing.T) {
 		c.TakeOver(&tampv1.TakeoverRequest{GiveUpCommits: true})
 		wantLive(c, append(files, c.Ingest(1)...)...)
 	})
+}
+
+// The image's own log ends before the hole. It adopts the head unless that is its own last link.
+func TestATakeoverFromBeforeAHoleInTheChainNeedsConsent(t *testing.T) {
+	for _, tc := range []struct{ damaged, adopts bool }{{false, true}, {true, true}, {false, false}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
+			inCluster(t, onebox.Options{}, func(c onebox.Table) {
+				files := c.Ingest(1)
+				time.Sleep(aWhile)
+				image := c.Image()
+				if must(c.T, chores.Settle(c.T.Context(), c, 0)); tc.adopts {
+					time.Sleep(aWhile)
+				}
+				hole := fmt.Sprintf("tamp/chain/%016x/0/%s", c.Genesis.GetClusterId(), c.Status(0).GetChain().GetSettledLink())
+				c.Ingest(1)
+				time.Sleep(aWhile)
+				c.Stop()
+				c = image.Start(c.T).Table(c.Name)
+				time.Sleep(aWhile)
+				c.Store.Edit(func(d onebox.Disk) {
+					if d[hole] = make([]byte, len(d[hole])); !tc.damaged {
+						delete(d, hole)
+					}
+				})
+
+				_, err := operatorOf(c.Cluster).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, AllowMissing: true})
+				if !strings.Contains(fmt.Sprint(err), hole) || !strings.Contains(fmt.Sprint(err), "add --give-up-commits") {
+					c.T.Fatalf("the takeover gave %v", err)
+				}
+				c.TakeOver(&tampv1.TakeoverRequest{GiveUpCommits: true, AllowMissing: true})
+				wantLive(c, files...)
+			})
+		})
+	}
 }

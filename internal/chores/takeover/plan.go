@@ -51,6 +51,8 @@ type shardPlan struct {
 	report *tampv1.ShardTakeover
 	// As in wire.Takeover. It is set by load.
 	passedOver string
+	// What keeps the state from the target's later links, if anything. It is set by load.
+	gap string
 	// The store lacks a link that the shard has settled there.
 	rolledBack bool
 }
@@ -247,6 +249,9 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 		if head.Link.Name < s.head.Link.Name {
 			s.passedOver = string(s.head.Link.Name)
 		}
+	}
+	if head.Gap != "" && (state != nil || !s.chain.Owns(string(head.Beyond))) {
+		s.gap = from.OfShard(s.shard).DescribeGap(head)
 	}
 	if state != nil {
 		state.TagHead(string(head.Link.Name))

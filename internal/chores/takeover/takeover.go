@@ -133,9 +133,9 @@ func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
 		}
 		s.report.Files.Checked, s.report.Files.Missing = nil, firstFew(s.report.Files.Missing)
 		switch files := s.report.Files; {
-		case state != nil && s.head.Gap != "" && !p.req.GetGiveUpCommits():
-			return refusef("%s lacks %s%s, and has later links that need it, so shard %d would go back to %s. Put it back, or to give up what followed add --give-up-commits",
-				p.target.location.GetEndpoint(), p.target.OfShard(s.shard).Prefix(), s.head.Gap, s.shard, backup.ShowTime(time.UnixMilli(s.report.HeadUnixMs)))
+		case s.gap != "" && !p.req.GetGiveUpCommits():
+			return refusef("%s %s, so shard %d would go back to %s. Put it back, or to give up what followed add --give-up-commits",
+				p.target.location.GetEndpoint(), s.gap, s.shard, backup.ShowTime(time.UnixMilli(s.report.HeadUnixMs)))
 		case p.req.GetAllowMissing():
 		case files.MissingFiles > 0:
 			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))

@@ -451,7 +451,8 @@ func TestARestorePassesOverADamagedLinkAndAStrayObject(t *testing.T) {
 	damaged[links[len(links)-2]][20] ^= 1
 	damaged[folder+"zzz"] = []byte("a stray")
 	r.store.put(damaged)
-	r.tamp(r.restore("latest", r.store)...)
+	r.wantFailure("has damage in "+links[len(links)-2], r.restore("latest", r.store)...)
+	r.tamp(r.restore("latest", r.store, "--give-up-commits")...)
 	r.write("t", 2, 2)
 	r.wantRows("t", 2)
 	r.tamp("backup", "create")
