@@ -45,7 +45,7 @@ An `upsert` that matches nothing is a scan and then an append, and still cannot 
 **Not equal.** Three cures were rejected:
 
 - Counts that say the column is all null change nothing, since pyiceberg never prunes by `!=`. The test shows this.
-- The catalog could make pyiceberg plan on the server, and leave such files out. By their sources, planned files lose their bounds in pyiceberg, and polars then fails at a filter.
+- The catalog could make pyiceberg plan on the server, and leave such files out. But planned files lose their bounds in pyiceberg, and polars then fails at a filter.
 - Giving every file every column would rewrite the table at each new column.
 
 ## Appends land once

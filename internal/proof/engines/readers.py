@@ -86,6 +86,7 @@ def sql(text: str, *values: Any) -> list[Row]:
 
 COMPARISONS = {
     "=": (operator.eq, expressions.EqualTo),
+    "!=": (operator.ne, expressions.NotEqualTo),
     "<": (operator.lt, expressions.LessThan),
     "<=": (operator.le, expressions.LessThanOrEqual),
     ">": (operator.gt, expressions.GreaterThan),

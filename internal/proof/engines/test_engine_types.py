@@ -94,7 +94,7 @@ def test_leaf(name: str, case: str) -> None:
     fill(name, kind, values, "v")
     low, high = typed(values[1], kind), typed(values[2], kind)
     check(name)
-    filters = [Filter("v", "<=", low), Filter("v", ">=", low), Filter("v", "=", high)]
+    filters = [Filter("v", "<=", low), Filter("v", ">=", low), Filter("v", "=", high), Filter("v", "!=", low)]
     check(name, filters, filtering(case))
     # iceberg-go panics at this test of a decimal.
     check(name, [Filter("v", "IS NULL")], filtering("bool" if "decimal" in case else case))
@@ -173,8 +173,10 @@ def test_columns_that_come_and_go(name: str) -> None:
     client.drop_columns(name, ["old"])
     client.append(name, pa.table({"id": [3], "Odd name": pa.array([4], pa.int32()), "s": [{"b": "é"}], "new": [1.5]}))
     check(name, [None, Filter("new", "IS NULL"), Filter("Odd name", "=", 2)])
+    unequal = [Filter("new", "!=", 2.5), Filter("new", "IS NOT NULL")]
+    check(name, unequal, READERS[3:])  # pyiceberg has its known bug, until the merge.
     merge(name)
-    check(name)
+    check(name, [None, *unequal])
 
 
 @pytest.mark.parametrize(

@@ -52,7 +52,7 @@ func run(ctx context.Context, verb, name string, args []string) error {
 }
 
 var operators = map[string]iceberg.Operation{
-	"=": iceberg.OpEQ, "<": iceberg.OpLT, "<=": iceberg.OpLTEQ, ">": iceberg.OpGT, ">=": iceberg.OpGTEQ, "IS NULL": iceberg.OpIsNull, "IS NOT NULL": iceberg.OpNotNull,
+	"=": iceberg.OpEQ, "!=": iceberg.OpNEQ, "<": iceberg.OpLT, "<=": iceberg.OpLTEQ, ">": iceberg.OpGT, ">=": iceberg.OpGTEQ, "IS NULL": iceberg.OpIsNull, "IS NOT NULL": iceberg.OpNotNull,
 }
 
 func filterOf(schema *iceberg.Schema, words []string) (iceberg.BooleanExpression, error) {
