@@ -33,15 +33,16 @@ func LoadCredential(file, caFile string) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot load the certificates to trust: %w", err)
 	}
-	return newCredential(text, config)
+	return NewCredentialFunc(text, config)
 }
 
 // NewCredential is for a secret that is kept elsewhere than in a file. A nil config trusts the system's certificates.
 func NewCredential(text string, config *tls.Config) (*Credential, error) {
-	return newCredential(text, config.Clone)
+	return NewCredentialFunc(text, config.Clone)
 }
 
-func newCredential(text string, config func() *tls.Config) (*Credential, error) {
+// NewCredentialFunc is [NewCredential] for authorities that may change. It calls config for each connection.
+func NewCredentialFunc(text string, config func() *tls.Config) (*Credential, error) {
 	if err := secret.Check(text); err != nil {
 		return nil, err
 	}

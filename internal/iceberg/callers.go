@@ -71,7 +71,7 @@ func (all *callers) find(token string) (_ *caller, err error) {
 		}
 		config := client.Config{Addresses: all.config.Addresses, Capabilities: []string{parquet.TiedCells}}
 		if token != "" {
-			config.Credential, _ = client.NewCredential(token, all.config.TLS()) // Its form has been checked.
+			config.Credential, _ = client.NewCredentialFunc(token, all.config.TLS) // Its form has been checked.
 		}
 		c = &caller{digest: digest}
 		if c.Client, err = client.New(config); err != nil {
@@ -125,8 +125,6 @@ func (c *caller) explain(ctx context.Context, err error) error {
 		if revoked, is := errors.AsType[*failure](c.check(ctx)); is {
 			return revoked
 		}
-	} else if errors.Is(err, client.ErrUnknown) {
-		c.known.Store(false) // The next client will trust the authorities that the file has by then.
 	}
 	return err
 }

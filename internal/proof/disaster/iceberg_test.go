@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/secret"
+	"github.com/quarrystone/tamp/internal/server/access"
 )
 
 // An engine speaks to one "tamp iceberg".
@@ -224,4 +226,33 @@ func TestACatalogGivesACallerOnlyWhatItsCredentialOpens(t *testing.T) {
 		status, _ := reader.call("GET", tableT, "")
 		return status == http.StatusUnauthorized
 	})
+}
+
+func TestACatalogTrustsANewAuthorityAtOnce(t *testing.T) {
+	config := oneNode
+	config.TLS = true
+	r := start(t, config)
+	r.publish("t")
+	token, err := secret.Read(r.Admin.Credential)
+	must(t, err)
+	e := engine{r, r.startCatalog().catalog, token}
+	e.load()
+	newer := filepath.Join(t.TempDir(), "keys")
+	must(t, access.Folder(newer).Generate([]string{"127.0.0.1"}, nil))
+	write := func(to string, from ...string) {
+		var joined []byte
+		for _, path := range from {
+			text, err := os.ReadFile(path)
+			must(t, err)
+			joined = append(joined, text...)
+		}
+		must(t, os.WriteFile(to, joined, 0o600))
+	}
+	r.Nodes[0].Kill()
+	write(r.Admin.CA, r.Admin.CA, filepath.Join(newer, "ca.crt"))
+	for _, name := range []string{"node/tls.crt", "node/tls.key"} {
+		write(filepath.Join(filepath.Dir(r.Admin.CA), name), filepath.Join(newer, name))
+	}
+	must(t, r.Nodes[0].Start(r.ctx))
+	e.load()
 }
