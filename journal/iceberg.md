@@ -20,6 +20,23 @@ Merges all over a table touch most tiles, which is why such loads are the slow o
 
 Backups are tags only on request, since each costs the reading of a shard.
 
+## Where the time goes
+
+**A first load** of a million files takes 1.8 to 2.2 s on four cores, and about 4 s of CPU:
+
+| Work | CPU | In parallel |
+| --- | --- | --- |
+| A coordinator lists the files | 0.5 s | No |
+| The catalog decodes them, and makes their records | 0.25 and 0.6 s | No |
+| It sorts them into tiles, copies them and deflates them | 0.3, 0.3 and 0.7 s | Yes |
+| Its uploads, garbage and the rest | 0.6 s | Yes |
+| `tamp store` takes 54 MB in 1,002 objects | 0.6 s | Yes |
+
+So this work's roofline is 1.0 s on four cores, and 0.85 s on any number. Only about two cores are busy. By the code, no tile is cut until 262,144 files are listed, and the listing waits while they are.
+
+**An append** takes 18 to 22 ms of CPU, so four cores allow 180 to 220 a second, and 166 to 200 were seen. The engine has 9 to 10 ms of that, the store 5 to 7, the catalog under 3, and the coordinators and the worker under 3.
+A catalog that cost nothing would gain a sixth. Earlier runs were half as fast. No change to appends lies between them, and the cause was not traced.
+
 ## What engines get wrong
 
 Trino 434 reads the Zstandard frames of Tamp's merges exactly. The others gave wrong rows without an error:
