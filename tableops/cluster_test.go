@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -141,4 +143,54 @@ func TestOptionsThatSayTooLittleOrTooMuchChangeNothing(t *testing.T) {
 			t.Errorf("case %d gives %v", i, err)
 		}
 	}
+}
+
+// afterTheChecks returns a ProgressFunc that calls do once, between an import's checks of the catalog and its first change.
+func afterTheChecks(do func()) tableops.ProgressFunc {
+	do = sync.OnceFunc(do)
+	return func(step tableops.Step, _, _ int) {
+		if step == tableops.StepCheckStore {
+			do()
+		}
+	}
+}
+
+func TestAFolderIsCheckedAgainstOneThatOvertakesIt(t *testing.T) {
+	for key, want := range map[string]error{"a": tableops.ErrMayHideRows, "b": nil} {
+		ctx, cluster, table := t.Context(), startCluster(), newName()
+		slow, quick := tableops.Folder{Prefix: "slow/" + table + "/", Table: table}, tableops.Folder{Prefix: "quick/" + table + "/", Table: table}
+		putSSTables(slow.Prefix, "a")
+		putSSTables(quick.Prefix, key)
+		must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{Name: table, Format: sstable.Name}))
+		var lines bytes.Buffer
+		check(cluster.WriteManifest(ctx, &lines, slow, nil))
+		_, err := cluster.Import(ctx, tableops.ImportOptions{Manifest: &lines, Progress: afterTheChecks(func() {
+			must(cluster.Import(ctx, tableops.ImportOptions{Folder: &quick}))
+		})})
+		requireKind(t, err, want)
+		requireKeys(t, table, slices.Compact([]string{"a", key})...)
+	}
+}
+
+// The two are from before and after a merge, so they have the same rows in different files.
+func TestTwoExportsThatAreImportedAtOnceCountNoRowTwice(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newName()
+	export := func(folder string) io.Reader {
+		putSSTables(folder, "a")
+		file := &tampv1.File{Path: folder + "0.sst", Rows: 1, MinKey: []byte("a"), MaxKey: []byte("a")}
+		file.Bytes = uint64(must(store().Stat(ctx, file.Path)))
+		var lines bytes.Buffer
+		w := manifest.NewWriter(&lines)
+		check(w.Table(&tampv1.Table{Spec: &tampv1.TableSpec{Name: table, Format: sstable.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}}, nil))
+		check(w.Run(table, &tampv1.Run{Files: []*tampv1.File{file}}))
+		check(w.Finish())
+		return &lines
+	}
+	_, err := cluster.Import(ctx, tableops.ImportOptions{Manifest: export("before/" + table + "/"), Progress: afterTheChecks(func() {
+		must(cluster.Import(ctx, tableops.ImportOptions{Manifest: export("after/" + table + "/")}))
+	})})
+	if !strings.Contains(fmt.Sprint(err), "count twice") {
+		t.Errorf("the slower import gives %v", err)
+	}
+	requireKeys(t, table, "a")
 }

@@ -2,7 +2,6 @@ package tableops
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -127,9 +126,6 @@ func exportTable(ctx context.Context, conn *connection, name string, lent bool, 
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true, CopiesJoining: true})
 	if err != nil {
 		return nil, err
-	}
-	if listing.GetTable().GetOpenDeletions() > 0 {
-		return nil, errors.New("a deletion is open, and the copy would keep its rows: wait for it, or cancel it")
 	}
 	err = w.ExportedTable(listing.GetTable(), listing.GetSequences(), lent || listing.GetTable().GetBorrowed())
 	for _, run := range listing.GetRuns() {

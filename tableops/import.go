@@ -60,7 +60,7 @@ func (c Cluster) Import(ctx context.Context, o ImportOptions) (ImportReport, err
 	all, fresh := countFiles(tables)
 	if !o.DryRun {
 		done := o.Progress.counter(StepImport, fresh)
-		if err := eachTable(ctx, tables, func(ctx context.Context, t *importing) error { return t.send(ctx, conn, done) }); err != nil {
+		if err := eachTable(ctx, tables, func(ctx context.Context, t *importing) error { return t.sendChecked(ctx, conn, done) }); err != nil {
 			return ImportReport{}, marked{ErrUnfinished, err}
 		}
 	}
@@ -105,7 +105,7 @@ func (o ImportOptions) plan(ctx context.Context, conn *connection) (_ []*importi
 	})
 	for _, t := range tables {
 		// Whoever edits a folder's manifest has chosen its order.
-		if err == nil && t.Folder && (!o.Edited || inspected != nil) {
+		if t.unordered = t.Folder && (!o.Edited || inspected != nil); err == nil {
 			err = t.checkNewest(ctx, conn)
 		}
 	}

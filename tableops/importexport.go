@@ -79,13 +79,11 @@ func (t *importing) cellOf(run *tampv1.Run) catalog.Cell {
 
 // namedFiles returns a test of whether a live file has no imported rows but the export's.
 func (t *importing) namedFiles(ctx context.Context, conn *connection) (func(*tampv1.File) bool, error) {
-	ctx, cancel := conn.Bound(ctx)
-	defer cancel()
-	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: true})
+	imported, err := t.importedRuns(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
-	switch imported := judged.GetTable().GetImportedRuns(); {
+	switch {
 	case imported == 0 && len(t.Runs) == 0:
 		return conn.isOwn, nil
 	case imported > 0 && imported == uint64(len(t.Runs)-len(t.fresh)):

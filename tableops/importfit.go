@@ -97,7 +97,7 @@ func (t *importing) checkRetention() error {
 
 // checkNewest refuses a folder's new files if they would hide files of a newest-wins table that nothing shows to be older.
 func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
-	if t.id == 0 || len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+	if !t.unordered || t.id == 0 || len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil
 	}
 	firstName := map[catalog.Cell]string{}

@@ -34,6 +34,10 @@ type importing struct {
 	givesUp    bool
 	// uncompared is set if an export adds nothing to a table that has been in use, and so may have other rows by now.
 	uncompared bool
+	// unordered is set if nobody has said that the runs are newer than the table's.
+	unordered bool
+	// checkedRuns is as in an ImportRequest. It is nil if no other import could make this one wrong.
+	checkedRuns *uint64
 }
 
 func filesIn(runs []manifest.Run) (files int) {
@@ -47,6 +51,13 @@ func filesIn(runs []manifest.Run) (files int) {
 func (t *importing) judge(ctx context.Context, conn *connection, done func(files int)) error {
 	if err := t.find(ctx, conn); err != nil {
 		return fmt.Errorf("line %d: %w", t.Line, err)
+	}
+	if t.Whole || t.Folder && t.spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+		runs, err := t.importedRuns(ctx, conn)
+		if err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+		t.checkedRuns = &runs
 	}
 	firstFresh := map[catalog.Cell]int{}
 	err := t.inBatches(ctx, conn, t.Runs, true, func(batch []manifest.Run, runs []*tampv1.Run, present []bool) error {
@@ -73,6 +84,17 @@ func (t *importing) judge(ctx context.Context, conn *connection, done func(files
 		return err
 	}
 	return t.checkExport(ctx, conn)
+}
+
+// importedRuns counts all that the table has ever imported.
+func (t *importing) importedRuns(ctx context.Context, conn *connection) (uint64, error) {
+	if t.id == 0 {
+		return 0, nil
+	}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: true})
+	return judged.GetTable().GetImportedRuns(), err
 }
 
 // addFresh shares the manifest's list for as long as all its runs are fresh.
@@ -124,6 +146,26 @@ func knowsFolds(table, manifest *tampv1.Downsampling) bool {
 // hasOptions lets a Parquet table have more columns than a manifest says, since an earlier try may have declared them.
 func hasOptions(table *tampv1.TableSpec, options string) bool {
 	return table.FormatOptions == options || table.Format == parquet.Name && columns.Extends(options, table.FormatOptions)
+}
+
+// sendChecked checks the table again whenever another import has overtaken this one.
+func (t *importing) sendChecked(ctx context.Context, conn *connection, done func(files int)) error {
+	for {
+		refusal := t.send(ctx, conn, done)
+		if t.checkedRuns == nil || !client.IsRefused(refusal, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return refusal
+		}
+		if runs, err := t.importedRuns(ctx, conn); err != nil || runs == *t.checkedRuns {
+			return refusal
+		}
+		t.fresh, t.unfinished = nil, nil
+		if err := t.judge(ctx, conn, func(int) {}); err != nil {
+			return err
+		}
+		if err := t.checkNewest(ctx, conn); err != nil {
+			return err
+		}
+	}
 }
 
 func (t *importing) send(ctx context.Context, conn *connection, done func(files int)) error {

@@ -61,7 +61,7 @@ type loadedSchema struct {
 	schema              *columns.Schema
 }
 
-func loadSchema(table *tampv1.TableSpec) (*columns.Schema, error) {
+func loadSchema(table columns.Spec) (*columns.Schema, error) {
 	slot := &recentSchemas[xxhash.Sum64String(table.GetFormatOptions())%uint64(len(recentSchemas))]
 	if last := slot.Load(); last != nil && last.formatOptions == table.GetFormatOptions() && last.text == table.GetSchema() {
 		return last.schema, nil
@@ -74,15 +74,9 @@ func loadSchema(table *tampv1.TableSpec) (*columns.Schema, error) {
 }
 
 func newCodec(table *tampv1.TableSpec) (*codec, error) {
-	options, err := loadSchema(table)
+	options, err := columns.OfTable(table, loadSchema)
 	if err != nil {
-		return nil, fmt.Errorf(`table %q has unusable format options: %w; a Parquet table needs JSON such as {"sort_by":["host","time"]}`, table.GetName(), err)
-	}
-	switch appendOnly := table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY; {
-	case !appendOnly && !options.NewestWins:
-		return nil, fmt.Errorf(`table %q is not append only; create it with that merge rule, or with "newest_wins":true in its format options`, table.GetName())
-	case appendOnly && options.NewestWins:
-		return nil, fmt.Errorf("table %q is append only, but its format options have newest_wins", table.GetName())
+		return nil, err
 	}
 	return &codec{table: options}, nil
 }

@@ -238,7 +238,7 @@ func TestAWriterMayOnlyAddColumns(t *testing.T) {
 	s := startSecured(t, 1, client.InitOptions{})
 	const first = `{"sort_by":["k"],"columns":{"k":"INT64 NOT NULL"}}`
 	for name, format := range map[string]string{"rows": "parquet", "other": "f"} {
-		_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: name, Format: format, FormatOptions: `{"sort_by":["k"]}`})
+		_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: name, Format: format, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"]}`})
 		check(t, err)
 	}
 	type request = tampv1.AlterTableRequest

@@ -38,7 +38,7 @@ func TestAWritersOptionsAreStoredAsTheyWereJudged(t *testing.T) {
 
 func TestOnlyAddedColumnsLeaveAnIngestOpen(t *testing.T) {
 	s := startSecured(t, 1, client.InitOptions{})
-	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`})
 	check(t, err)
 	for _, c := range []struct {
 		kind string
@@ -57,7 +57,7 @@ func TestOnlyAddedColumnsLeaveAnIngestOpen(t *testing.T) {
 func TestAnAdminsOptionsMustFitTheFilesOfATable(t *testing.T) {
 	s := startSecured(t, 1, client.InitOptions{})
 	const options = `{"sort_by":["k"],"columns":{"k":"INT64","x":"DOUBLE","i":"INT32"},"marks":{"i":"one"},"field_ids":{"x":7}}`
-	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: options})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: options})
 	check(t, err)
 	ingest, err := s.root.BeginIngest(t.Context(), "rows")
 	check(t, err)
@@ -95,7 +95,7 @@ func arrowSchema(t *testing.T, names ...string) []byte {
 
 func TestWritersThatDeclareAtOnceEachGetTheIDsThatTheTableKeeps(t *testing.T) {
 	s := startSecured(t, 1, client.InitOptions{})
-	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: `{"sort_by":["k"]}`})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"]}`})
 	check(t, err)
 	writer, answers := s.client("writer", s.addresses...), make([]*tampv1.TableSchema, 16)
 	var group errgroup.Group
@@ -122,7 +122,7 @@ func TestWritersThatDeclareAtOnceEachGetTheIDsThatTheTableKeeps(t *testing.T) {
 
 func TestOnlyAnAdminDropsAColumnAndThatEndsOpenIngests(t *testing.T) {
 	s := startSecured(t, 1, client.InitOptions{})
-	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64"}}`})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: "rows", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64"}}`})
 	check(t, err)
 	ingest, err := s.root.BeginIngest(t.Context(), "rows")
 	check(t, err)

@@ -58,7 +58,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	case t == nil || t.table != TableID(req.GetId()):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
-		if refusal := c.judgeSequences(t, req.GetSequences()); refusal != nil {
+		if refusal := cmp.Or(t.judgeImportDuringRestore(req), c.judgeSequences(t, req.GetSequences())); refusal != nil {
 			return refusal
 		}
 		outcome.Table = t.Info()
@@ -117,6 +117,20 @@ func (t *Table) mayEndImport(req *tampv1.ImportRequest) bool {
 	return t.importName == "" || t.importName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.version
 }
 
+// overtook reports whether the table has imported runs since a request's caller looked at it.
+func (t *Table) overtook(req *tampv1.ImportRequest) bool {
+	return req.CheckedRuns != nil && req.GetCheckedRuns() != t.importedRuns
+}
+
+// judgeImportDuringRestore allows only what a restore itself sends: a joining and the sequences of other producers, with no name.
+func (t *Table) judgeImportDuringRestore(req *tampv1.ImportRequest) *wire.Outcome {
+	isRestorer := func(s *tampv1.Sequence) bool { return s.GetProducer() == t.spec.GetRestoring() }
+	if t.Phase() == PhaseRestoring && (len(req.GetRuns()) > 0 || req.GetName() != "" || slices.ContainsFunc(req.GetSequences(), isRestorer)) {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q is still being restored, so it takes no import: import into a new table", req.GetTable())
+	}
+	return nil
+}
+
 // judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
 func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
 	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
@@ -127,6 +141,8 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 	case !t.mayEndImport(req) && (adds || onlyEnds):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
+	case adds && t.overtook(req) && (t.importName == "" || t.importName != req.GetName()):
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "another import has added to table %q since this one was checked: check it again", req.GetTable())
 	case adds && req.GetMore() && req.GetName() == "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
 			`an import of several requests needs a "name", which tells them from another import's: give one, or use a newer "tamp import"`)

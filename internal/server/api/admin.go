@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/takeover"
+	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -22,6 +23,12 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	if req.GetSpec().GetSchema() != "" {
 		if _, err := schemaOf(req.Spec); err != nil {
 			return nil, err
+		}
+	}
+	// A restore takes a table as it was.
+	if spec := req.GetSpec(); spec.GetFormat() == parquetFormat && spec.GetRestoring() == "" {
+		if _, err := columns.OfTable(spec, columns.Load); err != nil {
+			return nil, badRequest(err)
 		}
 	}
 	if err := checkPublished(req.Spec); err != nil {

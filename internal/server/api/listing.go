@@ -102,12 +102,20 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	}
 }
 
+// isForCopy reports whether a caller says that it copies a table as that is now, as an export does.
+func isForCopy(filter *tampv1.ListFilesRequest) bool {
+	return filter.Sequences && filter.CopiesJoining && !filter.Unfinished && !filter.Follow && filter.Backup == "" && filter.At == ""
+}
+
 // sendListing completes head, and sends it as the start of the first part.
 func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
 	if reason := update.Phase().NoReads(filter.Table); reason != "" && !filter.Unfinished {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, reason)
 	}
 	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
+	if isForCopy(filter) && head.Table.GetOpenDeletions() > 0 {
+		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a deletion is open, and the copy would keep its rows: wait for it, or cancel it")
+	}
 	if err := update.CheckRangeStart(filter); err != nil {
 		return badRequest(err)
 	}

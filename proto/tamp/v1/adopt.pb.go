@@ -47,6 +47,9 @@ type ImportRequest struct {
 	// Whether another cluster may still use the objects. If so, none of the table's imported objects ever becomes unneeded.
 	// Unset, they count as borrowed if a Tamp cluster named any of them.
 	Borrowed *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
+	// The table's imported_runs when the caller compared its runs with the table's. If another import has added some since,
+	// a request that would add or undo anything is refused.
+	CheckedRuns *uint64 `protobuf:"varint,11,opt,name=checked_runs,json=checkedRuns,proto3,oneof" json:"checked_runs,omitempty"`
 	// That of the table which is being copied. A table that has never had a run takes it, though it keeps any steps of its own.
 	// A run with window_seconds is refused unless its windows are joined in the table.
 	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
@@ -152,6 +155,13 @@ func (x *ImportRequest) GetBorrowed() bool {
 		return *x.Borrowed
 	}
 	return false
+}
+
+func (x *ImportRequest) GetCheckedRuns() uint64 {
+	if x != nil && x.CheckedRuns != nil {
+		return *x.CheckedRuns
+	}
+	return 0
 }
 
 func (x *ImportRequest) GetJoining() *Joining {
@@ -495,7 +505,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xff\x02\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xb8\x03\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -507,10 +517,12 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12/\n" +
 	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01\x12\x1f\n" +
 	"\bborrowed\x18\n" +
-	" \x01(\bH\x01R\bborrowed\x88\x01\x01\x12+\n" +
+	" \x01(\bH\x01R\bborrowed\x88\x01\x01\x12&\n" +
+	"\fchecked_runs\x18\v \x01(\x04H\x02R\vcheckedRuns\x88\x01\x01\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
-	"\t_borrowed\"P\n" +
+	"\t_borrowedB\x0f\n" +
+	"\r_checked_runs\"P\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
 	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +

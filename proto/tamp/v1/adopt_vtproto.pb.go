@@ -60,6 +60,11 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.CheckedRuns != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CheckedRuns))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Borrowed != nil {
 		i--
 		if *m.Borrowed {
@@ -493,6 +498,9 @@ func (m *ImportRequest) SizeVT() (n int) {
 	if m.Borrowed != nil {
 		n += 2
 	}
+	if m.CheckedRuns != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CheckedRuns))
+	}
 	if m.Joining != nil {
 		l = m.Joining.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -891,6 +899,26 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Borrowed = &b
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedRuns", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckedRuns = &v
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)

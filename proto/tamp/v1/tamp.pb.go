@@ -592,6 +592,7 @@ type ListFilesRequest struct {
 	// to a column, a range that has only a part of a joined cell with rows is refused.
 	FiltersRows bool `protobuf:"varint,300,opt,name=filters_rows,json=filtersRows,proto3" json:"filters_rows,omitempty"`
 	// With sequences, for a table that is joined or downsampled: if the caller copies the table, it copies its joining and its whole spec too.
+	// While a deletion is open, such a listing of the present is refused, unless it follows the table or allows an unfinished one.
 	CopiesJoining bool `protobuf:"varint,301,opt,name=copies_joining,json=copiesJoining,proto3" json:"copies_joining,omitempty"`
 	// In a Parquet table: leaves out files that cannot change which rows meet this. The others may have any rows, and
 	// in a newest-wins table stale ones, so the reader must apply it to the rows too.
