@@ -3,9 +3,13 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/quarrystone/tamp/internal/words"
 )
 
 // byteSize is a flag such as 128MiB.
@@ -39,3 +43,36 @@ func (m *milliseconds) UnmarshalText(text []byte) error {
 }
 
 func (m milliseconds) String() string { return (time.Duration(m) * time.Millisecond).String() }
+
+// period is an argument such as 30d, 12h or off, in seconds.
+type period uint64
+
+const day = 24 * 3600
+
+func (p *period) UnmarshalText(text []byte) error {
+	days, inDays := strings.CutSuffix(string(text), "d")
+	if n, err := strconv.ParseUint(days, 10, 18); inDays && err == nil && n > 0 {
+		*p = period(n * day)
+	} else if d, err := time.ParseDuration(string(text)); err == nil && d >= time.Second {
+		*p = period(d / time.Second)
+	} else if string(text) != "off" {
+		return fmt.Errorf("%q is not a time of 1s or more, such as 12h or 30d, nor the word off", text)
+	}
+	return nil
+}
+
+func (p period) String() string { return words.Period(uint64(p)) }
+
+// windowLength is an argument such as 1h, 1d or 0, in seconds.
+type windowLength period
+
+func (l *windowLength) UnmarshalText(text []byte) error {
+	if string(text) == "0" || string(text) == "0s" {
+		*l = 0
+		return nil
+	}
+	if err := (*period)(l).UnmarshalText(text); err != nil || *l == 0 {
+		return fmt.Errorf("%q is not a time of 1s or more, such as 1h or 1d, nor 0", text)
+	}
+	return nil
+}
