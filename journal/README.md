@@ -155,6 +155,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Python on a distant store](python-on-a-distant-store.md) | What does a small file cost, and how are requests repeated? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |
+| [Operations as a package](operations-as-a-package.md) | Where do import, export, restore, repair and verify live, and which checks are the server's? |
 
 ## Testing and measuring
 
