@@ -67,8 +67,14 @@ The price is that files which a rollback brings back wait for the operator. The 
 
 Neither a damaged link nor a stranger's that is not whole raises the floor. Both were tried, and rot or stray objects in the chain then kept orphans from being swept.
 
+## A seal that never settled (open)
+
+An image claims a turn and reads the head. The original's seal lands, and the original is lost. A takeover sees that seal and advises `--moved-to`, which takes the operator's word. Then the image's link lands, and beats the seal.
+
+This one is not unknowable, since the image's next listing shows the seal. **Untried:** a leader that finds a stranger's seal above its last settled link waits for a takeover. The price is that a rehearsal's move could stop its original, in the same narrow race.
+
 ## What the simulator excuses
 
 Only the sweep of an upload by the history that leased it, after another has acknowledged it, and only while the head in that store lacks its rows.
 A rollback must also have taken those rows from the chain that they were written in, or the other store's head must have them after a fork.
-Before, a rollback of either store to any time before the acknowledgement was enough.
+Nor may the shard have had a warning since the upload: a rival, a move of its own with no seal, or a rollback of a link that it or its shard 0 had settled.

@@ -2,14 +2,18 @@ package takeover_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,23 +31,43 @@ func (d deciding) Log(ctx context.Context, id uint32, commands ...*wire.Command)
 	return d.Logger.Log(ctx, id, commands...)
 }
 
+const otherStore = "http://new.invalid"
+
+func withAnotherStore(t *testing.T, o onebox.Options, test func(c onebox.Table, old, other *onebox.Store)) {
+	t.Helper()
+	o.Stores = map[string]*onebox.Store{onebox.Endpoint: onebox.NewStore(), otherStore: onebox.NewStore()}
+	inCluster(t, o, func(c onebox.Table) { test(c, c.Store, o.Stores[otherStore]) })
+}
+
+func inOtherStore() *tampv1.Settings {
+	return &tampv1.Settings{Store: &tampv1.Store{Endpoint: otherStore}}
+}
+
+func down(onebox.Request) error { return onebox.ErrDown }
+
+func latestOf(c onebox.Table) string { return fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()) }
+
+// interruptAMove has a store go down as the move is decided. It returns the disks of the moment before.
+func interruptAMove(c onebox.Table, failing *onebox.Store) (before onebox.Image) {
+	c.T.Helper()
+	o := operatorOf(c.Cluster)
+	o.Cluster = deciding{c.Cluster, func() {
+		before = c.Image()
+		failing.Before(down)
+	}}
+	if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: inOtherStore()}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+		c.T.Fatalf("the move gave %v", err)
+	}
+	return before
+}
+
 // Going on in the new store would leave two stores with no seal between them, and each would forget the other's revocations.
 func TestAMoverThatLostTheOldStoreBeforeItsSealDoesNotTakeOverTheNew(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		files := c.Ingest(1)
 		time.Sleep(aWhile)
 		other.Mount(old.Copy())
-		var image onebox.Image
-		o := operatorOf(c.Cluster)
-		o.Cluster = deciding{c.Cluster, func() {
-			image = c.Image()
-			old.Before(func(onebox.Request) error { return onebox.ErrDown })
-		}}
-		_, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}})
-		if !strings.Contains(fmt.Sprint(err), "the move is decided") {
-			t.Fatalf("the move gave %v", err)
-		}
+		image := interruptAMove(c, old)
 		mover := c.Image()
 		c.Stop()
 		old.Before(nil)
@@ -65,20 +89,11 @@ func TestAMoverThatLostTheOldStoreBeforeItsSealDoesNotTakeOverTheNew(t *testing.
 }
 
 func TestAnOverrideInTheMiddleOfAMoveLeavesANoteInTheOldStore(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		c.Ingest(1)
 		time.Sleep(aWhile)
 		other.Mount(old.Copy())
-		var image onebox.Image
-		o := operatorOf(c.Cluster)
-		o.Cluster = deciding{c.Cluster, func() {
-			image = c.Image()
-			old.Before(func(onebox.Request) error { return onebox.ErrDown })
-		}}
-		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
-			t.Fatalf("the move gave %v", err)
-		}
+		image := interruptAMove(c, old)
 		// This stands in for an override.
 		for shard := range c.Genesis.GetShards() {
 			state, err := chores.AskChain(c.T.Context(), c.Cluster, shard)
@@ -103,8 +118,7 @@ func TestAnOverrideInTheMiddleOfAMoveLeavesANoteInTheOldStore(t *testing.T) {
 }
 
 func TestAnInterruptedRestoreRefusesACopyOfTheBucketThatLacksAFile(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), "http://new.invalid"
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		files := c.Ingest(1)
 		time.Sleep(aWhile)
 		c.Stop()
@@ -112,8 +126,8 @@ func TestAnInterruptedRestoreRefusesACopyOfTheBucketThatLacksAFile(t *testing.T)
 		delete(partial, files[0])
 		other.Mount(partial)
 
-		restored := c.BeginRestore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()))
-		_, err := operatorOf(restored).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: moved})
+		restored := c.BeginRestore(latestOf(c))
+		_, err := operatorOf(restored).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: otherStore})
 		if !strings.Contains(fmt.Sprint(err), files[0]) {
 			c.T.Errorf("the takeover gave %v, want a refusal that names %s", err, files[0])
 		}
@@ -121,8 +135,7 @@ func TestAnInterruptedRestoreRefusesACopyOfTheBucketThatLacksAFile(t *testing.T)
 }
 
 func TestARestoreThatEndsAMoveGoesBackByTheSealedStoresHistory(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		files := c.Ingest(1)
 		time.Sleep(aWhile)
 		other.Mount(old.Copy())
@@ -134,23 +147,18 @@ func TestARestoreThatEndsAMoveGoesBackByTheSealedStoresHistory(t *testing.T) {
 		for _, path := range append(c.Ingest(1), files...) {
 			other.Edit(func(d onebox.Disk) { d[path] = old.Copy()[path] })
 		}
-		o := operatorOf(c.Cluster)
-		o.Cluster = deciding{c.Cluster, func() { other.Before(func(onebox.Request) error { return onebox.ErrDown }) }}
-		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
-			c.T.Fatalf("the move gave %v", err)
-		}
+		interruptAMove(c, other)
 		c.Stop()
 		other.Before(nil)
 
-		restored := c.Restore(fmt.Sprintf("%016x-at-%d", c.Genesis.GetClusterId(), at.UnixMilli()), &tampv1.TakeoverRequest{MovedTo: moved.Endpoint})
+		restored := c.Restore(fmt.Sprintf("%016x-at-%d", c.Genesis.GetClusterId(), at.UnixMilli()), &tampv1.TakeoverRequest{MovedTo: otherStore})
 		wantLive(restored.Table(c.Name), files...)
 	})
 }
 
 // The rehearsal is an image that reaches the real store only after it has moved.
 func TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	inCluster(t, onebox.Options{Shards: 2, Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{Shards: 2}, func(c onebox.Table, old, other *onebox.Store) {
 		for c.Shard == 0 {
 			c = c.Create(c.Name + "t")
 		}
@@ -158,7 +166,7 @@ func TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn(t *testing.T)
 		time.Sleep(10 * aWhile)
 		other.Mount(old.Copy())
 		rehearsal := c.Image().Start(c.T)
-		_, err := operatorOf(rehearsal).Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}, OldStoreGone: true})
+		_, err := operatorOf(rehearsal).Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: inOtherStore(), OldStoreGone: true})
 		must(c.T, err)
 		time.Sleep(5 * aWhile)
 		rehearsal.Stop()
@@ -169,14 +177,13 @@ func TestARehearsalsNoteDoesNotStopAnIdleShardOfAClusterThatGoesOn(t *testing.T)
 		files = append(files, c.Ingest(1)...)
 		time.Sleep(aWhile)
 		c.Stop()
-		wantLive(c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{}).Table(c.Name), files...)
+		wantLive(c.Restore(latestOf(c), &tampv1.TakeoverRequest{}).Table(c.Name), files...)
 	})
 }
 
 // The head is in the rehearsal's past, and the takeover's backup would be from after its drops.
 func TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), "http://new.invalid"
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved: other}}, func(c onebox.Table) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		findCopied := func() {
 			state, err := chores.AskChain(c.T.Context(), c, 0)
 			must(c.T, err)
@@ -187,7 +194,7 @@ func TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket(t *testing.T) {
 		time.Sleep(aWhile)
 		findCopied()
 		other.Mount(old.Copy())
-		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: moved})
+		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: otherStore})
 		c.PauseDeleting(false)
 		c.Drop()
 		findCopied()
@@ -200,24 +207,18 @@ func TestATakeoverDoesNotBringARehearsalBackFromItsOwnBucket(t *testing.T) {
 
 // A settled ingest is no longer remembered, so no salvage would bring it back.
 func TestAMoverDoesNotAdoptARestoreThatLacksWhatItHasSettled(t *testing.T) {
-	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
-	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
-		down := func(onebox.Request) error { return onebox.ErrDown }
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		files := c.Ingest(1)
 		time.Sleep(aWhile)
 		other.Mount(old.Copy())
 		late := c.Ingest(1)[0]
 		other.Edit(func(d onebox.Disk) { d[late] = old.Copy()[late] })
-		o := operatorOf(c.Cluster)
-		o.Cluster = deciding{c.Cluster, func() { other.Before(down) }}
-		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
-			c.T.Fatalf("the move gave %v", err)
-		}
+		interruptAMove(c, other)
 		mover := c.Image()
 		c.Stop()
 		other.Before(nil)
 		old.Before(down)
-		c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{MovedTo: moved.Endpoint}).Stop()
+		c.Restore(latestOf(c), &tampv1.TakeoverRequest{MovedTo: otherStore}).Stop()
 		old.Before(nil)
 		c = mover.Start(c.T).Table(c.Name)
 		time.Sleep(aWhile)
@@ -230,5 +231,50 @@ func TestAMoverDoesNotAdoptARestoreThatLacksWhatItHasSettled(t *testing.T) {
 		}
 		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: onebox.Endpoint, OldStoreGone: true})
 		wantLive(c, append(files, late, c.Ingest(1)[0])...)
+	})
+}
+
+// holdNextLink returns once the first link of a turn is on its way to a store.
+func holdNextLink(store *onebox.Store) (release func()) {
+	sent, released := make(chan struct{}), make(chan struct{})
+	store.Before(func(r onebox.Request) error {
+		if r.Verb == "PUT" && strings.HasSuffix(r.Path, "-00000001") {
+			store.Before(nil)
+			close(sent)
+			<-released
+		}
+		return nil
+	})
+	<-sent
+	return sync.OnceFunc(func() { close(released) })
+}
+
+// The rival reads the head before the seal lands, and its first link lands after the operator has followed that.
+func TestKnownBugARivalGoesOnBehindASealThatNeverSettled(t *testing.T) {
+	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		other.Mount(old.Copy())
+		image := interruptAMove(c, old)
+		seal := holdNextLink(old)
+		rival := image.Start(c.T).Table(c.Name)
+		rivalsLink := holdNextLink(old)
+		defer rivalsLink()
+		seal()
+		synctest.Wait()
+		c.Stop()
+
+		restored := c.BeginRestore(latestOf(c))
+		if _, err := operatorOf(restored).Takeover(c.T.Context(), consent); !strings.Contains(fmt.Sprint(err), "Add --moved-to") {
+			c.T.Fatalf("the takeover gave %v", err)
+		}
+		restored.TakeOver(&tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: otherStore})
+		rivalsLink()
+		time.Sleep(aWhile)
+		var wrong error
+		if rival.Status(0).GetChain().GetPhase() == chainstate.Open && restored.Status(0).GetChain().GetPhase() == chainstate.Open {
+			wrong = errors.New("a cluster goes on in each store")
+		}
+		known.Bug(c.T, wrong)
 	})
 }
