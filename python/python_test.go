@@ -60,7 +60,7 @@ func TestPackage(t *testing.T) {
 		run(path.Base(file), file)
 	}
 	// These hold whether a small file is kept in memory or read through the relay.
-	for _, name := range []string{"test_readable.py", "test_readers.py", "test_values.py"} {
+	for _, name := range []string{"test_checked.py", "test_readable.py", "test_readers.py", "test_values.py"} {
 		run(name+"-kept", "tests/"+name, "KEEP_SMALL_FILES=1")
 	}
 }

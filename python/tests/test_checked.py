@@ -51,6 +51,29 @@ def test_damage_after_the_check_of_a_file_with_no_seal_is_an_error(count: int) -
         assert fragment.to_table() == rows
 
 
+@pytest.mark.parametrize("known_by", ["catalog", "store", "seal"])
+def test_a_kept_file_is_what_was_checked(known_by: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    answer = Gateway.do_GET
+
+    def answer_and_rot(gateway: Gateway) -> None:
+        store.objects["/b/k"] = next(versions)
+        answer(gateway)
+
+    monkeypatch.setattr("tamp._dataset._KEPT_BYTES", _opening.WHOLE_BYTES)
+    rows = pa.table({"a": range(2000)})
+    with serving() as store:
+        file = sealed_file(store, rows) if known_by == "seal" else store.add("k", rows, known_by == "catalog")
+        if known_by == "store":
+            record(store, "crc32", None)
+        sound = store.objects["/b/k"]
+        versions = itertools.chain([sound], itertools.repeat(flipped(sound, 5000)))
+        monkeypatch.setattr(Gateway, "do_GET", answer_and_rot)
+        made = dataset_of(store, file, rows.schema)
+        assert made.to_table() == pickle.loads(pickle.dumps(made)).to_table() == rows
+        with pytest.raises((tamp.Error, OSError), match="checksum"):
+            dataset_of(store, file, rows.schema).to_table()
+
+
 def test_damage_after_the_check_of_a_seal_is_an_error() -> None:
     with serving() as store:
         fragment, sound = store.open(sealed_file(store, pa.table({"k": range(200_000)}))), store.objects["/b/k"]
@@ -261,7 +284,8 @@ def test_a_union_or_a_scanner_counts_no_overwritten_rows(other: float) -> None:
         assert sorted(dataset.to_table()["a"].to_pylist()) == list(range(30))
 
 
-def test_part_of_a_file_keeps_its_count_when_the_relay_checks_it_again() -> None:
+def test_part_of_a_file_keeps_its_count_when_the_relay_checks_it_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tamp._dataset._KEPT_BYTES", 0)
     with serving() as store:
         (part,) = (f for f in partly_overwritten(store).get_fragments() if f.num_row_groups == 2)
         source = _relay.source_of(part.filesystem)
