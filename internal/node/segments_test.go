@@ -44,9 +44,14 @@ const filesPerImport, importedKey = 50, "the key of every imported file"
 // importFiles adds files to a partition of the first table.
 func (c *testCluster) importFiles(n *testNode, partition int, blob ...byte) {
 	c.t.Helper()
-	req := &tampv1.ImportRequest{Table: c.acknowledged[0], Id: c.firstTableID(n)}
+	c.importInto(n, c.acknowledged[0], partition, blob)
+}
+
+func (c *testCluster) importInto(n *testNode, table string, partition int, blob []byte) {
+	c.t.Helper()
+	req := &tampv1.ImportRequest{Table: table, Id: c.tableID(n, table)}
 	for i := range filesPerImport {
-		file := &tampv1.File{Path: fmt.Sprint("old/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte(importedKey), MaxKey: []byte(importedKey), Blob: blob}
+		file := &tampv1.File{Path: fmt.Sprint("old/", table, "/", partition, "/", i), Bytes: 1, Rows: 1, MinKey: []byte(importedKey), MaxKey: []byte(importedKey), Blob: blob}
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: fmt.Sprint(partition), Window: int64(i), Files: []*tampv1.File{file}})
 	}
 	if o := c.log(n, &wire.Command{Op: &wire.Command_Import{Import: req}}); o.GetRefusal() != nil {
@@ -204,19 +209,52 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 	c.checkFiles(n, 1)
 }
 
+func (c *testCluster) saveImports(n *testNode) {
+	h := n.Node.member.Load().shard(0)
+	for range 2 { // The first snapshot to end may have begun before the imports.
+		saved := n.Status().Shards[0].Snapshots
+		c.write(n, 1)
+		must(c.t, h.call(c.t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
+		c.eventually("a snapshot is saved", func() bool { return n.Status().Shards[0].Snapshots > saved })
+	}
+}
+
+// No segment is a dropped table's alone, so the live runs must be moved out. Up to a segment's worth may stay wasted.
+func TestAQuietShardGivesBackTheDiskOfSmallDroppedTables(t *testing.T) {
+	c := pagingCluster(t, 1, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.segmentBytes = 32<<10, 0 })
+	n, blob := c.nodes[0], append([]byte("dropped"), make([]byte, 3993)...)
+	c.write(n, 3*segment.DefaultBytes/filesPerImport/len(blob))
+	small := c.acknowledged[1:]
+	for partition, table := range small {
+		c.importInto(n, table, 0, blob)
+		c.importFiles(n, partition, make([]byte, 200)...)
+	}
+	c.saveImports(n)
+	wasted := func() (found int) {
+		for _, path := range c.pieces(n) {
+			data, _ := os.ReadFile(path) // It may have gone.
+			found += bytes.Count(data, []byte("dropped")) * len(blob)
+		}
+		return found
+	}
+	const allowed = segment.DefaultBytes * 3 / 2
+	if before := wasted(); before <= allowed {
+		t.Fatalf("the pieces have only %d bytes of those tables", before)
+	}
+	for _, table := range small {
+		c.log(n, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: table, Id: c.tableID(n, table)}}})
+	}
+	c.eventually("their runs leave the disk", func() bool { runtime.GC(); return wasted() <= allowed })
+	c.checkFiles(n, len(small))
+}
+
 func TestAQuietShardGivesBackTheDiskOfADroppedTable(t *testing.T) {
 	c := pagingCluster(t, 1, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.segmentBytes = 32<<10, 0 })
 	n := c.nodes[0]
 	for partition := range 60 { // They fill several segments.
 		c.importFiles(n, partition, make([]byte, 4000)...)
 	}
-	h := n.Node.member.Load().shard(0)
-	for range 2 { // The first snapshot to end may have begun before the imports.
-		saved := n.Status().Shards[0].Snapshots
-		c.write(n, 1)
-		must(t, h.call(t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
-		c.eventually("a snapshot is saved", func() bool { return n.Status().Shards[0].Snapshots > saved })
-	}
+	c.saveImports(n)
 	pages := func() (found int) {
 		for _, path := range c.pieces(n) {
 			data, _ := os.ReadFile(path) // It may have gone.
@@ -232,9 +270,11 @@ func TestAQuietShardGivesBackTheDiskOfADroppedTable(t *testing.T) {
 	c.eventually("pieces of its runs leave the disk", func() bool { runtime.GC(); return pages() < before })
 }
 
-func (c *testCluster) firstTableID(n *testNode) (id uint64) {
+func (c *testCluster) firstTableID(n *testNode) uint64 { return c.tableID(n, c.acknowledged[0]) }
+
+func (c *testCluster) tableID(n *testNode, table string) (id uint64) {
 	c.eventually("the table is found", func() bool {
-		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { id = uint64(state.Table(c.acknowledged[0]).ID()) }) == nil
+		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { id = uint64(state.Table(table).ID()) }) == nil
 	})
 	return id
 }
