@@ -41,11 +41,15 @@ func (c *Checker) addDeletion(at stamp, e *RowDeletion) {
 	}
 }
 
+func (d *deletion) covers(in *cellKey) bool {
+	return d.GetCells() == nil || coversCell(filterOf(d.GetCells()), *in)
+}
+
 func (d *deletion) matches(in *cellKey, r row) bool {
 	inRange := func(k *tampv1.KeyRange) bool {
 		return string(k.GetMinKey()) <= r.key && (k.MaxKey == nil || r.key <= string(k.GetMaxKey()))
 	}
-	return (d.GetCells() == nil || coversCell(filterOf(d.GetCells()), *in)) && (len(d.GetKeys()) == 0 || slices.ContainsFunc(d.GetKeys(), inRange)) &&
+	return d.covers(in) && (len(d.GetKeys()) == 0 || slices.ContainsFunc(d.GetKeys(), inRange)) &&
 		(d.ValuesBelow == nil || r.value < d.GetValuesBelow())
 }
 
@@ -70,9 +74,18 @@ func (v deletedRows) judge(r arrivedRow) (may, must bool) {
 	return may, must
 }
 
-// mayBeDeleting reports whether a deletion may have been open at some moment between two times. Its fence then holds merges back.
+// mayBeDeleting reports whether a deletion may have been open at some moment between two times.
 func (t *table) mayBeDeleting(from, to time.Duration) bool {
-	return slices.ContainsFunc(t.deletions, func(d *deletion) bool { return d.sent <= to && from <= d.ended })
+	return slices.ContainsFunc(t.deletions, func(d *deletion) bool { return d.mayBeOpen(from, to) })
+}
+
+func (d *deletion) mayBeOpen(from, to time.Duration) bool { return d.sent <= to && from <= d.ended }
+
+// mayBeFenced is mayBeDeleting for the cells of a job's inputs, where a deletion's fence holds merges back.
+func (l *lease) mayBeFenced(from, to time.Duration) bool {
+	return slices.ContainsFunc(l.table.deletions, func(d *deletion) bool {
+		return d.mayBeOpen(from, to) && slices.ContainsFunc(l.inputRuns, func(r shownRun) bool { return d.covers(r.cell) })
+	})
 }
 
 // endedByDeletionFrom is when a deletion may first have ended a job: a cancel ends the merges that carry one out, and

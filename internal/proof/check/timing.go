@@ -289,7 +289,7 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 	if promise == 7 && (l.taken < bound || l.failedBefore(bound) || l.name.mayBePaused(due, bound)) || l.table.dropSent < bound {
 		return
 	}
-	if promise == 9 && l.table.mayBeDeleting(due, max(bound, l.granted.received)) || l.rewrites && l.endedByDeletionFrom() < bound {
+	if promise == 9 && l.mayBeFenced(due, max(bound, l.granted.received)) || l.rewrites && l.endedByDeletionFrom() < bound {
 		return
 	}
 	if c.during(l, cause.sent, bound, Effect_EFFECT_OUTAGE, Effect_EFFECT_OVERLOAD) {

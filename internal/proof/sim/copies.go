@@ -139,6 +139,7 @@ func (s *store) rollBack(to storeSnapshot) {
 		}
 	}
 	s.noteSealsTakenBack(written)
+	s.noteLinksTakenBack(written)
 }
 
 // isCopyOfAnUnsealedStore reports whether some shard has never settled a link here, and is still at home in the other store.

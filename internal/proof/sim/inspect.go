@@ -25,6 +25,8 @@ type group struct {
 	// epochs holds, by seat, the latest in which a replica has acted in it.
 	epochs  map[uint64]uint64
 	leaders map[uint64]uint64
+	// warnedAt is when it last had cause to spare its uploads: a rival, a rollback of its links, or a move with no seal.
+	warnedAt time.Duration
 	// outageSince is when it lost its working majority, or 0 while it has one.
 	outageSince time.Duration
 	// slowSince is the same for a majority with quick disks.

@@ -55,8 +55,8 @@ type ledger struct {
 	exports     map[backup.ID]bool
 	revocations map[string]bool
 	forked      bool
-	// parted holds the shards that may go on in both stores. See seals.go.
-	parted map[uint32]bool
+	// parted holds the shards that may go on in both stores, and mayPart those that an operator has allowed to. See seals.go.
+	parted, mayPart map[uint32]bool
 }
 
 func newLedger(u *universe) ledger {
@@ -64,7 +64,7 @@ func newLedger(u *universe) ledger {
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
 		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, takenBack: map[uint64]bool{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
 		tagStates: map[string]*catalog.Catalog{}, completed: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
-		parted: map[uint32]bool{},
+		parted: map[uint32]bool{}, mayPart: map[uint32]bool{},
 	}
 }
 
@@ -137,7 +137,7 @@ func (s *store) noteUpload(path string, o *object) {
 	if s.uploaded[path] != nil {
 		s.fail("Row: %s is uploaded twice", path)
 	}
-	s.uploaded[path], s.had[path] = o, true
+	s.uploaded[path], s.had[path], o.putAt = o, true, s.now
 	s.copyToMirror(path)
 	if s.followsRows && strings.HasPrefix(path, root+"/") {
 		for _, row := range o.rows {
@@ -171,7 +171,7 @@ func (s *store) reviewChain(shard uint32) {
 		s.reach("another history continues a chain")
 		s.noteBeaten(before, head)
 		if before.followed && !s.includes(head, before) {
-			s.fork() // That seal never settled.
+			s.part(shard) // That seal never settled.
 		}
 	}
 	if head != nil {
@@ -214,6 +214,7 @@ func (u *universe) includes(l, earlier *link) bool {
 
 // noteSettled follows a shard's logging that a link is settled. It may hear so long after the look that found it.
 func (u *universe) noteSettled(l *link) {
+	l.settled = true
 	for _, s := range u.stores {
 		before := s.settled[l.shard]
 		if !s.written[l] || before != nil && before.name >= l.name || s.rolledBackAt != 0 && !s.isWhole(l) {
@@ -253,7 +254,7 @@ func (s *store) checkRevocations(l *link) {
 		return
 	}
 	for _, name := range usableCredentials(s.stateAt(l).Catalog) {
-		if s.reach("checked: credentials"); s.revoked[name] || s.revocations[name] && !s.forked {
+		if s.reach("checked: credentials"); s.revoked[name] || s.revocations[name] && !s.parted[l.shard] && !s.anyRolledBack() {
 			s.fail("Revocation: %v is settled in %v, and lacks that of %q", l, s, name)
 		}
 	}
@@ -317,7 +318,8 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 		return
 	}
 	shard := rules.ShardOfTableID(wire.TableID(owed.tables[0]))
-	if owed.by != by && owed.leasedBy == by && going == owed.upload && s.cannotTellOf(row.GetValue(), shard) {
+	if owed.by != by && owed.leasedBy == by && going == owed.upload && by.groups[shard].warnedAt < s.uploaded[going].putAt &&
+		s.cannotTellOf(row.GetValue(), shard) {
 		s.reach("excused: a sweep of what a twin committed")
 		return
 	}
@@ -342,6 +344,21 @@ func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 func (s *store) cannotTellOf(value uint64, shard uint32) bool {
 	has := func(in *store) bool { return in.rowsOfHead(shard)[value] > 0 }
 	return !has(s) && (s.takenBack[value] || s.forked && slices.ContainsFunc(s.stores, has))
+}
+
+// noteLinksTakenBack follows a rollback. A history finds that a settled link of its own has gone before it sweeps that
+// shard, and one of shard 0 before it sweeps any.
+func (s *store) noteLinksTakenBack(written map[*link]bool) {
+	for l := range written {
+		if l == nil || s.written[l] || !l.settled || l.by.store != s {
+			continue
+		}
+		for _, g := range l.by.groups {
+			if l.shard == g.id || l.shard == catalog.ClusterShard {
+				g.warnedAt = s.now
+			}
+		}
+	}
 }
 
 func (s *store) rowsOfHead(shard uint32) map[uint64]int {

@@ -106,7 +106,7 @@ func (w *world) followSeal(req *tampv1.TakeoverRequest, from *store) bool {
 	req.MovedTo, req.AllowMissing, req.GiveUpCommits = w.otherStore(from).address.GetEndpoint(), false, false
 	for _, g := range w.groups {
 		if head := from.heads[g.id]; head == nil || !head.sealed {
-			w.fork()
+			w.forkShard(g.id)
 		} else {
 			head.followed = true
 		}

@@ -2,17 +2,21 @@ package sim
 
 // A shard goes on in one store only. It may go on in both for three reasons:
 //
-//   - an operator has asked to go on without a seal;
+//   - an operator has asked to go on without a seal, or has followed one that never settled;
 //   - a rollback has gone back past one of that shard's seals, or to one;
 //   - that shard was taken over in the middle of a move, and then owes the old store a note.
 
 // fork follows the first, or a restore from a copy of the bucket.
 func (u *universe) fork() {
-	u.forked = true
 	for shard := range u.worlds[0].plan.genesis.GetShards() {
-		u.parted[shard] = true
+		u.forkShard(shard)
 	}
 }
+
+// forkShard ends the checks of a shard's seals once it arrives in a store. The request may be refused, or leave it alone.
+func (u *universe) forkShard(shard uint32) { u.forked, u.mayPart[shard] = true, true }
+
+func (u *universe) part(shard uint32) { u.forked, u.parted[shard] = true, true }
 
 // noteSealsTakenBack follows a rollback of a store, in which these links had been written.
 func (s *store) noteSealsTakenBack(written map[*link]bool) {
@@ -31,7 +35,7 @@ func (s *store) checkSealed(l *link) {
 	other := s.otherStore(s)
 	if other.wasLeftInATakeover(l) {
 		s.reach("a takeover ends a move")
-		s.forked, s.parted[l.shard] = true, true
+		s.part(l.shard)
 	} else if !l.sealed && l == s.heads[l.shard] && other.settled[l.shard] != nil {
 		if s.reach("checked: seals"); !other.heads[l.shard].sealed {
 			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])

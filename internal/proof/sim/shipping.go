@@ -66,6 +66,13 @@ func (h *host) inspectChain() {
 		h.logf("%v is in %v", h, phase)
 		h.reach("phase: " + phase.String())
 	}
+	if state.GetStage() == chainstate.Arriving && h.mayPart[h.group.id] {
+		h.part(h.group.id)
+	}
+	leaves := state.Phase() == chainstate.Arriving && h.shard.Catalog().Settings().GetStoreMove().GetOldStoreGone() && before.Phase() == chainstate.Open
+	if h.leads() && (leaves || state.HasLost()) {
+		h.group.warnedAt = h.now
+	}
 	if state.GetHeldUp() != "" {
 		h.reach("a migration waits for an operator")
 	}

@@ -74,6 +74,7 @@ type object struct {
 	damaged, poison bool
 	// listedAt is where a listing last showed an object that is lost.
 	listedAt uint64
+	putAt    time.Duration
 }
 
 func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
