@@ -22,6 +22,8 @@ type CloneOptions struct {
 	Backup string
 	// AllowMissing goes on though the store lacks files of the backup.
 	AllowMissing bool
+	// Undone, if it is set, is told of each table's deletions that the parent has made since the backup. The clone has their rows.
+	Undone func(*tampv1.UndoneDeletions)
 }
 
 var errNoParent = errors.New("a clone needs its parent running, since that must promise to keep their shared files. " +
@@ -75,6 +77,17 @@ func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *
 	}
 	options.Takeover = &tampv1.TakeoverRequest{AcceptDataLoss: true, OnlyUnborn: true, AllowMissing: options.Clone.AllowMissing}
 	return c.finishStart(ctx, options, "clone")
+}
+
+func (o *CloneOptions) tellUndone(report *tampv1.TakeoverReport) {
+	if o == nil || o.Undone == nil {
+		return
+	}
+	for _, shard := range report.GetShards() {
+		for _, table := range shard.GetUndone() {
+			o.Undone(table)
+		}
+	}
 }
 
 // cloneDiffers is part of differs.

@@ -146,7 +146,7 @@ func (c *Client) finishStart(ctx context.Context, options InitOptions, what stri
 		if err != nil {
 			return fmt.Errorf("the %s is not finished; repeat it once this is put right: %w", what, err)
 		}
-		if len(report.GetUnreached()) == 0 {
+		if options.Clone.tellUndone(report); len(report.GetUnreached()) == 0 {
 			return nil
 		}
 		sleep(ctx, tick)

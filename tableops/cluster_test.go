@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,7 @@ func TestAProgramMovesATableToAnotherCluster(t *testing.T) {
 	must(from.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, DeletingPaused: new(true)}))
 
 	for _, options.Backup = range []string{"", must(from.Client.CreateBackup(ctx))} {
-		if report := must(from.Export(ctx, &lines, options)); report != (tableops.ExportReport{Tables: 1, Files: 2, Backup: options.Backup}) {
+		if report := must(from.Export(ctx, &lines, options)); !reflect.DeepEqual(report, tableops.ExportReport{Tables: 1, Files: 2, Backup: options.Backup}) {
 			t.Errorf("the export reports %+v", report)
 		}
 		to := tableops.Cluster{Client: must(client.New(client.Config{Addresses: []string{servertest.Start(t, 1, 1, 1, nil)[0].Address}})), Timeout: time.Minute}

@@ -30,6 +30,8 @@ type ExportReport struct {
 	Files  uint64
 	// Backup is the id of the backup that was read, if one was.
 	Backup string
+	// Undone has the deletions whose rows that backup may still have. Repeat them wherever the manifest is imported.
+	Undone []*tampv1.UndoneDeletions
 }
 
 // Export writes a manifest that [Cluster.Import] reads, with each table at one version. After an error

@@ -40,7 +40,7 @@ func ExportWithoutCluster(ctx context.Context, from Backups, to io.Writer, o Exp
 	if err := remote.MayChangeAlone(in, from.AcceptDataLoss); err != nil && !o.Unpaused {
 		return ExportReport{}, markf(ErrFilesNotKept, "nothing was exported: %w", err)
 	}
-	return o.exportBackup(ctx, vault, in, to, func() error { return vault.ExportAlone(ctx, in) })
+	return o.exportBackup(ctx, vault, in, to, readDeletions(vault, in), func() error { return vault.ExportAlone(ctx, in) })
 }
 
 func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, to io.Writer) (ExportReport, error) {
@@ -56,7 +56,13 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 	if err != nil {
 		return ExportReport{}, err
 	}
-	return o.exportBackup(ctx, vault, in, to, func() error {
+	var tables []*tampv1.Table
+	if len(o.Tables) == 0 {
+		if tables, err = conn.FindTables(ctx, nil); err != nil {
+			return ExportReport{}, err
+		}
+	}
+	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func() error {
 		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
 		return conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}})
@@ -64,10 +70,10 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 }
 
 // exportBackup holds one shard in memory at a time. It calls keep, to mark the backup, before it ends the manifest.
-func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, keep func() error) (ExportReport, error) {
+func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, deletions presentDeletions, keep func() error) (ExportReport, error) {
 	w := manifest.NewWriter(to)
 	exported := map[string]bool{}
-	var files uint64
+	report := ExportReport{Backup: in.ID.String()}
 	for shard := range in.Shards {
 		state, err := vault.Load(ctx, in, shard)
 		if err == nil {
@@ -81,10 +87,18 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 			if t.Dropped() || len(o.Tables) > 0 && !slices.Contains(o.Tables, name) {
 				continue
 			}
-			if err := exportImage(t.Image(), w); err != nil {
+			image := t.Image()
+			undone, err := deletions.undoneBy(ctx, image)
+			if err == nil {
+				err = exportImage(image, w)
+			}
+			if err != nil {
 				return ExportReport{}, fmt.Errorf("the manifest is incomplete: table %q: %w", name, err)
 			}
-			exported[name], files = true, files+t.Info().GetFiles()
+			if undone != nil {
+				report.Undone = append(report.Undone, undone)
+			}
+			exported[name], report.Tables, report.Files = true, report.Tables+1, report.Files+t.Info().GetFiles()
 		}
 	}
 	for _, name := range o.Tables {
@@ -97,7 +111,7 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 			return ExportReport{}, markf(ErrFilesNotKept, "the manifest is incomplete: cannot keep the backup from expiring: %w", err)
 		}
 	}
-	return ExportReport{Tables: len(exported), Files: files, Backup: in.ID.String()}, w.Finish()
+	return report, w.Finish()
 }
 
 func exportImage(image *catalog.Image, w *manifest.Writer) error {

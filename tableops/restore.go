@@ -75,7 +75,7 @@ func (c Cluster) Restore(ctx context.Context, o RestoreOptions) (RestoreReport, 
 	}
 	var undone *tampv1.UndoneDeletions
 	if err == nil {
-		undone, err = r.undoneDeletions(ctx, image)
+		undone, err = askDeletions(r.conn).undoneBy(ctx, image)
 	}
 	if undone != nil && r.table == nil && !o.UndoDeletions {
 		err = markf(ErrUndoesDeletions, "the copy may have the rows of these deletions:\n%s", strings.TrimSuffix(words.Undone(undone), "\n"))
@@ -153,20 +153,6 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 	}
 	r.from, err = r.vault.Find(ctx, backupName)
 	return err
-}
-
-// undoneDeletions returns those whose rows a copy of the image may have, or nil.
-func (r *tableRestore) undoneDeletions(ctx context.Context, image *catalog.Image) (*tampv1.UndoneDeletions, error) {
-	ctx, cancel := r.conn.Bound(ctx)
-	defer cancel()
-	list, err := r.conn.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: image.Spec().GetName(), Id: uint64(image.ID())})
-	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
-		return nil, err
-	}
-	if undone := image.UndoneByCopy(list.GetDeletions()); len(undone.Deletions) > 0 || undone.Unlisted > 0 {
-		return undone, nil
-	}
-	return nil, nil
 }
 
 func isBackupID(text string) bool {

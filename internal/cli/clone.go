@@ -46,6 +46,8 @@ func (c *cloneCmd) Run(ctx context.Context, out *console) error {
 		Replicas: c.Replicas, Settings: &tampv1.Settings{Root: c.CloneRoot}, Waiting: out.sayWaiting,
 		Clone: &client.CloneOptions{Backup: c.Backup, AllowMissing: c.AllowMissing},
 	}
+	var undone []*tampv1.UndoneDeletions
+	options.Clone.Undone = func(table *tampv1.UndoneDeletions) { undone = append(undone, table) }
 	switch {
 	case c.StoreEndpoint != "":
 		options.Settings.Store = &tampv1.Store{Endpoint: c.StoreEndpoint, Region: c.StoreRegion, Bucket: cmp.Or(c.Bucket, "tamp")}
@@ -78,6 +80,7 @@ func (c *cloneCmd) Run(ctx context.Context, out *console) error {
 		genesis.ClusterId, backup, words.Printable(genesis.Settings.Root), words.Printable(strings.Join(nodes, ",")))
 	fmt.Fprintln(out.stdout, `It has none of the parent's credentials. Its deleting and retention are paused until "tamp resume", which cannot harm the parent.`)
 	fmt.Fprintf(out.stdout, "The parent keeps the shared files. Once the clone is gone for good, run there: tamp backup delete %s --cloned\n", backup)
+	printUndone(out.stdout, undone, "in the clone")
 	return nil
 }
 

@@ -46,6 +46,7 @@ func (c *exportCmd) Run(ctx context.Context, out *console) (err error) {
 		from = " from backup " + r.Backup + ", which holds them until you delete it"
 	}
 	fmt.Fprintf(out.stderr, "Exported %s of %s%s.\n", words.Plural(r.Files, "file"), words.Plural(r.Tables, "table"), from)
+	printUndone(out.stderr, r.Undone, "after the import")
 	return nil
 }
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/words"
@@ -102,13 +102,18 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), words.Printable(newest.Writer))
 	}
 	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
-	var undone strings.Builder
+	var undone []*tampv1.UndoneDeletions
 	for _, s := range shards {
-		for _, table := range s.Undone {
-			undone.WriteString(words.Undone(table))
-		}
+		undone = append(undone, s.Undone...)
 	}
-	if undone.Len() > 0 {
-		fmt.Fprintf(out.stdout, "The rows of these deletions come back, so repeat them afterwards:\n%s", &undone)
+	printUndone(out.stdout, undone, "afterwards")
+}
+
+func printUndone(to io.Writer, undone []*tampv1.UndoneDeletions, where string) {
+	if len(undone) > 0 {
+		fmt.Fprintf(to, "The rows of these deletions come back, so repeat them %s:\n", where)
+	}
+	for _, table := range undone {
+		fmt.Fprint(to, words.Undone(table))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // ErrNoTable means that a past state has no table of the name that was asked for.
@@ -47,6 +48,18 @@ func pastIn(c *catalog.Catalog, what, name string) (Past, error) {
 		return Past{}, fmt.Errorf("%s %w %q", what, ErrNoTable, name)
 	}
 	return Past{t.Image(), c.LastCounter()}, nil
+}
+
+// PresentDeletions returns those of each table in the head of one shard of a backup's chain.
+func (v *Vault) PresentDeletions(ctx context.Context, in Info, shard uint32) (map[catalog.TableID][]*tampv1.Deletion, error) {
+	if in.Chain != 0 {
+		if head, _, err := v.folder(in.Chain, shard).LoadHead(ctx); err != nil {
+			return nil, err
+		} else if head != nil {
+			return head.AllDeletions(), nil
+		}
+	}
+	return map[catalog.TableID][]*tampv1.Deletion{}, nil
 }
 
 // Reprieve returns the command that keeps those of its files which are not yet condemned. Once that is applied, catalog.CondemnedOf has the last word.

@@ -124,8 +124,15 @@ func (p *plan) clone(ctx context.Context, s *shardPlan, head *catalog.Catalog) (
 	if head != nil {
 		return head, nil
 	}
-	state, err := p.vaultOf(p.Genesis.GetClonedFrom(), p.target).Load(ctx, p.backup, s.shard)
+	var state *catalog.Catalog
+	vault := p.vaultOf(p.Genesis.GetClonedFrom(), p.target)
+	// The parent's head is recent, since each of its shards has settled a link for the promise to this clone.
+	present, err := vault.PresentDeletions(ctx, p.backup, s.shard)
 	if err == nil {
+		state, err = vault.Load(ctx, p.backup, s.shard)
+	}
+	if err == nil {
+		s.report.Undone = state.UndoneByGoingBack(present)
 		state, err = state.Clone(p.Genesis)
 	}
 	if err != nil {

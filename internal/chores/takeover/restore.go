@@ -238,7 +238,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 	case head == nil: // The backup is an earlier release's, and starts the chain.
 		return past, nil
 	default:
-		s.report.Undone = head.UndoneByRewind(past)
+		s.report.Undone = past.UndoneByGoingBack(head.AllDeletions())
 		err = head.Rewind(past)
 	}
 	if err != nil {

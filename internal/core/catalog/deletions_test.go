@@ -68,7 +68,7 @@ func TestARewindNamesLaterDeletionsAndGoesOnWithOpenOnes(t *testing.T) {
 	head.do(deleteKey(head.Catalog, 11, "k"))
 	past := head.fork(t)
 	head.do(deleteKey(head.Catalog, 12, "k"))
-	if undone := head.UndoneByRewind(past.Catalog); len(undone) != 1 || len(undone[0].Deletions) != 1 || undone[0].Deletions[0].Number != 2 || undone[0].Unlisted != 0 {
+	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 || undone[0].Deletions[0].Number != 2 || undone[0].Unlisted != 0 {
 		t.Errorf("it names %v", undone)
 	}
 	if undone := past.Table("t").Image().UndoneByCopy(head.Deletions(head.Table("t"), 0)); len(undone.Deletions) != 2 {

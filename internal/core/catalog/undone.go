@@ -2,13 +2,14 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A restore and a salvage both bring back rows from before some deletions, and must say which.
+// A restore, a clone, an export of a backup and a salvage all bring back rows from before some deletions, and must say which.
 
 // A shard's report describes this many, and counts the others.
 const maxUndoneNamed = 64
@@ -38,18 +39,26 @@ func (im *Image) UndoneByCopy(present []*tampv1.Deletion) *tampv1.UndoneDeletion
 	return undone
 }
 
-// UndoneByRewind returns the deletions that going back to a past state would undo. Those that were open then go on.
-func (c *Catalog) UndoneByRewind(past *Catalog) (all []*tampv1.UndoneDeletions) {
-	room := maxUndoneNamed
+// AllDeletions returns those of each table that has had any.
+func (c *Catalog) AllDeletions() map[TableID][]*tampv1.Deletion {
+	all := map[TableID][]*tampv1.Deletion{}
 	for t := range c.TablesAfter(0) {
-		if t.deletions == nil {
-			continue
+		if t.deletions != nil {
+			all[t.table] = c.Deletions(t, 0)
 		}
-		old := past.peek(t.table)
+	}
+	return all
+}
+
+// UndoneByGoingBack returns those of the present deletions that a restore or a clone of this past state would undo. Those that were open then go on.
+func (c *Catalog) UndoneByGoingBack(present map[TableID][]*tampv1.Deletion) (all []*tampv1.UndoneDeletions) {
+	room := maxUndoneNamed
+	for _, id := range slices.Sorted(maps.Keys(present)) {
+		old := c.peek(id)
 		if old == nil {
 			continue
 		}
-		undone := old.undoneAmong(c.Deletions(t, 0))
+		undone := old.undoneAmong(present[id])
 		named := min(room, len(undone.Deletions))
 		undone.Deletions, undone.Unlisted = undone.Deletions[:named], undone.Unlisted+uint64(len(undone.Deletions)-named)
 		if room -= named; named > 0 || undone.Unlisted > 0 {

@@ -112,12 +112,17 @@ func (o operator) spare() operator {
 }
 
 func (o operator) run(input string, args ...string) (string, error) {
+	out, _, err := o.runWithMessages(input, args...)
+	return out, err
+}
+
+func (o operator) runWithMessages(input string, args ...string) (out, messages string, err error) {
 	if args[0] != "init" && (args[0] != "node" || args[1] != "override") {
 		args = slices.Concat(args, []string{"--cluster", strings.Join(o.addresses, ",")})
 	}
 	var stdout, stderr bytes.Buffer
-	err := cli.Run(o.ctx, slices.Concat(args, o.login), strings.NewReader(input), &stdout, &stderr)
-	return strings.TrimSpace(stdout.String()), err
+	err = cli.Run(o.ctx, slices.Concat(args, o.login), strings.NewReader(input), &stdout, &stderr)
+	return strings.TrimSpace(stdout.String()), stderr.String(), err
 }
 
 func (o operator) tamp(args ...string) string {

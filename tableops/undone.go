@@ -1,0 +1,57 @@
+package tableops
+
+import (
+	"context"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// presentDeletions returns those that a table has now, given a past state of it.
+type presentDeletions func(context.Context, *catalog.Image) ([]*tampv1.Deletion, error)
+
+// undoneBy returns the deletions whose rows a copy of a past state may have, or nil.
+func (deletionsOf presentDeletions) undoneBy(ctx context.Context, past *catalog.Image) (*tampv1.UndoneDeletions, error) {
+	present, err := deletionsOf(ctx, past)
+	if undone := past.UndoneByCopy(present); err == nil && (len(undone.Deletions) > 0 || undone.Unlisted > 0) {
+		return undone, nil
+	}
+	return nil, err
+}
+
+// askDeletions asks a cluster, except about those of some tables that it has listed as having had no deletion.
+func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
+	without := map[uint64]bool{}
+	for _, t := range listed {
+		without[t.GetId()] = t.GetLastDeletion() == 0
+	}
+	return func(ctx context.Context, past *catalog.Image) ([]*tampv1.Deletion, error) {
+		if without[uint64(past.ID())] {
+			return nil, nil
+		}
+		ctx, cancel := conn.Bound(ctx)
+		defer cancel()
+		list, err := conn.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: past.Spec().GetName(), Id: uint64(past.ID())})
+		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+			return nil, nil
+		}
+		return list.GetDeletions(), err
+	}
+}
+
+// readDeletions goes by the heads of a backup's chain. It reads a shard's again unless the last table was of that shard.
+func readDeletions(vault *backup.Vault, in backup.Info) presentDeletions {
+	var byTable map[catalog.TableID][]*tampv1.Deletion
+	var read uint32
+	return func(ctx context.Context, past *catalog.Image) (_ []*tampv1.Deletion, err error) {
+		if shard := rules.ShardOfTableID(wire.TableID(past.ID())); byTable == nil || shard != read {
+			byTable, err = vault.PresentDeletions(ctx, in, shard)
+			read = shard
+		}
+		return byTable[past.ID()], err
+	}
+}
