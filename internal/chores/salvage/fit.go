@@ -18,6 +18,9 @@ func fit(then *tampv1.TableSpec, table *tampv1.Table) (declare *wire.Command, mi
 	switch {
 	case then.GetFormat() != now.GetFormat() || then.GetMergeRule() != now.GetMergeRule():
 		return nil, "the table's format or merge rule is not the one that its files were written for: create it as it was"
+	// No spec shows that each file has the table's field ids and types. Publishing reads their footers.
+	case now.GetFormat() == "parquet" && now.GetIceberg() != nil:
+		return nil, `the table is published, and engines may misread these files: salvage them between "tamp table alter --no-iceberg" and "--iceberg", which checks them`
 	case then.GetFormatOptions() == now.GetFormatOptions() && then.GetSchema() == now.GetSchema():
 		return nil, ""
 	case now.GetFormat() != "parquet":

@@ -88,7 +88,7 @@ func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
 	if t == nil {
 		return 0
 	}
-	return mix(uint64(t.table), xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()))
+	return mix(uint64(t.table), xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()), xxhash.Sum64String(Unpublished(t.spec)))
 }
 
 // A prospect is a table as it is, or as it would be part-way through a list.
@@ -185,8 +185,13 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, p.step.Misfit
 	case p.Phase() != PhaseOpen:
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
-	case p.anyExpired(string(in.Runs)):
-		return false, "the table's retention has dropped one of its windows"
+	}
+	for run := range runstore.Each(string(in.Runs)) {
+		if reason := p.closedCell(run.Cell, nil); reason != "" {
+			return false, reason
+		}
+	}
+	switch {
 	case len(in.Runs) > 0 && !p.step.UndoDeletions && p.deletedSince(in) != "":
 		return false, p.deletedSince(in)
 	case p.NewestWins() && p.writes != in.WritesBefore && !p.step.AsNewest && len(in.Runs) > 0:

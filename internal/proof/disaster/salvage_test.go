@@ -332,6 +332,38 @@ func TestParquetRowsAreSalvagedAcrossChangesOfTheSchema(t *testing.T) {
 	}
 }
 
+func TestASalvageStopsAtATableThatWasPublishedOrDownsampledSince(t *testing.T) {
+	type (
+		narrow struct{ K, V int32 }
+		wide   struct {
+			K int32
+			V int64
+		}
+		sample struct {
+			At time.Time `parquet:"At,timestamp(microsecond)"`
+			V  int64
+		}
+	)
+	r := start(t, oneNode)
+	r.tamp("table", "create", "published", "--format", "parquet", "--format-options", `{"sort_by": ["K"]}`)
+	r.tamp("table", "create", "folded", "--newest-wins", "--format", "parquet", "--format-options", `{"sort_by": ["At"], "newest_wins": true, "window_by": "At", "window_seconds": 3600}`)
+	putParquet(r.operator, "published", narrow{1, 1})
+	putParquet(r.operator, "folded", sample{time.Unix(1.6e9, 0), 1})
+	r.loseTo(func() {
+		putParquet(r.operator, "published", wide{2, 1 << 40})
+		putParquet(r.operator, "folded", sample{time.Unix(1.6e9, 0), 2})
+	}, func() {
+		r.tamp("table", "alter", "published", "--iceberg")
+		r.tamp("table", "downsample", "folded", "--after", "1d", "--step", "5m", "--max", "V", "--yes")
+	})
+	r.wantOutput("--no-iceberg", "salvage", "--dry-run")
+	r.wantOutput("is downsampled", "salvage", "--dry-run")
+	r.wantFailure("2 ingests could not be committed", "salvage")
+	r.wantOutput("folded 0 0 0 1 0", "salvage", "folded", "--give-up")
+	r.tamp("table", "alter", "published", "--no-iceberg")
+	r.wantOutput("published 1 1 0 0 0", "salvage")
+}
+
 func TestAnIngestThatReplacedCellsIsNeverSalvaged(t *testing.T) {
 	r := start(t, oneNode)
 	r.tamp("table", "create", "log", "--append-only")
