@@ -144,3 +144,15 @@ func TestOnlyAnAdminDropsAColumnAndThatEndsOpenIngests(t *testing.T) {
 		t.Error("an ingest from before the drop committed")
 	}
 }
+
+func TestATableIsNotPublishedWhileItIsRestored(t *testing.T) {
+	s := startSecured(t, 1, client.InitOptions{})
+	_, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{
+		Name: "rows", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"]}`, Restoring: "restorer",
+	})
+	check(t, err)
+	_, err = s.root.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "rows", Iceberg: &tampv1.IcebergChange{}})
+	if err == nil || !strings.Contains(err.Error(), "finish its restore") {
+		t.Errorf("publishing gives %v", err)
+	}
+}

@@ -55,6 +55,9 @@ func checkPublishedChange(before *tampv1.TableSpec, req *tampv1.AlterTableReques
 	if req.GetIceberg().GetOff() || before.GetIceberg() == nil && req.GetIceberg() == nil {
 		return nil
 	}
+	if req.GetIceberg() != nil && before.GetRestoring() != "" {
+		return badRequest(fmt.Errorf("table %q cannot be published until all its files can be checked: finish its restore first", req.Table))
+	}
 	after := proto.CloneOf(before)
 	after.Iceberg = &tampv1.Iceberg{}
 	after.FormatOptions, after.Schema = cmp.Or(req.FormatOptions, before.FormatOptions), cmp.Or(req.Schema, before.Schema)
