@@ -53,7 +53,7 @@ type pauseCmd struct{ switchFlags }
 type resumeCmd struct {
 	switchFlags
 	Exported  bool `commandLineOnly:"" help:"Resume deleting in exported tables too, although a cluster that imported them may then lose files."`
-	Retention bool `commandLineOnly:"" help:"Resume only retention, which a restore, an override or a long outage stops. Windows that have expired meanwhile are dropped at once."`
+	Retention bool `commandLineOnly:"" help:"Resume only retention and open deletions of rows, which a restore, an override or a long outage stops. Windows that have expired meanwhile are dropped at once."`
 }
 
 func (*pauseCmd) Help() string {
@@ -88,7 +88,7 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !retention.Stalled(t.Retention, time.Now()) })
+		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !t.DeletionsPaused && !retention.Stalled(t.Retention, time.Now()) })
 		var group errgroup.Group
 		group.SetLimit(remote.ParallelAlters)
 		for _, t := range tables {
@@ -96,7 +96,9 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 				ctx, cancel := conn.Bound(ctx)
 				defer cancel()
 				request := remote.AlterationOf(t)
-				request.Retention = retention.At(t.Retention, time.Now())
+				if request.ResumeDeletions = t.DeletionsPaused; t.Retention != nil {
+					request.Retention = retention.At(t.Retention, time.Now())
+				}
 				_, err := conn.AlterTable(ctx, request)
 				return err
 			})
@@ -105,6 +107,11 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 			return fmt.Errorf("not every table is done, and repeating this is safe: %w", err)
 		}
 		fmt.Fprintf(out.stdout, "Retention is resumed for %s.\n", words.Plural(len(tables), "table"))
+		for _, t := range tables {
+			if t.DeletionsPaused {
+				fmt.Fprintf(out.stdout, "The open deletions of table %q go on.\n", t.Spec.Name)
+			}
+		}
 		return nil
 	})
 }

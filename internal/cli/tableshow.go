@@ -105,7 +105,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	if t.OverlaidRows > 0 {
 		g.row("dead-rows", "at most "+words.Count(t.OverlaidRows))
 	}
-	if t.LastDeletion > 0 {
+	if t.DeletionsPaused {
+		g.row("deletions", fmt.Sprintf(`%s open, and PAUSED by a recovery; see "tamp table deletions", and then run "tamp resume --retention"`, words.Count(t.OpenDeletions)))
+	} else if t.LastDeletion > 0 {
 		g.row("deletions", fmt.Sprintf(`%s, of which %s open; see "tamp table deletions"`, words.Count(t.LastDeletion), words.Count(t.OpenDeletions)))
 	}
 	g.row("garbage", fmt.Sprintf("%s, %s held, %v; %v more stays for backups", words.Plural(t.GarbageFiles, "file"), words.Count(t.HeldFiles), byteSize(t.GarbageBytes), byteSize(t.BackupBytes)))

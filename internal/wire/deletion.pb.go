@@ -341,8 +341,10 @@ type Deletions struct {
 	// The highest number and version among those that are no longer listed.
 	Forgotten        uint64 `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	ForgottenVersion uint64 `protobuf:"varint,5,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only while some are open.
+	Paused        bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deletions) Reset() {
@@ -422,6 +424,13 @@ func (x *Deletions) GetForgottenVersion() uint64 {
 		return x.ForgottenVersion
 	}
 	return 0
+}
+
+func (x *Deletions) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type SavedDeletion struct {
@@ -557,7 +566,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\x92\x02\n" +
+	"lastWindow\"\xaa\x02\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
@@ -565,7 +574,8 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x04open\x18\x02 \x03(\v2\x18.tamp.wire.SavedDeletionR\x04open\x12.\n" +
 	"\x05ended\x18\x03 \x03(\v2\x18.tamp.wire.SavedDeletionR\x05ended\x12\x1c\n" +
 	"\tforgotten\x18\x04 \x01(\x04R\tforgotten\x12+\n" +
-	"\x11forgotten_version\x18\x05 \x01(\x04R\x10forgottenVersion\"\xa0\x02\n" +
+	"\x11forgotten_version\x18\x05 \x01(\x04R\x10forgottenVersion\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\"\xa0\x02\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +

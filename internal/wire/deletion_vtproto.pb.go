@@ -340,6 +340,16 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Paused {
+		i--
+		if m.Paused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastRequest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastRequest))
@@ -646,6 +656,9 @@ func (m *Deletions) SizeVT() (n int) {
 	}
 	if m.LastRequest != 0 {
 		n += 9
+	}
+	if m.Paused {
+		n += 2
 	}
 	if m.JoinedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinedVersion))
@@ -1517,6 +1530,26 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Paused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Paused = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinedVersion", wireType)

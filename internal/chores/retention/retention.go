@@ -131,6 +131,16 @@ func confirmedPass(ctx context.Context, shard Shard, clock *Clock, now time.Time
 	return pass(ctx, shard, now, limit)
 }
 
+// onlyDeletionsStalled counts the other tables that "tamp resume --retention" would resume.
+func onlyDeletionsStalled(c *catalog.Catalog, now time.Time) (tables uint64) {
+	for _, id := range c.DeletingTables() {
+		if t := c.TableByID(id); t != nil && t.DeletionsPaused() && !Stalled(t.Retention(), now) {
+			tables++
+		}
+	}
+	return tables
+}
+
 // pass moves no cutoff beyond where it belongs at the limit. It names the revision in each request, so one made from an old
 // view, or delayed, is refused.
 func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, err error) {
@@ -159,6 +169,9 @@ func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, e
 				if Stalled(t.Retention(), limit) {
 					example = t.Spec().GetName()
 				}
+			}
+			if !more {
+				stalledTables += onlyDeletionsStalled(c, now)
 			}
 		})
 		for _, request := range requests {

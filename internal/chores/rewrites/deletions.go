@@ -105,7 +105,7 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 	if err != nil || image == nil {
 		return err
 	}
-	if room > 0 && !t.plans.resting(d.env.Now()) {
+	if room > 0 && !image.DeletionsPaused() && !t.plans.resting(d.env.Now()) {
 		starts, read, more := image.PlanDeletions(&t.planning, room, runsPerTurn)
 		if t.plans.note(d.env.Now(), read, more); !more {
 			t.planning = catalog.Walk{}

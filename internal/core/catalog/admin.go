@@ -184,6 +184,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 			t.retention.Paused = true
 		}
 		t.spec = withDownsamplingPaused(t.spec)
+		c.pauseDeletions(t, true)
 		t.revision++
 	})
 	if req.GetSuspendCredentials() {

@@ -43,7 +43,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (TableID(req.GetId()) != t.table || req.GetRevision() != t.revision) {
 		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
-			proto.Equal(t.joiningAfter(req), t.joining) &&
+			proto.Equal(t.joiningAfter(req), t.joining) && (!req.GetResumeDeletions() || !t.DeletionsPaused()) &&
 			(req.GetRetention() == nil || (TableID(req.GetId()) == t.table && proto.Equal(req.GetRetention(), t.retention)))
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
@@ -87,6 +87,9 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	c.touch(t)
 	t.revision++
 	c.setJoining(t, t.joiningAfter(req))
+	if req.GetResumeDeletions() {
+		c.pauseDeletions(t, false)
+	}
 	if exported != t.exported || !proto.Equal(spec, t.spec) {
 		c.epoch++
 	}

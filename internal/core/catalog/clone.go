@@ -82,13 +82,13 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	return err
 }
 
-// cloneDeletions lets the open ones go on.
+// cloneDeletions keeps the open ones, paused.
 func (c *Catalog) cloneDeletions(t, old *Table) {
 	if old.deletions == nil {
 		return
 	}
 	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows
-	t.deletions = &wire.Deletions{Last: old.deletions.Last, LastRequest: old.deletions.LastRequest}
+	t.deletions = &wire.Deletions{Last: old.deletions.Last, LastRequest: old.deletions.LastRequest, Paused: len(old.deletions.Open) > 0}
 	for _, d := range old.deletions.Open {
 		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left})
 	}

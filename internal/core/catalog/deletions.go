@@ -60,9 +60,18 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	had := t.deletions
 	t.deletions = &wire.Deletions{
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
-		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(),
+		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(), Paused: had.GetPaused(),
 	}
 	return t.deletions
+}
+
+// DeletionsPaused reports whether the open deletions wait for an operator, since a lost history may have cancelled them.
+func (t *tableState) DeletionsPaused() bool { return t.deletions.GetPaused() }
+
+func (c *Catalog) pauseDeletions(t *Table, paused bool) {
+	if len(t.deletions.GetOpen()) > 0 {
+		c.changeDeletions(t).Paused = paused
+	}
 }
 
 // copyOfDeletion shares the filter, which may be large.
@@ -99,6 +108,8 @@ func (t *tableState) RefuseDeletion(req *wire.DeleteRows) *wire.Outcome {
 	switch {
 	case t.Phase() != PhaseOpen:
 		return wire.Refuse(conflict, "%s", cmp.Or(t.Phase().NoReads(t.spec.GetName()), t.noWrites()))
+	case t.DeletionsPaused():
+		return wire.Refuse(conflict, `a recovery has paused the open deletions of table %q: cancel any that are not wanted, and run "tamp resume --retention" on it`, t.spec.GetName())
 	case t.CutBy(req.Deletion.GetCells()) != "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.CutBy(req.Deletion.GetCells()))
 	case t.undeletable(req) != "":
@@ -214,6 +225,7 @@ func (c *Catalog) endDeletion(t *Table, index int, state tampv1.DeletionState) {
 	c.noteKeepers(t, d)
 	d.Shown.State, d.Shown.FilesLeft, d.Shown.RowsLeft, d.Shown.BytesLeft = state, new(uint64), 0, 0
 	deletions.Open, deletions.Ended = slices.Delete(deletions.Open, index, index+1), append(deletions.Ended, d)
+	deletions.Paused = deletions.Paused && len(deletions.Open) > 0
 	if oldest := deletions.Ended[0]; len(deletions.Ended) > maxEndedDeletions {
 		deletions.Forgotten, deletions.ForgottenVersion = max(deletions.Forgotten, oldest.Shown.Number), oldest.Version
 		deletions.Ended = deletions.Ended[1:]

@@ -61,7 +61,7 @@ func TestASalvageNamesTheDeletionsThatCameAfterItsRows(t *testing.T) {
 	}
 }
 
-func TestARewindNamesLaterDeletionsAndGoesOnWithOpenOnes(t *testing.T) {
+func TestARewindNamesLaterDeletionsAndKeepsOpenOnes(t *testing.T) {
 	t.Parallel()
 	head := newBackedUp()
 	writeWindows(head.Catalog, 1, 1)

@@ -22,7 +22,9 @@ import (
 func init() {
 	rewriteKinds[wire.RewriteKind_REWRITE_KIND_DELETE] = &rewriteKind{
 		capability: "+delete",
-		admits:     func(t *Table, cell Cell) bool { return len(t.deletionsIn(cell, math.MaxUint64)) > 0 },
+		admits: func(t *Table, cell Cell) bool {
+			return !t.DeletionsPaused() && len(t.deletionsIn(cell, math.MaxUint64)) > 0
+		},
 		// Where rows hide others, all of a key's must go in one commit.
 		inPlace: func(t *Table) bool { return !t.NewestWins() },
 		terms:   (*Merge).lastDeletion,

@@ -209,7 +209,7 @@ func (t *Table) Info() *tampv1.Table { return t.storedInfo() }
 
 func (t *tableState) storedInfo() *tampv1.Table {
 	return &tampv1.Table{
-		LastDeletion: t.deletions.GetLast(), OpenDeletions: uint64(len(t.deletions.GetOpen())), DeletionBytesLeft: t.deletionBytesLeft(),
+		LastDeletion: t.deletions.GetLast(), OpenDeletions: uint64(len(t.deletions.GetOpen())), DeletionBytesLeft: t.deletionBytesLeft(), DeletionsPaused: t.DeletionsPaused(),
 		Id: uint64(t.table), Incarnation: t.incarnation, Spec: t.spec, Version: uint64(t.version),
 		Files: t.size.files, Runs: t.size.runs, Bytes: t.size.bytes, Rows: t.size.rows,
 		BacklogRuns: t.Backlog(), Jobs: uint64(t.jobs), UntimedRuns: t.size.untimedRuns,

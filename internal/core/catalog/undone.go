@@ -50,7 +50,7 @@ func (c *Catalog) AllDeletions() map[TableID][]*tampv1.Deletion {
 	return all
 }
 
-// UndoneByGoingBack returns those of the present deletions that a restore or a clone of this past state would undo. Those that were open then go on.
+// UndoneByGoingBack returns those of the present deletions that a restore or a clone of this past state would undo. Those that were open then stay so.
 func (c *Catalog) UndoneByGoingBack(present map[TableID][]*tampv1.Deletion) (all []*tampv1.UndoneDeletions) {
 	room := maxUndoneNamed
 	for _, id := range slices.Sorted(maps.Keys(present)) {

@@ -40,7 +40,7 @@ func checkPolicy(p *tampv1.Policy) error {
 }
 
 func removesRows(req *tampv1.AlterTableRequest) bool {
-	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil || req.GetDownsampling() != nil
+	return req.GetRetention() != nil || req.GetDrop() != nil || req.GetRemove() != nil || req.GetDownsampling() != nil || req.GetResumeDeletions()
 }
 
 // CheckCreateTable checks a request for a new table.

@@ -165,6 +165,7 @@ func TestEveryScanMatchesTheModelThroughFaultsAndRestores(t *testing.T) {
 	r.start(local.Config{MetadataOnly: true, Settings: r.Settings, Credentials: r.Credentials, Restore: backup})
 	for i, d := range drivers {
 		d.Table = r.table(fmt.Sprint("copy", i))
+		r.must(d.alter(r.ctx, &tampv1.AlterTableRequest{ResumeDeletions: true}))
 	}
 	r.stage(drivers, faults)
 

@@ -281,7 +281,7 @@ func (r *run) resumeDeleting(ctx context.Context) error {
 	tables, err := r.operator.ListTables(ctx, "")
 	for _, t := range tables {
 		if t.GetDeletingPaused() {
-			err = errors.Join(err, r.alter(ctx, &tampv1.AlterTableRequest{Table: t.GetSpec().GetName(), DeletingPaused: new(false)}))
+			err = errors.Join(err, r.alter(ctx, &tampv1.AlterTableRequest{Table: t.GetSpec().GetName(), DeletingPaused: new(false), ResumeDeletions: t.GetDeletionsPaused()}))
 		}
 	}
 	return err

@@ -34,6 +34,19 @@ func erasingWorld(seed uint64, trace io.Writer) *world {
 	return w
 }
 
+// resumeDeletions is the operator who lets go on those that an override has paused.
+func resumeDeletions(c *client) {
+	for _, spec := range c.plan.tables {
+		if shard := c.peek(spec); shard != nil && shard.Table(spec.GetName()) != nil {
+			if t := shard.Table(spec.GetName()).Info(); t.GetDeletionsPaused() {
+				request := &tampv1.AlterTableRequest{Table: spec.GetName(), Id: t.GetId(), Revision: t.GetRevision(), ResumeDeletions: true}
+				command(c.process, pick(c.world, c.nodes...).server, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(*wire.Outcome) {})
+			}
+		}
+	}
+	c.after(200*ms, func() { resumeDeletions(c) })
+}
+
 // A row's value is its only column.
 const valueColumn = "value"
 

@@ -84,6 +84,9 @@ func (w *world) start() {
 		w.startClient("mender", startMender)
 		w.startClient("follower", startFollower)
 	}
+	if w.plan.erasing && w.plan.overrides {
+		w.startClient("resumer", resumeDeletions)
+	}
 	if w.plan.erasing && !w.plan.ageing {
 		w.startClient("eraser", startEraser)
 	}

@@ -144,7 +144,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
 	s.gauge("garbage_lag_seconds", "How far deleting is behind: the time past its delay of the oldest garbage that no pin or pause keeps.", float64(shard.GarbageLagMs)/1000)
 	s.gauge("held_files", "Replaced files that are kept because their outputs are missing, or the store refuses to delete them.", float64(shard.HeldFiles))
-	s.gauge("stalled_retentions", "Tables whose retention waits for an operator.", float64(shard.StalledRetentions))
+	s.gauge("stalled_retentions", "Tables whose retention, or whose deletions of rows, wait for an operator.", float64(shard.StalledRetentions))
 	s.gauge("backup_files", "Replaced files that are kept because a backup names them.", float64(shard.BackupFiles))
 	s.gauge("backup_due_timestamp_seconds", "When the next backup is due, or 0. It moves on only when one completes.", float64(shard.BackupDueUnixMs)/1000)
 	chain := shard.GetChain()

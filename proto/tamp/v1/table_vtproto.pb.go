@@ -259,6 +259,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.DeletionsPaused {
+		i--
+		if m.DeletionsPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.DeletionBytesLeft != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionBytesLeft))
 		i--
@@ -1277,6 +1289,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.DeletionBytesLeft != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletionBytesLeft))
+	}
+	if m.DeletionsPaused {
+		n += 3
 	}
 	if m.DownsamplingLeft != nil {
 		l = m.DownsamplingLeft.SizeVT()
@@ -2824,6 +2839,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 353:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionsPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeletionsPaused = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DownsamplingLeft", wireType)

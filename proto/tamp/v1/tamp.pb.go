@@ -1186,9 +1186,11 @@ type AlterTableRequest struct {
 	// Replaces the steps by which the table joins its windows. What is joined stays so.
 	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Replaces how the table is downsampled. It needs the id and the revision.
-	Downsampling  *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Downsampling *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
+	// Lets the deletions of rows that a recovery has paused go on. It needs the id and the revision.
+	ResumeDeletions bool `protobuf:"varint,350,opt,name=resume_deletions,json=resumeDeletions,proto3" json:"resume_deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AlterTableRequest) Reset() {
@@ -1345,6 +1347,13 @@ func (x *AlterTableRequest) GetDownsampling() *Downsampling {
 		return x.Downsampling
 	}
 	return nil
+}
+
+func (x *AlterTableRequest) GetResumeDeletions() bool {
+	if x != nil {
+		return x.ResumeDeletions
+	}
+	return false
 }
 
 // Takes one live file, and so its rows, out of a table.
@@ -2571,7 +2580,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\x98\x06\n" +
+	"\v_dropped_id\"\xc4\x06\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2591,7 +2600,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bexported\x18\f \x01(\bH\x03R\bexported\x88\x01\x01\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestored\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsamplingB\x11\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12*\n" +
+	"\x10resume_deletions\x18\xde\x02 \x01(\bR\x0fresumeDeletionsB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +

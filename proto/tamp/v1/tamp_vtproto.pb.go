@@ -1145,6 +1145,18 @@ func (m *AlterTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.ResumeDeletions {
+		i--
+		if m.ResumeDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Joining != nil {
 		size, err := m.Joining.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2860,6 +2872,9 @@ func (m *AlterTableRequest) SizeVT() (n int) {
 	if m.Joining != nil {
 		l = m.Joining.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResumeDeletions {
+		n += 3
 	}
 	if m.Downsampling != nil {
 		l = m.Downsampling.SizeVT()
@@ -6251,6 +6266,26 @@ func (m *AlterTableRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResumeDeletions = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Downsampling", wireType)
