@@ -7,7 +7,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -48,7 +47,7 @@ func readDeletions(vault *backup.Vault, in backup.Info) presentDeletions {
 	var byTable map[catalog.TableID][]*tampv1.Deletion
 	var read uint32
 	return func(ctx context.Context, past *catalog.Image) (_ []*tampv1.Deletion, err error) {
-		if shard := rules.ShardOfTableID(wire.TableID(past.ID())); byTable == nil || shard != read {
+		if shard := rules.ShardOfTableID(past.ID()); byTable == nil || shard != read {
 			byTable, err = vault.PresentDeletions(ctx, in, shard)
 			read = shard
 		}
