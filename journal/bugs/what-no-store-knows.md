@@ -67,11 +67,17 @@ The price is that files which a rollback brings back wait for the operator. The 
 
 Neither a damaged link nor a stranger's that is not whole raises the floor. Both were tried, and rot or stray objects in the chain then kept orphans from being swept.
 
-## A seal that never settled (open)
+## A seal that never settled (fixed)
 
 An image claims a turn and reads the head. The original's seal lands, and the original is lost. A takeover sees that seal and advises `--moved-to`, which takes the operator's word. Then the image's link lands, and beats the seal.
 
-This one is not unknowable, since the image's next listing shows the seal. **Untried:** a leader that finds a stranger's seal above its last settled link waits for a takeover. The price is that a rehearsal's move could stop its original, in the same narrow race.
+This one is not unknowable, since the image's next listing shows the seal. The simulator had excused it.
+
+| What a leader does on finding a stranger's seal above its last settled link | Result |
+| --- | --- |
+| Stops | Its link is the head, so a later recovery goes on there with no warning. |
+| Deletes its link | A twin may have settled that link before the seal landed. |
+| Leaves a note for its link, with the seal's address, and so stops (chosen) | Everyone is told what they would have been had the seal won. So a rehearsal's move can stop its original by losing that race, as it could by winning. |
 
 ## What the simulator excuses
 

@@ -34,6 +34,11 @@ func (l *Listing) LastLink() Name {
 	return l.links[len(l.links)-1]
 }
 
+// LinksAfter returns those above a name, whole or not, rising.
+func (l *Listing) LinksAfter(name Name) []Name {
+	return slices.DeleteFunc(slices.Clone(l.links), func(link Name) bool { return link <= name })
+}
+
 // HasTraceOf reports whether a link or any part of its checkpoint is listed, be it sound or not.
 func (l *Listing) HasTraceOf(link Name) bool {
 	return slices.ContainsFunc(l.objects, func(object string) bool { owner, _ := ownerOf(object); return owner == link })

@@ -164,7 +164,7 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 // lookAfter follows a write that failed. A store that takes none may still show that the turn is over.
 func (s *Shipper) lookAfter(ctx context.Context, at site, cause error) error {
 	if s.since(s.lookedAt) >= stuckRest {
-		if err := s.ownLook(ctx, at); s.turn.Load() == nil {
+		if _, err := s.ownLook(ctx, at); s.turn.Load() == nil {
 			return errors.Join(cause, err)
 		}
 	}

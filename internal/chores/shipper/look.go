@@ -54,20 +54,20 @@ func endsTurn(err error) bool {
 }
 
 // ownLook is look for the chore that ships, which then goes back to rule 1 if it must.
-func (s *Shipper) ownLook(ctx context.Context, at site) error {
+func (s *Shipper) ownLook(ctx context.Context, at site) (*chain.Listing, error) {
 	s.doubted.Store(false)
 	t := s.turn.Load()
 	listing, err := s.look(ctx, at, t)
 	s.lookedAt = s.env.Now()
 	if listing == nil {
 		s.doubted.Store(true)
-		return err
+		return listing, err
 	}
 	s.noteFaults(listing)
 	if errors.Is(err, chain.ErrBroken) {
 		if err := s.reviewBreak(ctx, t, listing); err != nil {
 			s.doubted.Store(true)
-			return err
+			return listing, err
 		}
 	}
 	if endsTurn(err) {
@@ -76,12 +76,16 @@ func (s *Shipper) ownLook(ctx context.Context, at site) error {
 		}
 		s.endTurn()
 	}
-	return err
+	return listing, err
 }
 
 // settle looks, and logs that the turn's last link is settled.
 func (s *Shipper) settle(ctx context.Context, v view, at site) error {
-	if err := s.ownLook(ctx, at); err != nil {
+	listing, err := s.ownLook(ctx, at)
+	if err == nil {
+		err = s.heedSeals(ctx, v, at, listing)
+	}
+	if err != nil {
 		return err
 	}
 	s.update(func(t *turn) { t.settled = t.count })
@@ -89,7 +93,7 @@ func (s *Shipper) settle(ctx context.Context, v view, at site) error {
 	if v.IsSettled(t.count) {
 		return nil
 	}
-	_, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: string(t.mine), Count: t.count}}})
+	_, err = s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: string(t.mine), Count: t.count}}})
 	return err
 }
 

@@ -2,7 +2,6 @@ package takeover_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -250,7 +248,7 @@ func holdNextLink(store *onebox.Store) (release func()) {
 }
 
 // The rival reads the head before the seal lands, and its first link lands after the operator has followed that.
-func TestKnownBugARivalGoesOnBehindASealThatNeverSettled(t *testing.T) {
+func TestARivalThatBeatsASealStopsAndPointsToTheOtherStore(t *testing.T) {
 	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
 		c.Ingest(1)
 		time.Sleep(aWhile)
@@ -264,17 +262,20 @@ func TestKnownBugARivalGoesOnBehindASealThatNeverSettled(t *testing.T) {
 		synctest.Wait()
 		c.Stop()
 
-		restored := c.BeginRestore(latestOf(c))
-		if _, err := operatorOf(restored).Takeover(c.T.Context(), consent); !strings.Contains(fmt.Sprint(err), "Add --moved-to") {
-			c.T.Fatalf("the takeover gave %v", err)
+		wantAdviceToFollow := func(restored *onebox.Cluster) {
+			if _, err := operatorOf(restored).Takeover(c.T.Context(), consent); !strings.Contains(fmt.Sprint(err), "Add --moved-to") {
+				c.T.Fatalf("the takeover gave %v", err)
+			}
 		}
+		restored := c.BeginRestore(latestOf(c))
+		wantAdviceToFollow(restored)
 		restored.TakeOver(&tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: otherStore})
 		rivalsLink()
 		time.Sleep(aWhile)
-		var wrong error
-		if rival.Status(0).GetChain().GetPhase() == chainstate.Open && restored.Status(0).GetChain().GetPhase() == chainstate.Open {
-			wrong = errors.New("a cluster goes on in each store")
+		if phase := rival.Status(0).GetChain().GetPhase(); phase != chainstate.AwaitingTakeover {
+			c.T.Errorf("the rival is in %v", phase)
 		}
-		known.Bug(c.T, wrong)
+		rival.Stop()
+		wantAdviceToFollow(c.BeginRestore(latestOf(c)))
 	})
 }

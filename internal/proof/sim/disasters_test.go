@@ -64,6 +64,23 @@ func rewindsFrom(start time.Duration) func(*plan) {
 	}
 }
 
+// rollBackAnImage has an image take the writers while the original is cut off. The store then loses links of both.
+func rollBackAnImage(s *story, w *world) bool {
+	s.plan.disasters = []disaster{{"nothing", func(*story, *world) bool { return false }}}
+	earlier := w.store.snapshot()
+	s.after(time.Second, func() {
+		mend, twin := raise(&w.cutOffs), w.takeImage().start()
+		s.join(twin)
+		w.redirectWriters(twin)
+		s.after(4*time.Second, func() {
+			twin.end()
+			w.store.rollBack(earlier)
+			mend()
+		})
+	})
+	return true
+}
+
 // Some of the chain's rules can be broken only narrowly. Each of these has one or two kinds of disaster, and few links.
 func TestNarrowDisasters(t *testing.T) {
 	t.Parallel()
@@ -74,6 +91,10 @@ func TestNarrowDisasters(t *testing.T) {
 	}{
 		{"writers go to an image while the original sweeps", []string{"an image starts at once"}, func(p *plan) {
 			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers = 900, 50*ms, 5, 3
+		}},
+		{"a rollback takes what an image has acknowledged", nil, func(p *plan) {
+			p.disasters, p.genesis.Settings.ShipEveryMs = []disaster{{"an image that is rolled back", rollBackAnImage}}, 300
+			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers, p.faultsFor = 2400, 50*ms, 5, 3, 10*time.Second
 		}},
 		{"rollbacks under an eager collector", []string{"a rollback"}, func(p *plan) { p.collectGap = 20 * ms }},
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
