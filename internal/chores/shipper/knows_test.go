@@ -3,7 +3,9 @@ package shipper_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -125,23 +127,20 @@ func TestARollbackThatOnlyOneLookHasSeenCounts(t *testing.T) {
 		c = inShard(c, 1)
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		time.Sleep(aWhile)
-		earlier := c.Store.Copy()
+		aside := c.Store.Copy()
 		time.Sleep(20 * time.Second)
-		listsFirst := func(r onebox.Request) bool { return r.Verb == "LIST" && r.Path == first }
-		c.Store.Before(func(r onebox.Request) error {
-			if listsFirst(r) {
-				present := c.Store.Mount(earlier)
-				c.Store.Before(nil)
-				c.Store.After(func(r onebox.Request) error {
-					if listsFirst(r) {
-						c.Store.Mount(present)
-						c.Store.After(nil)
-					}
-					return nil
-				})
+		synctest.Wait()
+		swapOnce := func() onebox.Hook {
+			swap := sync.OnceFunc(func() { aside = c.Store.Mount(aside) })
+			return func(r onebox.Request) error {
+				if r.Verb == "LIST" && r.Path == first {
+					swap()
+				}
+				return nil
 			}
-			return nil
-		})
+		}
+		c.Store.After(swapOnce())
+		c.Store.Before(swapOnce())
 		time.Sleep(aWhile)
 		later := c.Upload(c.Do(c.BeginIngest()), 1)
 		c.Do(upload.Release)

@@ -229,6 +229,14 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.client = "taker"
 			s.merge(a, b)
 		}},
+		{"a deletion holds back only the jobs of its own cells", "late job start", func(s *script, excused bool) {
+			a := s.ingest()
+			cells := &tampv1.Cells{Partition: new(pick(excused, "", "other"))}
+			s.record(true, &Event_Deletion{&RowDeletion{TableId: s.id, Cells: cells, State: tampv1.DeletionState_DELETION_STATE_OPEN}})
+			b := s.ingest()
+			s.idleBeside(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
 		{"only a store that forgets a delete brings an object back", "garbage left", func(s *script, excused bool) {
 			a := s.ingest()
 			out := s.merge(a)

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -64,15 +65,37 @@ func rewindsFrom(start time.Duration) func(*plan) {
 	}
 }
 
-// rollBackAnImage has an image take the writers while the original is cut off. The store then loses links of both.
+// rollBackAnImage has a writer upload, and commit in an image while the original is cut off. The store then loses links of both.
 func rollBackAnImage(s *story, w *world) bool {
 	s.plan.disasters = []disaster{{"nothing", func(*story, *world) bool { return false }}}
-	earlier := w.store.snapshot()
+	justPut := func(o *object) bool {
+		return o.putAt >= s.now-ms && len(o.rows) > 0 && s.owed[o.rows[0].GetValue()] == nil
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Values(s.uploaded)), justPut) {
+		if s.now < s.plan.faultsFor/3 {
+			s.after(ms, func() { rollBackAnImage(s, w) })
+		}
+		return true
+	}
+	w.judge()
+	earlier, paused := w.store.snapshot(), slices.Clone(w.clients)
+	for _, c := range paused {
+		c.pauses++
+	}
 	s.after(time.Second, func() {
 		mend, twin := raise(&w.cutOffs), w.takeImage().start()
-		s.join(twin)
-		w.redirectWriters(twin)
-		s.after(4*time.Second, func() {
+		twin.judge()
+		const quiet = 7 * time.Second // The original goes on by itself only if it has no new file to miss.
+		for _, c := range paused {
+			if strings.HasPrefix(c.name, "writer") {
+				w.redirect(c, twin)
+				c.resume()
+				s.after(quiet, func() { w.startClient(c.name, c.role) })
+			} else {
+				s.after(quiet, c.resume)
+			}
+		}
+		s.after(5*time.Second, func() {
 			twin.end()
 			w.store.rollBack(earlier)
 			mend()
@@ -94,7 +117,7 @@ func TestNarrowDisasters(t *testing.T) {
 		}},
 		{"a rollback takes what an image has acknowledged", nil, func(p *plan) {
 			p.disasters, p.genesis.Settings.ShipEveryMs = []disaster{{"an image that is rolled back", rollBackAnImage}}, 300
-			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers, p.faultsFor = 2400, 50*ms, 5, 3, 10*time.Second
+			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers, p.faultsFor = 2400, 50*ms, 1000, 3, 12*time.Second
 		}},
 		{"rollbacks under an eager collector", []string{"a rollback"}, func(p *plan) { p.collectGap = 20 * ms }},
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
