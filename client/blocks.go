@@ -191,9 +191,9 @@ func (b *blocks) learn(t *knownTable, answer *tampv1.Answer) {
 	close(t.answered)
 }
 
-func (b *blocks) beginByCall(ctx context.Context, name string) (*Ingest, error) {
+func (b *blocks) beginByCall(ctx context.Context, name string, capabilities ...string) (*Ingest, error) {
 	ingest := &Ingest{Lease: &Lease{}}
-	if err := b.client.acquire(ctx, b.client.beginCall(name), ingest.Lease); err != nil {
+	if err := b.client.acquire(ctx, b.client.beginCall(name, capabilities...), ingest.Lease); err != nil {
 		return nil, err
 	}
 	return ingest, nil

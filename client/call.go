@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/node/codec"
@@ -166,8 +167,9 @@ func releaseCall(request *tampv1.ReleaseRequest) *tampv1.Call {
 	return &tampv1.Call{Request: &tampv1.Call_Release{Release: request}}
 }
 
-func (c *Client) beginCall(table string) *tampv1.Call {
-	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: c.config.Capabilities}}}
+func (c *Client) beginCall(table string, capabilities ...string) *tampv1.Call {
+	capabilities = append(slices.Clip(c.config.Capabilities), capabilities...)
+	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: capabilities}}}
 }
 
 func declineCall(session uint64, polls []uint64) *tampv1.Call {

@@ -20,6 +20,9 @@ kept them would have left a long-lived program checking the old bucket after a m
 Eleven refusals ended with advice such as "add --yes". Each now matches a sentinel, and one table in the command line adds the flag.
 Advice that names a whole command, such as `tamp table retain`, stays in the error, as it does in the server's.
 
+The first version restored no table with tied cells for a program, since only the command's client declared that capability. The package now
+declares it for its own ingests, with `BeginIngestWith`. Asking callers to declare it would have vouched for their other writes too.
+
 ## Which checks moved to the server
 
 Each row has a test that failed before the change, but for the undo's guard, whose test uses the new field.
@@ -46,7 +49,7 @@ guard, but merges raise it, and an import into a table that is merging would sta
 | --- | --- |
 | A manifest's spec, downsampling, retention and runs fit its table; a folder hides no rows; a manifest covers an unfinished import | They compare a manifest, which the server never has. A caller of `Import` states the order of its runs itself. |
 | Objects have their sizes, rows, keys and columns; a copy has a damaged file's rows | They read files. The catalog already judges a replacement's rows, keys and digests, as it does a merge's. |
-| A restore undoes no deletion | It reads the backup. |
+| A restore undoes no deletion | It reads the backup. The server lists the deletions, with those of later tables of the same name, since a table that is put back has a new id. A copy under another name is not followed. |
 
 ## What was left to delete
 

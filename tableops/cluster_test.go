@@ -135,6 +135,7 @@ func TestOptionsThatSayTooLittleOrTooMuchChangeNothing(t *testing.T) {
 	for i, err := range []error{
 		errorOf(cluster.Import(ctx, tableops.ImportOptions{})),
 		errorOf(cluster.Import(ctx, tableops.ImportOptions{Manifest: strings.NewReader(""), Folder: &tableops.Folder{}})),
+		errorOf(tableops.Cluster{}.Verify(ctx, tableops.VerifyOptions{})),
 		errorOf(cluster.UndoImport(ctx, tableops.ImportOptions{})),
 		errorOf(cluster.Restore(ctx, tableops.RestoreOptions{Table: "t"})),
 		errorOf(cluster.Restore(ctx, tableops.RestoreOptions{Table: "t", Backup: "latest", At: time.Now()})),
@@ -194,4 +195,43 @@ func TestTwoExportsThatAreImportedAtOnceCountNoRowTwice(t *testing.T) {
 		t.Errorf("the slower import gives %v", err)
 	}
 	requireKeys(t, table, "a")
+}
+
+func TestAClientWithNoCapabilitiesRestoresATableWithTiedCells(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newName()
+	cluster.Client = must(client.New(client.Config{Addresses: cluster.Client.Addresses()}))
+	defer cluster.Client.Close()
+	must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{
+		Name: table, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"partition_by":"tenant"}`,
+	}))
+	_, err := cluster.Restore(ctx, tableops.RestoreOptions{Table: table, Backup: must(cluster.Client.CreateBackup(ctx)), As: table + "-copy"})
+	requireKind(t, err, nil)
+	if _, err := cluster.Client.BeginIngest(ctx, table+"-copy"); !strings.Contains(fmt.Sprint(err), "capability") {
+		t.Errorf("the client's own write gives %v", err)
+	}
+}
+
+func TestACopyNamesTheDeletionsOfATableThatWasPutBackUnderItsName(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newName()
+	addRuns(cluster, table, "a", "b")
+	options := tableops.RestoreOptions{Table: table, Backup: must(cluster.Client.CreateBackup(ctx))}
+	drop := func() { check(cluster.Client.DropTable(ctx, table, must(cluster.Client.GetTable(ctx, table)).Id)) }
+	drop()
+	must(cluster.Restore(ctx, options))
+	must(cluster.Client.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte("a"), MaxKey: []byte("a")}}}))
+
+	options.As = newName()
+	_, err := cluster.Restore(ctx, options)
+	requireKind(t, err, tableops.ErrUndoesDeletions)
+	drop()
+	_, err = cluster.Restore(ctx, options)
+	requireKind(t, err, tableops.ErrUndoesDeletions)
+
+	// This reads them from the store, as a clone and a cluster's restore do.
+	settings := must(cluster.Client.Status(ctx)).Settings
+	from := tableops.Backups{Store: settings.Store, Root: settings.Root, StoreOptions: cluster.StoreOptions}
+	report := must(tableops.ExportWithoutCluster(ctx, from, io.Discard, tableops.ExportOptions{Tables: []string{table}, Backup: options.Backup, Unpaused: true}))
+	if len(report.Undone) != 1 || len(report.Undone[0].Deletions) != 1 {
+		t.Errorf("an export names %v", report.Undone)
+	}
 }

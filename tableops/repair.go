@@ -105,9 +105,7 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, spec *tam
 		return ReplaceReport{}, err
 	}
 	defer store.Close()
-	asking, cancel := conn.Bound(ctx)
-	defer cancel()
-	ingest, err := conn.BeginIngest(asking, o.Table)
+	ingest, err := conn.beginCopy(ctx, o.Table)
 	if err != nil {
 		return ReplaceReport{}, err
 	}

@@ -92,9 +92,7 @@ func (r *tableRestore) fill(ctx context.Context, producer string, batches [][]*t
 }
 
 func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, producer string, sequence uint64, batch []*tampv1.Run, done func(files int)) error {
-	asking, cancel := r.conn.Bound(ctx)
-	defer cancel()
-	ingest, err := r.conn.BeginIngest(asking, r.name)
+	ingest, err := r.conn.beginCopy(ctx, r.name)
 	if err != nil {
 		return err
 	}

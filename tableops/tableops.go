@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/remote"
@@ -44,6 +45,9 @@ type connection struct {
 }
 
 func (c Cluster) connect(ctx context.Context) (conn *connection, err error) {
+	if c.Client == nil {
+		return nil, errors.New("nothing was changed: give the Cluster a Client")
+	}
 	conn = &connection{&remote.Cluster{Client: c.Client, Timeout: cmp.Or(c.Timeout, defaultTimeout)}, c.StoreOptions}
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
@@ -58,6 +62,13 @@ func (c *connection) openStore() (*s3store.Store, error) {
 		return nil, remote.ErrNoStore
 	}
 	return s3store.Open(c.Node.GetSettings().GetStore(), c.storeOptions...)
+}
+
+// beginCopy begins an ingest of copies. They go to the cells of their originals, and so keep any ties.
+func (c *connection) beginCopy(ctx context.Context, table string) (*client.Ingest, error) {
+	ctx, cancel := c.Bound(ctx)
+	defer cancel()
+	return c.BeginIngestWith(ctx, table, parquet.TiedCells)
 }
 
 func (c *connection) openBackups() (*backup.Vault, error) {

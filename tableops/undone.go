@@ -11,7 +11,7 @@ import (
 )
 
 // presentDeletions returns those that a table has now, given a past state of it.
-type presentDeletions func(context.Context, *catalog.Image) ([]*tampv1.Deletion, error)
+type presentDeletions func(context.Context, *catalog.Image) (*tampv1.DeletionList, error)
 
 // undoneBy returns the deletions whose rows a copy of a past state may have, or nil.
 func (deletionsOf presentDeletions) undoneBy(ctx context.Context, past *catalog.Image) (*tampv1.UndoneDeletions, error) {
@@ -28,7 +28,7 @@ func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
 	for _, t := range listed {
 		without[t.GetId()] = t.GetLastDeletion() == 0
 	}
-	return func(ctx context.Context, past *catalog.Image) ([]*tampv1.Deletion, error) {
+	return func(ctx context.Context, past *catalog.Image) (*tampv1.DeletionList, error) {
 		if without[uint64(past.ID())] {
 			return nil, nil
 		}
@@ -38,15 +38,15 @@ func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
 		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 			return nil, nil
 		}
-		return list.GetDeletions(), err
+		return list, err
 	}
 }
 
 // readDeletions goes by the heads of a backup's chain. It reads a shard's again unless the last table was of that shard.
 func readDeletions(vault *backup.Vault, in backup.Info) presentDeletions {
-	var byTable map[catalog.TableID][]*tampv1.Deletion
+	var byTable map[catalog.TableID]*tampv1.DeletionList
 	var read uint32
-	return func(ctx context.Context, past *catalog.Image) (_ []*tampv1.Deletion, err error) {
+	return func(ctx context.Context, past *catalog.Image) (_ *tampv1.DeletionList, err error) {
 		if shard := rules.ShardOfTableID(past.ID()); byTable == nil || shard != read {
 			byTable, err = vault.PresentDeletions(ctx, in, shard)
 			read = shard

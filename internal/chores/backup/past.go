@@ -51,7 +51,7 @@ func pastIn(c *catalog.Catalog, what, name string) (Past, error) {
 }
 
 // PresentDeletions returns those of each table in the head of one shard of a backup's chain.
-func (v *Vault) PresentDeletions(ctx context.Context, in Info, shard uint32) (map[catalog.TableID][]*tampv1.Deletion, error) {
+func (v *Vault) PresentDeletions(ctx context.Context, in Info, shard uint32) (map[catalog.TableID]*tampv1.DeletionList, error) {
 	if in.Chain != 0 {
 		if head, _, err := v.folder(in.Chain, shard).LoadHead(ctx); err != nil {
 			return nil, err
@@ -59,7 +59,7 @@ func (v *Vault) PresentDeletions(ctx context.Context, in Info, shard uint32) (ma
 			return head.AllDeletions(), nil
 		}
 	}
-	return map[catalog.TableID][]*tampv1.Deletion{}, nil
+	return map[catalog.TableID]*tampv1.DeletionList{}, nil
 }
 
 // Reprieve returns the command that keeps those of its files which are not yet condemned. Once that is applied, catalog.CondemnedOf has the last word.

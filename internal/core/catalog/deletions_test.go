@@ -71,7 +71,7 @@ func TestARewindNamesLaterDeletionsAndKeepsOpenOnes(t *testing.T) {
 	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 || undone[0].Deletions[0].Number != 2 || undone[0].Unlisted != 0 {
 		t.Errorf("it names %v", undone)
 	}
-	if undone := past.Table("t").Image().UndoneByCopy(head.Deletions(head.Table("t"), 0)); len(undone.Deletions) != 2 {
+	if undone := past.Table("t").Image().UndoneByCopy(head.ListDeletions(head.Table("t"), 0)); len(undone.Deletions) != 2 {
 		t.Errorf("a copy names %v", undone)
 	}
 	if err := head.Rewind(past.Catalog); err != nil {

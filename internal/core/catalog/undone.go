@@ -15,14 +15,19 @@ import (
 const maxUndoneNamed = 64
 
 // undoneAmong takes the deletions that a table remembers, and returns those that came after a past state of it.
-func (t *tableState) undoneAmong(present []*tampv1.Deletion) *tampv1.UndoneDeletions {
+func (t *tableState) undoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDeletions {
 	undone, had := &tampv1.UndoneDeletions{Table: t.spec.GetName()}, t.allDeletions()
 	last, later := t.deletions.GetLast(), uint64(0)
-	for _, d := range present {
+	for _, d := range present.GetDeletions() {
 		if last = max(last, d.Number); d.Number > t.deletions.GetLast() {
 			later++
 		}
 		if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 && d.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
+			undone.Deletions = append(undone.Deletions, d)
+		}
+	}
+	for _, d := range present.GetOfSuccessors() {
+		if d.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
 			undone.Deletions = append(undone.Deletions, d)
 		}
 	}
@@ -31,7 +36,7 @@ func (t *tableState) undoneAmong(present []*tampv1.Deletion) *tampv1.UndoneDelet
 }
 
 // UndoneByCopy returns the deletions whose rows a copy of this past state may have, given those of the table now.
-func (im *Image) UndoneByCopy(present []*tampv1.Deletion) *tampv1.UndoneDeletions {
+func (im *Image) UndoneByCopy(present *tampv1.DeletionList) *tampv1.UndoneDeletions {
 	undone := im.undoneAmong(present)
 	for i, d := range im.deletions.GetOpen() {
 		undone.Deletions = slices.Insert(undone.Deletions, i, im.show(d))
@@ -39,19 +44,40 @@ func (im *Image) UndoneByCopy(present []*tampv1.Deletion) *tampv1.UndoneDeletion
 	return undone
 }
 
-// AllDeletions returns those of each table that has had any.
-func (c *Catalog) AllDeletions() map[TableID][]*tampv1.Deletion {
-	all := map[TableID][]*tampv1.Deletion{}
+// ListDeletions is Deletions with those of a dropped table's successors, since a table is put back under its own name.
+func (c *Catalog) ListDeletions(t *Table, nowMs int64) *tampv1.DeletionList {
+	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs)}
+	if !t.dropped {
+		return list
+	}
+	dropped := c.droppedIDs[t.spec.GetName()]
+	later, _ := slices.BinarySearch(dropped, t.table+1)
+	for _, id := range append(slices.Clip(dropped[later:]), c.byName[t.spec.GetName()]) {
+		if successor := c.peek(id); successor != nil {
+			list.OfSuccessors = append(list.OfSuccessors, c.Deletions(successor, nowMs)...)
+		}
+	}
+	return list
+}
+
+// AllDeletions returns the list of each table that has had any, and of the dropped ones of its name.
+func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
+	all := map[TableID]*tampv1.DeletionList{}
 	for t := range c.TablesAfter(0) {
-		if t.deletions != nil {
-			all[t.table] = c.Deletions(t, 0)
+		if t.deletions == nil {
+			continue
+		}
+		for _, id := range append(slices.Clip(c.droppedIDs[t.spec.GetName()]), t.table) {
+			if namesake := c.peek(id); all[id] == nil && namesake != nil {
+				all[id] = c.ListDeletions(namesake, 0)
+			}
 		}
 	}
 	return all
 }
 
 // UndoneByGoingBack returns those of the present deletions that a restore or a clone of this past state would undo. Those that were open then stay so.
-func (c *Catalog) UndoneByGoingBack(present map[TableID][]*tampv1.Deletion) (all []*tampv1.UndoneDeletions) {
+func (c *Catalog) UndoneByGoingBack(present map[TableID]*tampv1.DeletionList) (all []*tampv1.UndoneDeletions) {
 	room := maxUndoneNamed
 	for _, id := range slices.Sorted(maps.Keys(present)) {
 		old := c.peek(id)

@@ -129,7 +129,7 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 		method: tampv1.Tamp_ListDeletions_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			describe := func(c *catalog.Catalog, t *catalog.Table) {
-				list = &tampv1.DeletionList{Deletions: c.Deletions(t, time.Now().UnixMilli())}
+				list = c.ListDeletions(t, time.Now().UnixMilli())
 			}
 			if req.Id == 0 {
 				return s.withTable(ctx, shard, req.Table, describe)

@@ -388,7 +388,9 @@ func (x *ListDeletionsRequest) GetId() uint64 {
 type DeletionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The open ones, and the last 256 that have ended, by number.
-	Deletions     []*Deletion `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions []*Deletion `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// For a dropped table: those of the later tables of its name, which may have been restored from it.
+	OfSuccessors  []*Deletion `protobuf:"bytes,2,rep,name=of_successors,json=ofSuccessors,proto3" json:"of_successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (*DeletionList) Descriptor() ([]byte, []int) {
 func (x *DeletionList) GetDeletions() []*Deletion {
 	if x != nil {
 		return x.Deletions
+	}
+	return nil
+}
+
+func (x *DeletionList) GetOfSuccessors() []*Deletion {
+	if x != nil {
+		return x.OfSuccessors
 	}
 	return nil
 }
@@ -580,9 +589,10 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\v_files_left\"<\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"?\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"w\n" +
 	"\fDeletionList\x12/\n" +
-	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\"G\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x126\n" +
+	"\rof_successors\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\fofSuccessors\"G\n" +
 	"\x15CancelDeletionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\"t\n" +
@@ -630,12 +640,13 @@ var file_proto_tamp_v1_deletion_proto_depIdxs = []int32{
 	0, // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
 	7, // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
 	2, // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
-	2, // 6: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 6: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
+	2, // 7: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_deletion_proto_init() }
