@@ -62,7 +62,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 		}
 		infos, err := list(ctx)
 		switch {
-		case err != nil && (len(infos) == 0 || !errors.Is(err, backup.ErrGap)):
+		case err != nil && (len(infos) == 0 || !errors.Is(err, backup.ErrOutdated)):
 			return err
 		case c.JSON:
 			for _, in := range infos {

@@ -11,6 +11,7 @@ The head is the highest whole link, so a missing link hides all that follows it.
 | A restore or a takeover, if the link was damaged | Went back, and only named the link | Needs `--give-up-commits` |
 | A takeover by an old disk whose log includes the head | Went back with no word | The same |
 
+A store that its cluster has left hid later backups in the same way, and now says so too.
 A damaged last link is still only named, since nothing tells it from a stray object.
 
 The tests are `TestWithNoClusterAHoleInTheChainHidesNoBackupAndIsNotWrittenOver` and `TestATakeoverFromBeforeAHoleInTheChainNeedsConsent`.

@@ -48,7 +48,7 @@ const (
 )
 
 // List returns the backups, complete or not, oldest first. It reads every object of their states, so it can take long.
-// With ErrGap, it returns those that it can find.
+// With ErrOutdated, it returns those that it can find.
 func (v *Vault) List(ctx context.Context) ([]Info, error) { return v.list(ctx, byReading) }
 
 // ListUnread is List by the word of the store's listings. A backup that it calls complete may yet fail to load.
@@ -56,7 +56,7 @@ func (v *Vault) ListUnread(ctx context.Context) ([]Info, error) { return v.list(
 
 func (v *Vault) list(ctx context.Context, d depth) ([]Info, error) {
 	infos, _, err := v.known(ctx)
-	if err != nil && !errors.Is(err, ErrGap) {
+	if err != nil && !errors.Is(err, ErrOutdated) {
 		return nil, err
 	}
 	return infos, cmp.Or(v.lookFor(ctx, infos, d), err)
@@ -100,7 +100,7 @@ func (v *Vault) FindSound(ctx context.Context, id ID) (Info, error) {
 
 func (v *Vault) find(ctx context.Context, id ID, d depth) (Info, error) {
 	infos, _, err := v.known(ctx)
-	if infos = slices.DeleteFunc(infos, func(in Info) bool { return in.ID != id }); err == nil || errors.Is(err, ErrGap) && len(infos) > 0 && infos[0].finished {
+	if infos = slices.DeleteFunc(infos, func(in Info) bool { return in.ID != id }); err == nil || errors.Is(err, ErrOutdated) && len(infos) > 0 && infos[0].finished {
 		err = v.lookFor(ctx, infos, d)
 	}
 	switch {
@@ -130,7 +130,7 @@ func (v *Vault) Find(ctx context.Context, name string) (Info, error) {
 }
 
 // known returns the backups, oldest first, and how many clusters may have made them. It has yet to look for those of a register.
-// It returns them with ErrGap too.
+// It returns them with ErrOutdated too.
 func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err error) {
 	if v.Register != nil {
 		held, err := v.Register(ctx)
@@ -144,21 +144,39 @@ func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err erro
 	if err != nil {
 		return nil, 0, err
 	}
-	var gap error
+	var outdated error
 	for _, id := range chains {
 		f := v.folder(id, catalog.BackupShard)
 		c, head, err := f.LoadHead(ctx)
-		if err != nil {
+		if err == nil {
+			err = checkLast(ctx, f, head)
+		}
+		if err != nil && !errors.Is(err, ErrOutdated) {
 			return nil, 0, err
 		}
-		if gap = cmp.Or(gap, gapIn(f, head)); c != nil {
+		if outdated = cmp.Or(outdated, err); c != nil {
 			some, _ := infosOf(Held(id, c.Backups())) // Held writes what it reads.
 			infos = append(infos, some...)
 		}
 	}
 	infos, clusters, err = v.withUnregistered(ctx, infos, chains)
 	slices.SortStableFunc(infos, func(a, b Info) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
-	return infos, clusters, cmp.Or(err, gap)
+	return infos, clusters, cmp.Or(err, outdated)
+}
+
+// ErrOutdated means that a register can be read only as it was at some earlier time.
+var ErrOutdated = errors.New("later backups cannot be found")
+
+// checkLast fails if a chain has gone on from its head, beyond a gap or in another store.
+func checkLast(ctx context.Context, f chain.Folder, head *chain.Head) error {
+	if head.Gap != "" {
+		return fmt.Errorf(`the store %s, so %w. Put it back, or to give up what followed, run "tamp init --restore" with --give-up-commits`, f.DescribeGap(head), ErrOutdated)
+	}
+	to, err := f.LeftFor(ctx, head)
+	if err == nil && to != "" {
+		return fmt.Errorf("%w in this store, since its cluster has moved to %s: give that store", ErrOutdated, to)
+	}
+	return err
 }
 
 // withUnregistered adds the backups of the old layout that no chain has taken over.

@@ -25,16 +25,6 @@ const (
 // ErrRunning means that a cluster is writing the chain.
 var ErrRunning = errors.New("its cluster is running")
 
-// ErrGap means that a register can be read only as it was at some earlier time.
-var ErrGap = errors.New("later backups cannot be found")
-
-func gapIn(f chain.Folder, head *chain.Head) error {
-	if head.Gap == "" {
-		return nil
-	}
-	return fmt.Errorf(`the store %s, so %w. Put it back, or to give up what followed, run "tamp init --restore" with --give-up-commits`, f.DescribeGap(head), ErrGap)
-}
-
 // ExportAlone keeps a backup from expiring, with no cluster.
 func (v *Vault) ExportAlone(ctx context.Context, in Info) error {
 	if in.Chain == 0 {
@@ -138,7 +128,7 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 
 // checkHead refuses a chain that has gone on, be it in another store or in links that cannot be read.
 func checkHead(ctx context.Context, f chain.Folder, head *chain.Head) error {
-	if err := gapIn(f, head); err != nil {
+	if err := checkLast(ctx, f, head); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(head.Faults, func(f *chain.Fault) bool { return !errors.Is(f, chain.ErrStray) }); i >= 0 {
@@ -147,11 +137,7 @@ func checkHead(ctx context.Context, f chain.Folder, head *chain.Head) error {
 	if head.Link.Name == "" {
 		return errors.New("the store has no whole link of the first shard")
 	}
-	to, err := f.LeftFor(ctx, head)
-	if err == nil && to != "" {
-		return fmt.Errorf("its cluster has moved to %s: give that store", to)
-	}
-	return err
+	return nil
 }
 
 // entryOf applies, to the state of the head, the entry of a link that has only a step.
