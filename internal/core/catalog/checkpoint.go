@@ -169,7 +169,7 @@ func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item str
 		case lane == segment.Queues:
 			c.moveQueued(owner, at, item)
 		case owner == ledgerOwner:
-			c.ledger.entries.Move(at, item)
+			c.ledger.entries.Move(item)
 		case owner == shelfOwner:
 			c.shelves.move(at, item)
 		default:

@@ -65,15 +65,15 @@ func (l *ledger) put(hash uint64, e ledgerEntry) {
 }
 
 func (c *Catalog) needsOfReservation(req *wire.ReservePaths) {
-	warm := c.pager.Try(func() {
-		c.ledger.entries.Need(xxhash.Sum64String(undoMark(TableID(req.GetTable()))))
-		for _, path := range req.GetPaths() {
-			c.ledger.entries.Need(xxhash.Sum64String(path))
-		}
-	})
-	if warm {
-		for _, path := range req.GetPaths() {
-			c.ledger.get(path) // For the marks of the tables that have them.
+	hashes := append(make([]uint64, 0, 1+len(req.GetPaths())), xxhash.Sum64String(undoMark(TableID(req.GetTable()))))
+	for _, path := range req.GetPaths() {
+		hashes = append(hashes, xxhash.Sum64String(path))
+	}
+	if c.pager.Try(func() { hashes = c.ledger.entries.Need(hashes) }) {
+		for _, hash := range hashes {
+			if e, ok := c.ledger.find(hash); ok {
+				c.ledger.undone(e.table)
+			}
 		}
 	}
 }

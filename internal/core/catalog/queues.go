@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/queue"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -16,8 +17,8 @@ import (
 
 // The owners of items that are no table's. A table's id is greater.
 const (
-	verdictOwner = iota
-	ledgerOwner
+	verdictOwner = 0
+	ledgerOwner  = hashtrie.Owner
 )
 
 func (t *tableState) queues() [4]*queue.Queue {

@@ -67,6 +67,7 @@ func (c *Catalog) ShedIdle() { c.shedding.underWay = c.pager.HasDisk() }
 
 // ShedAtOnce is KeepWithin for a catalog that serves nobody.
 func (c *Catalog) ShedAtOnce(bytes uint64) {
+	c.ledger.entries.MergeAll()
 	for c.KeepWithin(bytes); c.shedding.underWay; {
 		c.Shed()
 	}
@@ -75,8 +76,13 @@ func (c *Catalog) ShedAtOnce(bytes uint64) {
 // Sweeps counts those that have ended. What a Try has read outlasts one.
 func (c *Catalog) Sweeps() uint64 { return c.shedding.sweeps }
 
-// Shed takes a step of the sweep, if one is under way, and reports whether there are more.
+// Shed takes a step of the sweep, if one is under way, and of the ledger's merges. It reports whether there are more.
 func (c *Catalog) Shed() (more bool) {
+	merging := c.pager.HasDisk() && !c.pager.Writer().Store().Congested() && c.ledger.entries.Merge()
+	return c.sweepOn() || merging
+}
+
+func (c *Catalog) sweepOn() (more bool) {
 	s := &c.shedding
 	if !s.underWay {
 		return false
@@ -162,7 +168,7 @@ func (c *Catalog) save(t *Table, work int) int {
 
 // saveRest is save for what belongs to no table.
 func (c *Catalog) saveRest(work int) int {
-	return c.ledger.entries.Save(ledgerOwner, c.verdicts.save(work))
+	return c.ledger.entries.Save(c.verdicts.save(work))
 }
 
 // discardList takes a list that no table has any more. Freeing a large one takes many reads, so no apply does that.

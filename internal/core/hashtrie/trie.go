@@ -1,25 +1,31 @@
 // Package hashtrie maps hashes to small values, on disk.
 //
-// Hashes have no locality, so a tree of pages would rewrite a page for each. Here every node has entries of its own.
-// A new entry joins the root. A node that is then too full passes to one child all the entries that belong there: the
-// child on the new entry's way down. So entries sink in batches, and a change reads only what a look-up of its hash does.
-// An entry hides any with its hash further down.
+// Hashes have no locality, so a tree of pages would read and rewrite a page for each. Here entries are written in sorted
+// batches that never change, and each node of a trie has a few. New ones join the root. A node that has grown too large
+// merges its batches, and shares the result out among its children. So an entry is written once for each level.
+// Each batch has a filter, so looking for an absent hash seldom reads a page.
+//
+// An entry hides any with its hash in an older batch, or further down.
 package hashtrie
 
 import (
-	"cmp"
+	"maps"
+	"math/bits"
 	"slices"
 	"sort"
 
+	"github.com/tidwall/btree"
+
 	"github.com/quarrystone/tamp/internal/core/pager"
-	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
 const (
-	digitBits = 4
+	digitBits = 2
 	fanOut    = 1 << digitBits
-	// About 6 KiB. The deepest nodes can have only fanOut, so they are never full.
-	fullEntries = 256
+	// Merging so many takes about 2 ms.
+	defaultFullEntries = 1 << 15
+	// What an entry takes until it is in a batch.
+	recentEntryBytes = 48
 )
 
 // A Value is what a hash maps to. The zero Value stands for none.
@@ -30,63 +36,109 @@ type entry struct {
 	value Value
 }
 
+// A place names a node: a 1, and then the digits that its hashes begin with.
+type place uint64
+
+const root place = 1
+
+func (p place) child(digit uint64) place { return p<<digitBits | place(digit) }
+
+func (p place) nextDigit(hash uint64) uint64 {
+	return hash << (bits.Len64(uint64(p)) - 1) >> (64 - digitBits)
+}
+
+// share returns those of a node's sorted entries that belong to one child.
+func (p place) share(entries []entry, digit uint64) []entry {
+	from := func(digit uint64) int {
+		return sort.Search(len(entries), func(i int) bool { return p.nextDigit(entries[i].hash) >= digit })
+	}
+	return entries[from(digit):from(digit+1)]
+}
+
 // A Trie belongs to its pager's goroutine.
 type Trie struct {
-	root  link
-	count uint64
-	// Nodes of an earlier epoch belong to a frozen copy too, and are copied before a change.
-	epoch uint64
+	// The entries that are in no batch yet. Without a disk, that is all of them.
+	recent *btree.Map[uint64, Value]
+	// Each node's batches, oldest first. A list is replaced, never changed. A node's parent is present, though it may have none.
+	nodes map[place][]batch
+	// The nodes that need a merge, the highest first.
+	crowded      []place
+	count, taken uint64 // The hashes that have a value, and the last batch's number.
+	fullEntries  int
+
 	pager *pager.Pager // Nil in a frozen copy, which has view instead.
 	view  pager.View
 }
 
-// A link leads to a node that is either saved or in memory, or to none.
-type link struct {
-	saved segment.Ref
-	dirty *node
-}
-
-type node struct {
-	epoch    uint64
-	entries  []entry // By rising hash.
-	children [fanOut]link
-}
-
 // New returns an empty Trie.
-func New(p *pager.Pager) Trie { return Trie{pager: p} }
+func New(p *pager.Pager) Trie {
+	return Trie{pager: p, recent: &btree.Map[uint64, Value]{}, nodes: map[place][]batch{}, fullEntries: defaultFullEntries}
+}
 
 // Frozen returns a copy that any goroutine may read. If a read of the disk fails, it panics with a pager.ReadError.
 func (t *Trie) Frozen() Trie {
-	t.epoch++
-	return Trie{root: t.root, count: t.count, view: t.pager.View()}
+	return Trie{recent: t.recent.Copy(), nodes: maps.Clone(t.nodes), count: t.count, taken: t.taken, view: t.pager.View()}
 }
 
 // Len counts the hashes that have a value.
 func (t *Trie) Len() uint64 { return t.count }
 
-func digit(hash uint64, depth int) int { return int(hash << (digitBits * depth) >> (64 - digitBits)) }
-
-func find(entries []entry, hash uint64) (int, bool) {
-	return slices.BinarySearchFunc(entries, hash, func(e entry, hash uint64) int { return cmp.Compare(e.hash, hash) })
-}
-
 // Get returns a hash's value.
 func (t *Trie) Get(hash uint64) Value {
-	for l, depth := t.root, 0; l != (link{}); depth++ {
-		if n := l.dirty; n != nil {
-			if i, found := find(n.entries, hash); found {
-				return n.entries[i].value
+	if v, found := t.recent.Get(hash); found {
+		return v
+	}
+	for at := root; ; at = at.child(at.nextDigit(hash)) {
+		batches, present := t.nodes[at]
+		if !present {
+			return Value{}
+		}
+		for _, b := range slices.Backward(batches) {
+			if h := b.headOf(t.read(b.head)); h.mayHave(hash) {
+				if v, found := page(t.read(h.pageFor(hash))).find(hash); found {
+					return v
+				}
 			}
-			l = n.children[digit(hash, depth)]
+		}
+	}
+}
+
+// Need asks, within a Try, for the cold items that a Get or a Set of some hashes may read. Unlike Get, it does not abandon the Try.
+// If none was cold, any hash that it does not return has no value.
+func (t *Trie) Need(hashes []uint64) (mayHave []uint64) {
+	wanted := make([]entry, len(hashes))
+	for i, hash := range slices.Sorted(slices.Values(hashes)) {
+		if _, found := t.recent.Get(hash); found {
+			mayHave = append(mayHave, hash)
+		}
+		wanted[i].hash = hash
+	}
+	return t.need(root, wanted, mayHave)
+}
+
+// need tries one filter for many hashes at a time, so that its waits for memory overlap.
+func (t *Trie) need(at place, wanted []entry, mayHave []uint64) []uint64 {
+	batches, present := t.nodes[at]
+	if !present || len(wanted) == 0 {
+		return mayHave
+	}
+	for _, b := range batches {
+		item, warm := t.peek(b.head)
+		if !warm {
 			continue
 		}
-		it := t.read(l.saved)
-		if i := sort.Search(it.len(), func(i int) bool { return it.hash(i) >= hash }); i < it.len() && it.hash(i) == hash {
-			return it.entry(i).value
+		h := b.headOf(item)
+		for _, e := range wanted {
+			if h.mayHave(e.hash) {
+				t.peek(h.pageFor(e.hash))
+				mayHave = append(mayHave, e.hash)
+			}
 		}
-		l = it.child(digit(hash, depth))
 	}
-	return Value{}
+	for digit := range uint64(fanOut) {
+		mayHave = t.need(at.child(digit), at.share(wanted, digit), mayHave)
+	}
+	return mayHave
 }
 
 // Set returns the value that the hash had.
@@ -99,76 +151,38 @@ func (t *Trie) Set(hash uint64, v Value) (old Value) {
 	case v == Value{}:
 		t.count--
 	}
-	sinking := []entry{{hash, v}}
-	for l, depth := &t.root, 0; len(sinking) > 0; depth++ {
-		n := t.own(l)
-		before := len(n.entries)
-		n.entries, sinking = overlay(n.entries, sinking), nil
-		if len(n.entries) > fullEntries {
-			first, end := stretch(n.entries, depth, digit(hash, depth))
-			sinking = slices.Clone(n.entries[first:end])
-			n.entries, l = slices.Delete(n.entries, first, end), &n.children[digit(hash, depth)]
-		}
-		t.pager.AddDirty((len(n.entries) - before) * entryBytes)
+	if _, replaced := t.recent.Set(hash, v); !replaced {
+		t.pager.AddDirty(recentEntryBytes)
+	}
+	if t.recent.Len() >= t.fullEntries && t.pager.HasDisk() {
+		t.saveRecent()
 	}
 	return old
 }
 
-// overlay changes older.
-func overlay(older, newer []entry) []entry {
-	for _, e := range newer {
-		if i, found := find(older, e.hash); found {
-			older[i] = e
-		} else {
-			older = slices.Insert(older, i, e)
-		}
-	}
-	return older
-}
-
-// stretch finds those of a node's entries that belong to one child.
-func stretch(entries []entry, depth, child int) (first, end int) {
-	from := func(child int) int {
-		return sort.Search(len(entries), func(i int) bool { return digit(entries[i].hash, depth) >= child })
-	}
-	return from(child), from(child + 1)
-}
-
-// own returns a link's node, which may then be changed.
-func (t *Trie) own(l *link) *node {
-	if l.dirty != nil && l.dirty.epoch == t.epoch {
-		return l.dirty
-	}
-	n := t.copyOf(*l)
-	if n.epoch = t.epoch; l.dirty == nil {
-		t.pager.AddDirty(n.bytes())
-		t.pager.Free(l.saved)
-	}
-	*l = link{dirty: n}
-	return n
-}
-
-func (t *Trie) copyOf(l link) *node {
-	switch {
-	case l.dirty != nil:
-		return &node{entries: slices.Clone(l.dirty.entries), children: l.dirty.children}
-	case l.saved.IsZero():
-		return &node{}
-	}
-	return t.read(l.saved).unpack()
-}
-
 // All yields the hashes that have a value, rising.
-func (t *Trie) All(yield func(uint64, Value) bool) { t.each(t.root, 0, nil, yield) }
+func (t *Trie) All(yield func(uint64, Value) bool) {
+	recent := make([]entry, 0, t.recent.Len())
+	t.recent.Scan(func(hash uint64, v Value) bool {
+		recent = append(recent, entry{hash, v})
+		return true
+	})
+	t.each(root, recent, yield)
+}
 
-func (t *Trie) each(l link, depth int, above []entry, yield func(uint64, Value) bool) bool {
-	if l == (link{}) {
-		return !slices.ContainsFunc(above, func(e entry) bool { return e.value != Value{} && !yield(e.hash, e.value) })
+func (t *Trie) each(at place, above []entry, yield func(uint64, Value) bool) bool {
+	batches, present := t.nodes[at]
+	if !present {
+		for _, e := range above {
+			if e.value != (Value{}) && !yield(e.hash, e.value) {
+				return false
+			}
+		}
+		return true
 	}
-	n := t.copyOf(l)
-	entries := overlay(n.entries, above)
-	for i, child := range n.children {
-		if first, end := stretch(entries, depth, i); !t.each(child, depth+1, entries[first:end], yield) {
+	entries := overlay(t.entriesOf(batches), above)
+	for digit := range uint64(fanOut) {
+		if !t.each(at.child(digit), at.share(entries, digit), yield) {
 			return false
 		}
 	}

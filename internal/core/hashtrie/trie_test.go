@@ -18,11 +18,21 @@ func newPager(store segment.Store) *pager.Pager {
 	return p
 }
 
+func newSmall(p *pager.Pager) Trie {
+	trie := New(p)
+	trie.fullEntries = 2 * pageEntries
+	return trie
+}
+
 func until(p *pager.Pager, f func()) {
 	for !p.Try(f) {
-		for _, at := range p.TakeWanted() {
-			p.Arrived(at, p.View().Read(at))
-		}
+		readWanted(p)
+	}
+}
+
+func readWanted(p *pager.Pager) {
+	for _, at := range p.TakeWanted() {
+		p.Arrived(at, p.View().Read(at))
 	}
 }
 
@@ -39,22 +49,27 @@ func holds(trie Trie, model map[uint64]Value) bool {
 func TestATrieIsAMapWhereverItsNodesAre(t *testing.T) {
 	for seed, mask := range []uint64{math.MaxUint64, 1<<13 - 1, 0xfff << 52, 0x8080808080808f8f} {
 		p, random := newPager(segment.NewMemory()), rand.New(rand.NewPCG(uint64(seed), 0))
-		trie, model := New(p), map[uint64]Value{}
+		trie, model := newSmall(p), map[uint64]Value{}
 		for round := range 40 {
 			frozen, before := trie.Frozen(), maps.Clone(model)
 			for range random.IntN(1000) {
 				hash, v := random.Uint64()&mask, Value{random.Uint64N(3), random.Uint64N(3)}
-				until(p, func() { trie.Need(hash) })
-				if old := trie.Set(hash, v); old != model[hash] {
+				var mayHave []uint64
+				until(p, func() { mayHave = trie.Need([]uint64{hash, ^hash}) })
+				if old := trie.Set(hash, v); old != model[hash] || old != (Value{}) && !slices.Contains(mayHave, hash) {
 					t.Fatalf("seed %d: %x had %v, not %v", seed, hash, old, model[hash])
 				}
 				if model[hash] = v; v == (Value{}) {
 					delete(model, hash)
 				}
 			}
-			if trie.Save(1, random.IntN(200)) > 0 {
+			for range random.IntN(40) {
+				trie.Merge()
+				readWanted(p)
+			}
+			if trie.Save(random.IntN(3)) > 0 {
 				root := string(trie.AppendRoot(nil))
-				if trie = New(p); trie.Open(root) != nil || trie.Open(root[1:]) == nil || p.DirtyBytes() != 0 {
+				if trie = newSmall(p); trie.Open(root) != nil || new(New(p)).Open(root[:len(root)-1]) == nil || p.DirtyBytes() != 0 {
 					t.Fatalf("seed %d: it opens wrongly, or has %d dirty bytes", seed, p.DirtyBytes())
 				}
 			}
@@ -77,10 +92,26 @@ func cleanOne(t *testing.T, trie *Trie, random *rand.Rand) {
 	id := set.Segments()[random.IntN(len(set.Segments()))].ID
 	items, err := set.Items(id)
 	for _, item := range items {
-		until(p, func() { trie.Move(item.Ref, item.Data) })
+		until(p, func() { trie.Move(item.Data) })
 	}
 	if err != nil || p.Writer().Has(id) {
 		t.Fatalf("a segment outlived its cleaning: %v", err)
+	}
+}
+
+func TestATrieKeepsWhatItHadBeforeItsDisk(t *testing.T) {
+	p, random := &pager.Pager{}, rand.New(rand.NewPCG(1, 0))
+	trie, model := newSmall(p), map[uint64]Value{}
+	for i := range uint64(10_000) {
+		if i == 8000 {
+			p.Use(segment.NewWriter(segment.NewMemory()))
+		}
+		hash := random.Uint64() >> 51 << 51
+		trie.Set(hash, Value{1, i})
+		model[hash] = Value{1, i}
+	}
+	if saveAndClean(&trie); !holds(trie.Frozen(), model) || p.DirtyBytes() != 0 {
+		t.Fatalf("the trie is wrong, or has %d dirty bytes", p.DirtyBytes())
 	}
 }
 
@@ -95,23 +126,35 @@ func (f *forgetful) Create(_ segment.Info, data []byte) segment.File {
 	return segment.FileOf(data)
 }
 
-// It saves, and lets go of all that it has read, after every ten of the largest imports.
+// fill returns the bytes written and the items read for each hash. After each save it lets go of all that it has read.
+func fill(newTrie func(*pager.Pager) Trie, hashes, hashesPerSave int) (written, reads float64) {
+	store, random := &forgetful{Memory: segment.NewMemory()}, rand.New(rand.NewPCG(1, 1))
+	store.SegmentBytes = min(store.SegmentBytes, 64*hashesPerSave)
+	trie := newTrie(newPager(store))
+	for i := range hashes {
+		if trie.Set(random.Uint64(), Value{1, 1}); i%hashesPerSave == 0 {
+			saveAndClean(&trie)
+		}
+	}
+	_, stalls := trie.pager.Counts()
+	return float64(store.written) / float64(hashes), float64(stalls) / float64(hashes)
+}
+
+func TestAHashIsWrittenOnlyOnceForEachLevel(t *testing.T) {
+	const levels = 7 // The root's batches, and those of the 4^6 nodes that 300,000 hashes may reach.
+	if written, _ := fill(newSmall, 300_000, 1000); written > 2*levels*entryBytes {
+		t.Fatalf("%.0f bytes were written for each hash, with heads and cleaning", written)
+	}
+}
+
+// It saves after every ten of the largest imports. The reads leave out those of merges, which are in order.
 func BenchmarkFilling(b *testing.B) {
-	const hashesPerSave = 100_000
 	for _, hashes := range []int{5_000_000, 50_000_000} {
 		b.Run(fmt.Sprint(hashes), func(b *testing.B) {
 			for b.Loop() {
-				store, random := &forgetful{Memory: segment.NewMemory()}, rand.New(rand.NewPCG(1, 1))
-				p := newPager(store)
-				trie := New(p)
-				for i := range hashes {
-					if trie.Set(random.Uint64(), Value{1, 1}); i%hashesPerSave == 0 {
-						saveAndClean(&trie)
-					}
-				}
-				_, reads := p.Counts()
-				b.ReportMetric(float64(store.written)/float64(hashes), "written-B/hash")
-				b.ReportMetric(float64(reads)/float64(hashes), "reads/hash")
+				written, reads := fill(New, hashes, 100_000)
+				b.ReportMetric(written, "written-B/hash")
+				b.ReportMetric(reads, "reads/hash")
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*hashes), "ns/hash")
 		})
@@ -123,10 +166,11 @@ func saveAndClean(trie *Trie) {
 	for victim, _ := disk.Victim(false); victim != 0; victim, _ = disk.Victim(false) {
 		items, _ := disk.Set().Items(victim)
 		for _, item := range items {
-			trie.Move(item.Ref, item.Data)
+			trie.Move(item.Data)
 		}
 	}
-	trie.Save(1, math.MaxInt)
+	trie.Save(math.MaxInt)
+	trie.MergeAll()
 	trie.pager.Rotate()
 	trie.pager.Rotate()
 }
