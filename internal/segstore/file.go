@@ -1,6 +1,7 @@
 package segstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,19 +133,32 @@ func replace(fs vfs.FS, path string, data []byte) error {
 }
 
 // ReadAt implements segment.File.
-func (h *handle) ReadAt(into []byte, offset int64) (int, error) {
-	defer runtime.KeepAlive(h)
+func (h *handle) ReadAt(into []byte, offset int64) (n int, err error) {
 	if data := h.unwritten.Load(); data != nil {
 		return copy(into, (*data)[offset:]), nil
 	}
+	unopened := h.use(func(in vfs.File) { n, err = in.ReadAt(into, offset) })
+	return n, cmp.Or(unopened, err)
+}
+
+// Announce implements segment.File.
+func (h *handle) Announce(offset, bytes int64) {
+	if h.unwritten.Load() == nil {
+		_ = h.use(func(in vfs.File) { readIntoPageCache(in.Fd(), offset, bytes) }) // The read will meet any fault.
+	}
+}
+
+func (h *handle) use(read func(vfs.File)) error {
+	defer runtime.KeepAlive(h)
 	h.read.Store(true)
 	h.opening.RLock()
 	if h.descriptor != nil {
 		defer h.opening.RUnlock()
-		return h.descriptor.ReadAt(into, offset)
+		read(h.descriptor)
+		return nil
 	}
 	h.opening.RUnlock()
-	return h.openAndRead(into, offset)
+	return h.openAndRead(read)
 }
 
 // ReadAtOnce implements segment.File. Opening a file may wait, so that is left to ReadAt.
@@ -162,22 +176,23 @@ func (h *handle) ReadAtOnce(into []byte, offset int64) bool {
 }
 
 // openAndRead keeps the descriptor, if the pool has one to spare.
-func (f *file) openAndRead(into []byte, offset int64) (int, error) {
+func (f *file) openAndRead(read func(vfs.File)) error {
 	f.opening.Lock()
 	defer f.opening.Unlock()
 	if f.gone {
-		return 0, errClosed
+		return errClosed
 	}
 	if f.descriptor == nil {
 		opened, err := f.dir.cfg.FS.Open(f.dir.path(f.ID), vfs.RandomReadsOption)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		if f.descriptor = opened; f.dir.pool.freeDescriptors.Add(-1) < 0 {
 			defer f.release()
 		}
 	}
-	return f.descriptor.ReadAt(into, offset)
+	read(f.descriptor)
+	return nil
 }
 
 func (f *file) closeDescriptor(forGood bool) {

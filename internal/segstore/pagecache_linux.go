@@ -20,3 +20,12 @@ func readFromPageCache(descriptor uintptr, into []byte, offset int64) bool {
 	n, err := unix.Preadv2(int(descriptor), [][]byte{into}, offset, unix.RWF_NOWAIT)
 	return err == nil && n == len(into)
 }
+
+// readIntoPageCache starts reads, and does not wait for them.
+func readIntoPageCache(descriptor uintptr, offset, bytes int64) {
+	// Linux cuts each request down to the disk's read-ahead or its largest read, which may be this small.
+	const mostBytes = 128 << 10
+	for end := offset + bytes; offset < end && descriptor != vfs.InvalidFd; offset += mostBytes {
+		_ = unix.Fadvise(int(descriptor), offset, min(mostBytes, end-offset), unix.FADV_WILLNEED) // It is only advice.
+	}
+}

@@ -96,4 +96,6 @@ type scratchFile struct{ io.ReaderAt }
 
 func (scratchFile) ReadAtOnce([]byte, int64) bool { return false }
 
+func (scratchFile) Announce(int64, int64) {}
+
 func (scratchFile) Failed(error) {}

@@ -13,7 +13,7 @@ const (
 	// A history keeps this many changes, and one more for each of the table's runs. Beyond that a whole
 	// listing is the smaller answer. A large table, which takes long to list, so has a long history.
 	minHistory = 1024
-	// A history ends between one and two of these after its last reader asked. No listing lasts longer.
+	// A history ends between one and two of these after its last reader asked. One that returns later gets a whole listing.
 	historyIdleMs = 300_000
 )
 

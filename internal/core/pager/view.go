@@ -20,6 +20,20 @@ func (v View) Read(r segment.Ref) string { return must(v.set.Read(r)) }
 // ReadOnce is Read for a long scan, which should not push others' items out of the cache.
 func (v View) ReadOnce(r segment.Ref) string { return must(v.set.ReadOnce(r)) }
 
+// Peek returns an item if that takes no wait. It leaves the cache as it is.
+func (v View) Peek(r segment.Ref) (item string, found bool) {
+	if item, found = v.set.Cached(r); found {
+		return item, true
+	}
+	return v.set.ReadAtOnce(r)
+}
+
+// Remember puts an item in the cache.
+func (v View) Remember(r segment.Ref, item string) { v.set.Remember(r, item) }
+
+// Announce is that of segment.Set.
+func (v View) Announce(refs []segment.Ref) { v.set.Announce(refs) }
+
 func must(item string, err error) string {
 	if err != nil {
 		panic(ReadError{err})

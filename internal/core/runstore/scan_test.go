@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/pager"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -42,5 +43,52 @@ func TestSomeCellsAreReadInOrderWhetherTheirRunsAreInSlabsOrPages(t *testing.T) 
 		if slices.SortStableFunc(want, func(a, b Place) int { return a.Compare(b.Cell) }); !slices.Equal(got, want) {
 			t.Fatalf("%v has %v, not %v", cells, got, want)
 		}
+	}
+}
+
+// A slowDisk counts the reads that nobody had announced.
+type slowDisk struct {
+	*segment.Memory
+	reads, waits int
+}
+
+type slowFile struct {
+	segment.File
+	disk      *slowDisk
+	announced [][2]int64
+}
+
+func (d *slowDisk) Create(info segment.Info, data []byte) segment.File {
+	return &slowFile{File: d.Memory.Create(info, data), disk: d}
+}
+
+func (f *slowFile) Announce(offset, bytes int64) {
+	f.announced = append(f.announced, [2]int64{offset, offset + bytes})
+}
+
+func (f *slowFile) ReadAt(into []byte, offset int64) (int, error) {
+	if f.disk.reads++; !slices.ContainsFunc(f.announced, func(a [2]int64) bool { return a[0] <= offset && offset+int64(len(into)) <= a[1] }) {
+		f.disk.waits++
+	}
+	return f.File.ReadAt(into, offset)
+}
+
+func TestAColdListingAnnouncesItsPages(t *testing.T) {
+	const pages = 12_000
+	disk, p := &slowDisk{Memory: segment.NewMemory()}, &pager.Pager{}
+	disk.SegmentBytes = 64 << 10
+	p.Use(segment.NewWriter(disk))
+	list, want := NewList(p), make([]Place, pages)
+	for i, window := range rand.New(rand.NewPCG(1, 1)).Perm(pages) { // So neighbours lie apart.
+		at := Place{Cell{Window: int64(window)}, Position(i + 1)}
+		want[window] = at
+		list.Splice(at, at, string(AppendRecord(nil, at, 1, &Facts{}, []File{{Name: "f", Blob: strings.Repeat("b", MaxPageBytes)}})))
+		if i%500 == 0 {
+			chill(&list, false)
+		}
+	}
+	disk.reads, disk.waits = 0, 0
+	if got := allPlaces(list.Frozen()); !slices.Equal(got, want) || disk.waits > disk.reads/100 {
+		t.Errorf("it listed %d runs, and waited for %d of %d reads", len(got), disk.waits, disk.reads)
 	}
 }

@@ -58,6 +58,8 @@ func (t *tree) top() row { return row{nodes: unsafe.Slice(&t.root, 1)} }
 type walk struct {
 	*tree
 	pages int // So far.
+	// How many it will have passed when it next announces some, and when those that it has announced run out.
+	announceAt, announced int
 }
 
 func (w *walk) read(r segment.Ref) string {
@@ -99,6 +101,10 @@ func (w *walk) ascend(r row, height int, from *Place, yield func(page) bool) (mo
 		n := r.node(i)
 		if w.readFarAhead(&n); height > 0 {
 			more = w.ascend(w.rowOf(&n), height-1, from, yield)
+			continue
+		}
+		if w.pages >= pagesBeforeReadingAhead && w.pager == nil && n.saved {
+			more = yield(w.pageInScan(&n))
 			continue
 		}
 		if w.pages >= pagesBeforeReadingAhead && !expected && w.isCold(&n) {

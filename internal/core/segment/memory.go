@@ -49,6 +49,8 @@ type memoryFile struct{ io.ReaderAt }
 
 func (memoryFile) ReadAtOnce([]byte, int64) bool { return false }
 
+func (memoryFile) Announce(int64, int64) {}
+
 func (memoryFile) Failed(error) {}
 
 // NoCache is a Cache that forgets at once.

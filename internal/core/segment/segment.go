@@ -132,6 +132,8 @@ type File interface {
 	io.ReaderAt
 	// ReadAtOnce reports whether it could fill the buffer with no wait for a disk.
 	ReadAtOnce(into []byte, offset int64) bool
+	// Announce says that some bytes will soon be read. It may wait to open a file, but not for them.
+	Announce(offset, bytes int64)
 	// Failed is told of each read that failed or gave wrong bytes.
 	Failed(cause error)
 }

@@ -56,6 +56,24 @@ func (s *Set) ReadAtOnce(r Ref) (item string, found bool) {
 	return unsafe.String(unsafe.SliceData(data), len(data)), true
 }
 
+// Remember puts a verified item in the cache.
+func (s *Set) Remember(r Ref, item string) { s.cache.Remember(r, item) }
+
+// Announce starts the reads of some items, and makes one of those that lie close together. It ignores zero Refs.
+func (s *Set) Announce(refs []Ref) {
+	const maxGapBytes = 16 << 10
+	for len(refs) > 0 {
+		first := refs[0]
+		end := first.Offset
+		for ; len(refs) > 0 && refs[0].Segment == first.Segment && refs[0].Offset-end <= maxGapBytes; refs = refs[1:] {
+			end = refs[0].Offset + refs[0].Length
+		}
+		if in := s.sealed[first.Segment]; in.file != nil {
+			in.file.Announce(int64(first.Offset), int64(end-first.Offset))
+		}
+	}
+}
+
 func (r Ref) within(bytes int) bool { return uint64(r.Offset)+uint64(r.Length) <= uint64(bytes) }
 
 // Read returns a verified item, and leaves it in the cache. It may wait for the store.

@@ -108,6 +108,8 @@ func (f segmentFile) ReadAt(into []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+func (segmentFile) Announce(int64, int64) {}
+
 // ReadAtOnce stands for the kernel's cache, which on some boots has a share of the pages.
 func (f segmentFile) ReadAtOnce(into []byte, offset int64) bool {
 	if f.store.cachedItems == 0 || f.store.random.IntN(2) == 0 {

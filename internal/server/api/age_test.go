@@ -1,11 +1,17 @@
 package api_test
 
 import (
+	"context"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -28,7 +34,7 @@ func (e endless) ListFiles(_ *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFi
 // This rests on gRPC's transport waiting on the context that a tap returns.
 func TestTheAgeLimitFreesAListingWhoseReaderHasStopped(t *testing.T) {
 	service := endless{ended: make(chan error, 1)}
-	server := grpc.NewServer(api.LimitListings(time.Second))
+	server := grpc.NewServer(api.LimitListings(time.Second)...)
 	tampv1.RegisterTampServer(server, service)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go func() { _ = server.Serve(listener) }()
@@ -39,5 +45,26 @@ func TestTheAgeLimitFreesAListingWhoseReaderHasStopped(t *testing.T) {
 	t.Log("the handler was freed by:", <-service.ended)
 	if _, err := drain(stream); err == nil {
 		t.Fatal("a cut listing ended as if it were whole")
+	}
+}
+
+func TestOnlyAListingThatKeepsUpOutlastsTheLimit(t *testing.T) {
+	for forEachPart, want := range map[time.Duration]codes.Code{50 * time.Millisecond: codes.OK, 300 * time.Millisecond: codes.DeadlineExceeded} {
+		synctest.Test(t, func(t *testing.T) {
+			server, listener := grpc.NewServer(api.LimitListings(5*time.Second)...), bufconn.Listen(1<<20)
+			tampv1.RegisterTampServer(server, endless{ended: make(chan error, 1)})
+			go func() { _ = server.Serve(listener) }()
+			defer server.Stop()
+			conn := must(grpc.NewClient("passthrough:///", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10),
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })))(t)
+			defer conn.Close()
+			stream, err := tampv1.NewTampClient(conn).ListFiles(t.Context(), &tampv1.ListFilesRequest{})
+			for end := time.Now().Add(15 * time.Second); err == nil && time.Now().Before(end); time.Sleep(forEachPart) {
+				_, err = stream.Recv()
+			}
+			if status.Code(err) != want {
+				t.Errorf("a listing whose parts take %v ended with: %v", forEachPart, err)
+			}
+		})
 	}
 }

@@ -17,10 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/retention"
@@ -31,12 +29,8 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-const (
-	// MaxListingAge ends a listing whose reader is too slow, since it keeps an old version in memory.
-	MaxListingAge = 5 * time.Minute
-	// MaxAnswerBytes is more than the largest job, which is the one thing that is never sent in parts.
-	MaxAnswerBytes = 32 << 20
-)
+// MaxAnswerBytes is more than the largest job, which is the one thing that is never sent in parts.
+const MaxAnswerBytes = 32 << 20
 
 // Service implements tampv1.TampServer.
 type Service struct {
@@ -67,20 +61,6 @@ func New(n *node.Node, certificate func() Certificate, log *slog.Logger) *Servic
 	s := &Service{node: n, certificate: certificate, log: log, Checks: checks.NewDesk(time.Now, s3store.MaxSmallCheckBytes)}
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s
-}
-
-// LimitListings ends listings at an age. The deadline is put on the stream itself because a handler's
-// own context cannot interrupt a Send that waits for the client.
-func LimitListings(age time.Duration) grpc.ServerOption {
-	return grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-		switch info.FullMethodName {
-		case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_ListTables_FullMethodName, tampv1.Tamp_ListUnneeded_FullMethodName:
-			ctx, cancel := context.WithTimeout(ctx, age)
-			_ = cancel // The end of the stream cancels the parent.
-			return ctx, nil
-		}
-		return ctx, nil
-	})
 }
 
 // genesis fails before init.

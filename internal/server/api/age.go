@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// MaxListingLag ends a listing whose reader is too slow, since it keeps an old version of its table.
+	MaxListingLag = 5 * time.Minute
+	// A listing lags only while its parts take longer than this, which is about 1 MB a second.
+	timeForAPart = 100 * time.Millisecond
+)
+
+var errLagging = status.Error(codes.DeadlineExceeded, "the listing was read too slowly; read it faster, or list fewer partitions or windows at a time")
+
+// LimitListings ends listings that lag by so much. It ends the stream itself, because a handler's
+// own context cannot interrupt a Send that waits for the client.
+func LimitListings(lag time.Duration) []grpc.ServerOption {
+	type key struct{}
+	return []grpc.ServerOption{
+		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
+			switch info.FullMethodName {
+			case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_ListTables_FullMethodName, tampv1.Tamp_ListUnneeded_FullMethodName:
+				ctx, end := context.WithCancelCause(ctx) // The end of the stream cancels the parent.
+				return listingContext{context.WithValue(ctx, key{}, end)}, nil
+			}
+			return ctx, nil
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			end, limited := stream.Context().Value(key{}).(context.CancelCauseFunc)
+			if !limited {
+				return handler(service, stream)
+			}
+			timer := time.AfterFunc(lag, func() { end(errLagging) })
+			defer timer.Stop()
+			err := handler(service, &pacedStream{stream, lag, time.Now().Add(lag), timer})
+			if err != nil && errors.Is(context.Cause(stream.Context()), errLagging) {
+				return errLagging
+			}
+			return err
+		}),
+	}
+}
+
+// gRPC tells the client this context's error if it interrupts a Send, and a cancellation would pass for the client's own.
+type listingContext struct{ context.Context }
+
+func (c listingContext) Err() error {
+	if errors.Is(context.Cause(c.Context), errLagging) {
+		return context.DeadlineExceeded
+	}
+	return c.Context.Err()
+}
+
+type pacedStream struct {
+	grpc.ServerStream
+	maxLag time.Duration
+	endsAt time.Time
+	timer  *time.Timer
+}
+
+func (s *pacedStream) SendMsg(part any) error {
+	now := time.Now()
+	left := min(s.endsAt.Sub(now)+timeForAPart, s.maxLag)
+	s.endsAt = now.Add(left)
+	s.timer.Reset(left)
+	return s.ServerStream.SendMsg(part)
+}
