@@ -69,11 +69,9 @@ func (c *Catalog) needsOfReservation(req *wire.ReservePaths) {
 	for _, path := range req.GetPaths() {
 		hashes = append(hashes, xxhash.Sum64String(path))
 	}
-	if c.pager.Try(func() { hashes = c.ledger.entries.Need(hashes) }) {
-		for _, hash := range hashes {
-			if e, ok := c.ledger.find(hash); ok {
-				c.ledger.undone(e.table)
-			}
+	for _, hash := range c.ledger.entries.Need(hashes) {
+		if e, ok := c.ledger.find(hash); ok {
+			c.ledger.undone(e.table)
 		}
 	}
 }

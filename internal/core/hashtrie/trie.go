@@ -59,6 +59,8 @@ func (p place) share(entries []entry, digit uint64) []entry {
 type Trie struct {
 	// The entries that are in no batch yet. Without a disk, that is all of them.
 	recent *btree.Map[uint64, Value]
+	// Some hashes that Need has lately found to have no value. A command looks for each several times.
+	absent map[uint64]bool
 	// Each node's batches, oldest first. A list is replaced, never changed. A node's parent is present, though it may have none.
 	nodes map[place][]batch
 	// The nodes that need a merge, the highest first.
@@ -85,6 +87,9 @@ func (t *Trie) Len() uint64 { return t.count }
 
 // Get returns a hash's value.
 func (t *Trie) Get(hash uint64) Value {
+	if t.absent[hash] {
+		return Value{}
+	}
 	if v, found := t.recent.Get(hash); found {
 		return v
 	}
@@ -104,7 +109,7 @@ func (t *Trie) Get(hash uint64) Value {
 }
 
 // Need asks, within a Try, for the cold items that a Get or a Set of some hashes may read. Unlike Get, it does not abandon the Try.
-// If none was cold, any hash that it does not return has no value.
+// If none was cold, it returns the hashes that may have a value.
 func (t *Trie) Need(hashes []uint64) (mayHave []uint64) {
 	wanted := make([]entry, len(hashes))
 	for i, hash := range slices.Sorted(slices.Values(hashes)) {
@@ -113,7 +118,19 @@ func (t *Trie) Need(hashes []uint64) (mayHave []uint64) {
 		}
 		wanted[i].hash = hash
 	}
-	return t.need(root, wanted, mayHave)
+	if !t.pager.Try(func() { mayHave = t.need(root, wanted, mayHave) }) {
+		return nil
+	}
+	if len(t.absent) == 0 || len(t.absent) > t.fullEntries {
+		t.absent = make(map[uint64]bool, len(hashes))
+	}
+	for _, hash := range hashes {
+		t.absent[hash] = true
+	}
+	for _, hash := range mayHave {
+		delete(t.absent, hash)
+	}
+	return mayHave
 }
 
 // need tries one filter for many hashes at a time, so that its waits for memory overlap.
@@ -151,6 +168,7 @@ func (t *Trie) Set(hash uint64, v Value) (old Value) {
 	case v == Value{}:
 		t.count--
 	}
+	delete(t.absent, hash)
 	if _, replaced := t.recent.Set(hash, v); !replaced {
 		t.pager.AddDirty(recentEntryBytes)
 	}

@@ -59,6 +59,9 @@ func TestATrieIsAMapWhereverItsNodesAre(t *testing.T) {
 				if old := trie.Set(hash, v); old != model[hash] || old != (Value{}) && !slices.Contains(mayHave, hash) {
 					t.Fatalf("seed %d: %x had %v, not %v", seed, hash, old, model[hash])
 				}
+				if trie.Get(hash) != v {
+					t.Fatalf("seed %d: %x did not take its value", seed, hash)
+				}
 				if model[hash] = v; v == (Value{}) {
 					delete(model, hash)
 				}
