@@ -88,7 +88,8 @@ func (c *Catalog) sleep(t *Table) {
 	c.tablesInOrder.Delete(t.table)
 	c.images.Delete(t.table)
 	c.sleepers.count(t, 1)
-	t.asleep = true
+	// A stray pointer to the table, as in a B-tree's spare room, must not keep a view of the disk.
+	t.asleep, t.image = true, nil
 }
 
 // A packed header starts with its hash, since it may lie in memory for months.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -250,6 +251,21 @@ func TestARootWithManyChangedTablesLosesNone(t *testing.T) {
 	before := c.Digest()
 	if r.restart(); r.Table("t0") == nil || r.Table("t").Files() != 1 || r.Digest() != before {
 		t.Fatal("the state is not that of the checkpoint")
+	}
+}
+
+// A B-tree keeps stray pointers to what it once had, as this test does.
+func TestATableThatHasFallenAsleepKeepsNoView(t *testing.T) {
+	r := onDisk(t, newBackedUp().Catalog)
+	r.sweep()
+	r.sweep()
+	stray := r.Table("t")
+	image := weak.Make(stray.Image())
+	stray.used = false // A snapshot takes an image with no use.
+	r.sweep()
+	runtime.GC()
+	if kept := image.Value() != nil; kept || !stray.asleep {
+		t.Fatalf("its image is kept: %v; it is asleep: %v", kept, stray.asleep)
 	}
 }
 
