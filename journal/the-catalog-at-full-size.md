@@ -8,6 +8,7 @@ One machine's disk holds 50 million files three times over, its page cache holds
 2. Do 200 million files and a million tables carry 2,000 jobs/s in 8 GiB, past the delete delay, without page cache, and through faults? With 24 GB free on each disk, and 13 GB in one shard, that takes 18 coordinators.
    Each then has only a sixth of the tables, so three more hold a million tables and as many files as fit.
 3. What do three coordinators of 8 cores sustain at 20 million files, when the load has cores of its own?
+4. Why did that rate fall by a third after ten minutes? A fifth of that load on six cores does not fall, and the profiles are flat. Three coordinators and three labs can tell garbage from quiet cells, and a disk from one shard's loop.
 
 [The figures](../docs/performance.md#large-catalogs) answer them. None of these runs had a store, since no one machine could hold its chain.
 
