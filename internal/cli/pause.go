@@ -53,7 +53,7 @@ type pauseCmd struct{ switchFlags }
 type resumeCmd struct {
 	switchFlags
 	Exported  bool `commandLineOnly:"" help:"Resume deleting in exported tables too, although a cluster that imported them may then lose files."`
-	Retention bool `commandLineOnly:"" help:"Resume only retention and open deletions of rows, which a restore, an override or a long outage stops. Windows that have expired meanwhile are dropped at once."`
+	Retention bool `commandLineOnly:"" help:"Resume only retention, joining and open deletions of rows, which a restore, an override or a long outage stops. Windows that have expired meanwhile are dropped at once."`
 }
 
 func (*pauseCmd) Help() string {
@@ -88,7 +88,9 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !t.DeletionsPaused && !retention.Stalled(t.Retention, time.Now()) })
+		tables = slices.DeleteFunc(tables, func(t *tampv1.Table) bool {
+			return !t.DeletionsPaused && !t.Joining.GetPaused() && !retention.Stalled(t.Retention, time.Now())
+		})
 		var group errgroup.Group
 		group.SetLimit(remote.ParallelAlters)
 		for _, t := range tables {
@@ -98,6 +100,9 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 				request := remote.AlterationOf(t)
 				if request.ResumeDeletions = t.DeletionsPaused; t.Retention != nil {
 					request.Retention = retention.At(t.Retention, time.Now())
+				}
+				if t.Joining.GetPaused() {
+					request.Joining = t.Joining
 				}
 				_, err := conn.AlterTable(ctx, request)
 				return err

@@ -56,6 +56,9 @@ func (s joinSteps) String() string {
 
 func showJoining(g *grid, joining *tampv1.Joining) {
 	g.row("join-windows", joinSteps{joining.GetSteps()})
+	if joining.GetPaused() {
+		g.row("joining", `PAUSED until "tamp resume --retention", since the table was recovered or copied`)
+	}
 	date := func(window int64) string { return time.Unix(window, 0).UTC().Format(time.RFC3339) }
 	for _, j := range joining.GetJoined() {
 		if j.Before > 0 {

@@ -156,6 +156,16 @@ func (c *Catalog) EndedIncarnations() []uint32 {
 	return ended
 }
 
+// pauseAgeing stops every rule that changes a table's rows for good, since a lost history may have ended it.
+func (c *Catalog) pauseAgeing(t *Table) {
+	if t.retention != nil {
+		t.retention = clone(t.retention)
+		t.retention.Paused = true
+	}
+	t.spec, t.joining = withDownsamplingPaused(t.spec), withJoiningPaused(t.joining)
+	c.pauseDeletions(t, true)
+}
+
 // reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and
 // files that look like garbage may be all that is left of acknowledged rows.
 func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
@@ -179,12 +189,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.changeEachTable(func(t *Table) {
 		t.incarnation = req.GetIncarnation()
 		t.deletingPaused = !t.dropped
-		if t.retention != nil {
-			t.retention = clone(t.retention)
-			t.retention.Paused = true
-		}
-		t.spec = withDownsamplingPaused(t.spec)
-		c.pauseDeletions(t, true)
+		c.pauseAgeing(t)
 		t.revision++
 	})
 	if req.GetSuspendCredentials() {

@@ -58,7 +58,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.spec)), old.Image()
 	c.name(t)
 	c.indexDownsampling(t)
-	c.setJoining(t, old.joining)
+	c.setJoining(t, withJoiningPaused(old.joining))
 	c.raiseSequences(t, slices.Collect(image.Producers))
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		e := c.entryOf(t, run)

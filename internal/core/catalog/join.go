@@ -56,7 +56,9 @@ func (c *Catalog) JoiningAfter(id TableID) func(yield func(*Table) bool) {
 }
 
 // mayJoin is false during a drop, since a run could come out from under its mark.
-func (t *tableState) mayJoin() bool { return t.Merging() && t.Phase() == PhaseOpen && !t.Tidying() }
+func (t *tableState) mayJoin() bool {
+	return t.Merging() && !t.joining.GetPaused() && t.Phase() == PhaseOpen && !t.Tidying()
+}
 
 // passOf returns a length's pass that is under way, or else the start of one to a target, or nil if that is reached.
 func (t *tableState) passOf(seconds, target int64) *tampv1.Joined {

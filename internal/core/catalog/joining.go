@@ -25,6 +25,7 @@ func (c *Catalog) setJoining(t *Table, joining *tampv1.Joining) {
 // combineJoining returns the steps of one, with what another has joined.
 func combineJoining(steps, done *tampv1.Joining) *tampv1.Joining {
 	next := clone(steps)
+	next.Paused = false
 	if next.Joined = clone(done).Joined; len(next.Steps)+len(next.Joined) == 0 {
 		return nil
 	}
@@ -44,10 +45,18 @@ func (t *tableState) joiningAfterImport(req *tampv1.ImportRequest) *tampv1.Joini
 	switch {
 	case req.GetJoining() == nil || t.lastPosition > 0:
 		return t.joining
-	case len(t.joining.GetSteps()) > 0:
+	case len(t.joining.GetSteps()) > 0 && !t.joining.Paused:
 		return combineJoining(t.joining, req.GetJoining())
 	}
-	return combineJoining(req.GetJoining(), req.GetJoining())
+	return withJoiningPaused(combineJoining(req.GetJoining(), req.GetJoining()))
+}
+
+func withJoiningPaused(joining *tampv1.Joining) *tampv1.Joining {
+	if len(joining.GetSteps()) > 0 {
+		joining = clone(joining)
+		joining.Paused = true
+	}
+	return joining
 }
 
 // judgeJoining refuses an alteration after which joined windows would not fit the table, or that drops a part of one.

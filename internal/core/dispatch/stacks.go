@@ -41,6 +41,10 @@ func (p *picker) stacked() []seenRun {
 }
 
 func explainJoins(t *table, found *findings) {
+	if t.Joining().GetPaused() {
+		found.add(tampv1.FindingKind_FINDING_KIND_JOINING, `Joining is paused, since the table was recovered or copied. If its steps are still right, run "tamp resume --retention" on it.`)
+		return
+	}
 	for _, step := range t.Joining().GetSteps() {
 		for _, j := range t.Joining().GetJoined() {
 			if j.Seconds != step.Seconds || j.Target == 0 {

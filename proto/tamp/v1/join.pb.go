@@ -30,7 +30,9 @@ type Joining struct {
 	// Parquet, whose windows must instead be tied to a sort column.
 	KeysDecideWindows bool `protobuf:"varint,2,opt,name=keys_decide_windows,json=keysDecideWindows,proto3" json:"keys_decide_windows,omitempty"`
 	// Set by Tamp: what is joined so far, shortest first. Only an import can give it.
-	Joined        []*Joined `protobuf:"bytes,3,rep,name=joined,proto3" json:"joined,omitempty"`
+	Joined []*Joined `protobuf:"bytes,3,rep,name=joined,proto3" json:"joined,omitempty"`
+	// Set by Tamp after a recovery, and in a copy of the table, since a join cannot be undone. Giving the steps again ends it.
+	Paused        bool `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *Joining) GetJoined() []*Joined {
 		return x.Joined
 	}
 	return nil
+}
+
+func (x *Joining) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 type JoinStep struct {
@@ -232,11 +241,12 @@ var File_proto_tamp_v1_join_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_join_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/join.proto\x12\atamp.v1\"\x8b\x01\n" +
+	"\x18proto/tamp/v1/join.proto\x12\atamp.v1\"\xa3\x01\n" +
 	"\aJoining\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.tamp.v1.JoinStepR\x05steps\x12.\n" +
 	"\x13keys_decide_windows\x18\x02 \x01(\bR\x11keysDecideWindows\x12'\n" +
-	"\x06joined\x18\x03 \x03(\v2\x0f.tamp.v1.JoinedR\x06joined\"E\n" +
+	"\x06joined\x18\x03 \x03(\v2\x0f.tamp.v1.JoinedR\x06joined\x12\x16\n" +
+	"\x06paused\x18\x04 \x01(\bR\x06paused\"E\n" +
 	"\bJoinStep\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x03R\aseconds\x12\x1f\n" +
 	"\vage_seconds\x18\x02 \x01(\x03R\n" +
