@@ -113,7 +113,7 @@ func (w *Writer) Free(r Ref) {
 	}
 	c.usage = left
 	w.store.Forget(r)
-	if left.bytes == 0 {
+	if left.bytes == 0 && !c.pinned {
 		w.drop(r.Segment, c.lane)
 	}
 }
@@ -146,7 +146,7 @@ func (w *Writer) TakeDropped() (bytes uint64) {
 }
 
 // Has reports whether a segment has a live item.
-func (w *Writer) Has(id ID) bool { return w.counts[id] != nil }
+func (w *Writer) Has(id ID) bool { return cmp.Or(w.counts[id], &noCount).bytes > 0 }
 
 // Bytes returns the size of the sealed segments, and how much of that is live.
 func (w *Writer) Bytes() (stored, live uint64) {
