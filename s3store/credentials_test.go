@@ -9,7 +9,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -230,4 +233,23 @@ func TestAReadGoesOnWithNewKeysOnceTheOldHaveLostTheirRights(t *testing.T) {
 	if _, err := get(t.Context(), s, "a", 0, 1); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestANewSecretForTheSameAccessKeyChangesTheSignature(t *testing.T) {
+	s, err := Open(&tampv1.Store{Endpoint: "http://store.invalid", Bucket: "bucket"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) { // The time is signed too.
+		sign := func(secret string) string {
+			signed, err := s.sign(t.Context(), request{method: http.MethodGet}, aws.Credentials{AccessKeyID: "key", SecretAccessKey: secret})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return signed.Header.Get("Authorization")
+		}
+		if old := sign("old"); sign("new") == old || sign("old") != old {
+			t.Error("the signature does not follow the secret")
+		}
+	})
 }
