@@ -135,10 +135,25 @@ func (n *node) close() {
 
 func (c *connection) close() { _ = c.Close() } // It fails only when closed twice.
 
-// givesUpConnection reports whether a new connection might do better, after this failure and so many before it.
-// While another address is left to try, that is the cheaper way out.
-func (c *Client) givesUpConnection(err error, failures int) bool {
-	return refusalOf(err).GetCode() == tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER || transient(err) && failures+1 >= len(c.nodes())
+// pin is [node.pin] for one try. When that ends, after so many failed ones, it gives up each connection where a new one might do better.
+func (c *Client) pin(ctx context.Context, n *node) (_ context.Context, ended func(err error, failures int)) {
+	pinned, done := n.pin(ctx)
+	return pinned, func(err error, failures int) {
+		if ctx.Err() != nil {
+			done(false)
+			return
+		}
+		// A silent connection may lead to an address that its node has left. After other failures, another node is the cheaper way out.
+		silent := errors.Is(err, errSilent)
+		done(silent || refusalOf(err).GetCode() == tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER || transient(err) && failures+1 >= len(c.nodes()))
+		if silent && failures > 0 {
+			// This one may have died while it was idle, and then so may the others. Waiting for each in turn would take seconds.
+			for _, other := range c.nodes() {
+				_, done := other.pin(ctx)
+				done(true)
+			}
+		}
+	}
 }
 
 func (config Config) connect(address string) (conn *connection, err error) {

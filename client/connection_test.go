@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -76,5 +77,48 @@ func TestAPlainCallWithOneAddressLeavesANodeThatHasFailed(t *testing.T) {
 			}
 		}
 		return cluster.Nodes[must(t, func() (*tampv1.Table, error) { return c.GetTable(timeout(t, 10*time.Second), "t") }).GetId()]
+	})
+}
+
+// A deadConn loses what is written to it once its node has moved.
+type deadConn struct {
+	net.Conn
+	moved func() bool
+}
+
+func (c deadConn) Write(b []byte) (int, error) {
+	if c.moved() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// Nothing tells a client that an idle connection has died, until its own node fails and it needs that one.
+func TestASessionWaitsForOnlyOneIdleConnectionThatHasDied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := scripted.New(t, 5)
+		var moves atomic.Int32
+		c := cluster.Client(func(config *client.Config) {
+			config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				before := moves.Load()
+				conn, err := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n *scripted.Node) bool { return n.Address == address })].Dial(ctx)
+				return deadConn{conn, func() bool { return moves.Load() > before }}, err
+			})}
+		})
+		commit := func() {
+			commit := startCommit(timeout(t, 10*time.Second), c, bigRun(1))
+			cluster.Expect("commit").Answer(scripted.Verdict(committed))
+			must(t, commit)
+		}
+		commit()
+		for _, n := range cluster.Nodes {
+			must(t, func() (*tampv1.NodeStatus, error) { return c.NodeStatus(t.Context(), n.Address) })
+		}
+		time.Sleep(5 * time.Second)
+		moves.Add(1)
+		began := time.Now()
+		if commit(); time.Since(began) > 2*time.Second {
+			t.Errorf("the commit took %v", time.Since(began))
+		}
 	})
 }

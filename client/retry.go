@@ -92,9 +92,9 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 		if hasty && failures == 0 && len(c.nodes()) > 1 {
 			next = c.after(n)
 		}
-		pinned, unpin := n.pin(named)
+		pinned, unpin := c.pin(named, n)
 		alive, err := n.guard(pinned, call, patience, linger, next)
-		unpin(ctx.Err() == nil && c.givesUpConnection(err, failures))
+		unpin(err, failures)
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
