@@ -136,6 +136,7 @@ func (r *run) drive(ctx context.Context) (err error) {
 		return err
 	}
 	r.plan.Addresses, r.plan.Logins.Root, r.history.login = r.cluster.doors, r.cluster.root, r.cluster.root
+	r.plan.NamedAddresses = r.cluster.namedDoors
 	if r.operator, err = r.history.connect(r.plan.Addresses); err != nil {
 		return err
 	}

@@ -50,6 +50,7 @@ func (c *child) name() string { return c.Role + strconv.Itoa(c.Index+1) }
 
 // RunIfChild does not return in a worker or a writer that Main started. Call it first in main and in TestMain.
 func RunIfChild() {
+	useNameServer()
 	if !local.IsChild() || len(os.Args) != 3 || os.Args[1] != childCommand {
 		return
 	}
@@ -127,7 +128,7 @@ func (c *child) run(ctx context.Context) (err error) {
 		}
 		c.store, c.bare = c.Plan.direct(store), store
 	}
-	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.Addresses, c.Index), logSessions()); err != nil {
+	if c.client, err = c.history.connectAs(c.login(), rotated(c.Plan.NamedAddresses, c.Index), logSessions()); err != nil {
 		return err
 	}
 	defer c.client.Close()

@@ -39,6 +39,9 @@ type cluster struct {
 	// network has one more end than there are nodes: the clients'.
 	network *links.Network
 	tap     *tap
+	// hosts is nil without --names. namedDoors are what workers and writers dial.
+	hosts      *links.Hosts
+	namedDoors []string
 
 	mu sync.Mutex
 	// snapshots has the last count of each replica, which starts again with its process.
@@ -68,7 +71,7 @@ func (c *cluster) attach(cfg config) (err error) {
 		return errors.New("there are no keys for the cluster's store; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	c.addresses = strings.Split(cfg.addresses, ",")
-	c.doors = c.addresses
+	c.doors, c.namedDoors = c.addresses, c.addresses
 	c.Cluster, err = local.Bare(cfg.dir, keys)
 	return err
 }
@@ -80,6 +83,10 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 		return err
 	}
 	var linkErr error
+	var nameServerFile string
+	if cfg.names {
+		nameServerFile = filepath.Join(disks, "name-server")
+	}
 	c.Cluster, err = local.Start(ctx, local.Config{
 		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas), TLS: cfg.tls, MetadataOnly: cfg.crowd,
 		Settings: &tampv1.Settings{
@@ -87,9 +94,13 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 		},
 		// No fault here drops the kernel's cache, so the store's syncs would only take time.
 		StoreArgs: []string{"--no-sync"},
+		Env:       []string{nameServerVariable + "=" + nameServerFile},
 		NodeArgs: func(started *local.Cluster, node int) []string {
 			if node == 0 {
 				c.network, linkErr = links.Open(append(started.Addresses(), ""))
+				if linkErr == nil && cfg.names {
+					linkErr = c.startNames(nameServerFile)
+				}
 			}
 			floor := int(cfg.rate) * snapshotBytesPerJobRate / cmp.Or(cfg.shards, cfg.nodes)
 			args := append(started.Nodes[node].SyncDelayArgs(), "--test-snapshot-floor", fmt.Sprint(floor+1))
@@ -98,7 +109,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 			}
 			for to, peer := range started.Nodes {
 				if to != node && linkErr == nil {
-					args = append(args, "--peer-address", peer.Name+"="+c.network.Address(node, to))
+					args = append(args, "--peer-address", peer.Name+"="+c.route(node, to))
 				}
 			}
 			return args
@@ -110,6 +121,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	c.addresses = c.Addresses()
 	for node := range c.Nodes {
 		c.doors = append(c.doors, c.network.Address(c.clients(), node))
+		c.namedDoors = append(c.namedDoors, c.route(c.clients(), node))
 	}
 	if cfg.tls {
 		c.root = local.Login{Credential: access.Folder(filepath.Dir(c.Admin.CA)).Root(), CA: c.Admin.CA}

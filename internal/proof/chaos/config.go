@@ -45,13 +45,14 @@ type config struct {
 	triesNextLevel bool
 	resizes, grows bool
 	movesStore     bool
+	names          bool
 	disasters      int
 }
 
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "grow", "move-store", "tls", "disasters"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "grow", "move-store", "names", "tls", "disasters"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -83,6 +84,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.StringVar(&c.nextRelease, "next-release", "", "`file` of tamp, built with -tags nextlevel: roll the nodes to it and back, and then finish the upgrade")
 	f.BoolVar(&c.triesNextLevel, "try-next-level", false, "keep making the call that only that build knows, while a running cluster is upgraded from outside")
 	f.BoolVar(&c.movesStore, "move-store", false, "keep moving the store to new addresses")
+	f.BoolVar(&c.names, "names", false, "reach the nodes by name, and also slow the lookups and change the addresses")
 	f.IntVar(&c.disasters, "disasters", 0, "in the place of all else, run this many `rounds` of images, copies, takeovers, restores, moves and rollbacks")
 	f.BoolVar(&c.resizes, "resize", false, "keep adding and removing members, live and dead, and break nodes while their seats move")
 	f.BoolVar(&c.grows, "grow", false, "have the shards grow from three replicas to five, and break nodes meanwhile")
@@ -111,7 +113,9 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 		c.seed = uint64(rand.Uint32())
 	}
 	if !given["only"] && !c.external() {
-		c.kinds = slices.DeleteFunc(allKinds(), func(kind string) bool { return c.crowd && slices.Contains(kindsOf(storeFaults), kind) })
+		c.kinds = slices.DeleteFunc(allKinds(), func(kind string) bool {
+			return c.crowd && slices.Contains(kindsOf(storeFaults), kind) || !c.names && slices.Contains(kindsOf(nameFaults), kind)
+		})
 	}
 	if !given["nodes"] {
 		c.nodes = max(c.nodes, c.replicas)
@@ -126,6 +130,9 @@ func (c config) check() error {
 		}
 		if c.crowd && slices.Contains(kindsOf(storeFaults), kind) {
 			return fmt.Errorf("%s needs a store, and --crowd has none", kind)
+		}
+		if !c.names && slices.Contains(kindsOf(nameFaults), kind) {
+			return fmt.Errorf("%s needs --names", kind)
 		}
 		if c.external() && !slices.Contains(kindsOf(clientFaults), kind) {
 			return fmt.Errorf("%s needs a cluster of the lab's own; with --cluster, --only takes %s", kind, strings.Join(kindsOf(clientFaults), ", "))
@@ -152,6 +159,8 @@ func (c config) check() error {
 		return errors.New("--grow needs --replicas 3, and 5 nodes or more")
 	case c.resizes && c.nextRelease != "":
 		return errors.New("--resize adds nodes of this release, so it cannot go with --next-release")
+	case c.names && c.nextRelease != "":
+		return errors.New("only the lab's own program asks its name server, so --names cannot go with --next-release")
 	case c.periods != "" && !c.external() && c.judge == "":
 		return errors.New("--faults lists faults from outside, so it needs --cluster or --judge")
 	}

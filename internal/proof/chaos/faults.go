@@ -41,7 +41,9 @@ func kindsOf(faults []fault) (kinds []string) {
 	return kinds
 }
 
-func allKinds() []string { return kindsOf(slices.Concat(nodeFaults, clientFaults, storeFaults)) }
+func allKinds() []string {
+	return kindsOf(slices.Concat(nodeFaults, nameFaults, clientFaults, storeFaults))
+}
 
 // A deck deals every fault once before it deals any twice.
 type deck struct {
@@ -67,7 +69,7 @@ func (r *run) tracks() (tracks []func(ctx, loading context.Context) error) {
 		rest    time.Duration
 		episode func(context.Context, *deck) error
 	}{
-		{nodeFaults, time.Second, r.breakNodes},
+		{slices.Concat(nodeFaults, nameFaults), time.Second, r.breakNodes},
 		{clientFaults, 4 * time.Second, r.breakClient},
 		{storeFaults, 12 * time.Second, r.breakStore},
 	} {

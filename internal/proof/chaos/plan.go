@@ -44,7 +44,8 @@ type plan struct {
 	// The load lasts from Began to Ended.
 	Began, Ended time.Duration
 
-	Addresses []string
+	// Workers and writers dial NamedAddresses, which differ only with --names.
+	Addresses, NamedAddresses []string
 	// Proxied says that Addresses are those of links that faults can cut.
 	Proxied bool
 	// MovesStore says that the store gets new addresses, which clients must follow.

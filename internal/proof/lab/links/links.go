@@ -16,7 +16,7 @@ import (
 
 // Network holds the proxies between some nodes, which are counted from 0.
 type Network struct {
-	nodes     int
+	targets   []string
 	addresses map[link]string
 	ctx       context.Context
 	close     context.CancelFunc
@@ -31,7 +31,7 @@ type link struct{ from, to int }
 
 // Open listens on loopback, once for each ordered pair of the nodes at these addresses.
 func Open(targets []string) (*Network, error) {
-	n := &Network{nodes: len(targets), addresses: map[link]string{}, cut: map[link]chan struct{}{}, delays: map[link]time.Duration{}}
+	n := &Network{targets: targets, addresses: map[link]string{}, cut: map[link]chan struct{}{}, delays: map[link]time.Duration{}}
 	n.ctx, n.close = context.WithCancel(context.Background())
 	for from := range targets {
 		for to, target := range targets {
@@ -65,7 +65,7 @@ func (n *Network) Cut(from, to int) {
 
 // Isolate cuts a node off from all the others, both ways.
 func (n *Network) Isolate(node int) {
-	for other := range n.nodes {
+	for other := range n.targets {
 		n.Cut(node, other)
 		n.Cut(other, node)
 	}
