@@ -35,6 +35,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A change of leader failed a backup that was asked for](backup-failed-by-a-change-of-leader.md)
 - [A client counted addresses that its members had left, and not those that they had moved to](stray-address-and-reused-machines.md)
 - [A client of a copy learnt the original's addresses](client-of-a-copy-writes-to-the-original.md)
+- [A client kept its dead connections to nodes that had changed address](a-client-kept-dead-connections.md)
 - [A client stayed 5 s at a door that reached fewer shards](a-client-stayed-at-a-door-that-reached-fewer-shards.md)
 - [A client that had checked a file once missed later damage to its page headers](python-remembered-file-has-unguarded-headers.md)
 - [A client with no credential could exhaust a secured node's memory](requests-decoded-before-the-check.md)
@@ -323,6 +324,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [One unreadable backup of an unrelated cluster stopped all deleting](strangers-unreadable-backup.md)
 - [Only notes in the stores said that a rehearsal had moved](copys-move-was-known-only-to-stores.md)
 - [Parts of a large merge, its cancelling, and wide replacements stalled a shard](small-commands-that-stall-a-shard.md)
+- [Trying the needs of wide replacements wedged a shard](tries-of-wide-replacements-wedged-a-shard.md)
 - [Past 1,000 unfinished uploads, none was ever aborted](store-pages-of-uploads.md)
 - [Pebble refused every file of an append-only table](sstable-append-only-sequence.md)
 - [Python called a sound file damaged](python-wrong-total-of-rows.md)

@@ -128,6 +128,7 @@ type Catalog struct {
 	followed    followed
 	observer    Observer
 	hiddenWork  int     // See HiddenWork.
+	triedWork   int     // See TriedWork.
 	replaying   bool    // Nobody reads the outcomes of the entry being applied.
 	committedAt Version // Of the last result that committed.
 	scratch

@@ -98,7 +98,10 @@ func (c *Catalog) needsOfResult(result *wire.Result) {
 	}
 	c.needsOfAdding(t, result.Runs)
 	if r := result.Rare.GetReplace(); r != nil {
-		t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
+		most := t.mostWorkToScan(r.GetCells())
+		c.triedWork += most // A scan that meets a cold page does not return.
+		scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
+		c.triedWork += scan.work() - most
 		t.needsOfDropping(r.GetCells())
 	}
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -130,11 +129,7 @@ func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellSca
 		s.runs++
 		return s.runs <= maxRuns
 	}
-	end := runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}
-	for ; end.More && s.runs <= maxRuns && s.seeks < maxSeeks; s.seeks++ {
-		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, visit)
-	}
-	s.whole = !end.More
+	s.seeks, s.whole = t.runs.Stretches(cells, maxSeeks, visit)
 	return s
 }
 

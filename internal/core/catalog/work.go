@@ -83,6 +83,9 @@ func (c *Catalog) workToCloseIngests(table string) int {
 // HiddenWork returns what the last entry cost beyond its size.
 func (c *Catalog) HiddenWork() int { return c.hiddenWork }
 
+// TriedWork returns what all tries of replacements' needs have cost. Each reads as much as its apply will.
+func (c *Catalog) TriedWork() int { return c.triedWork }
+
 func (c *Catalog) workOfResult(packed string) int {
 	token := wire.TokenOfResult(packed)
 	id := token.Table
@@ -105,16 +108,20 @@ func (c *Catalog) workOfResult(packed string) int {
 	}
 	work := len(t.jobList) / jobsPerWork
 	if r := result.Rare.GetReplace(); r != nil {
-		scan := t.scanCells(r.GetCells(), probedRuns, probedRuns/runsPerSeek)
-		if !scan.whole {
-			scan.runs, scan.seeks = int(min(t.size.runs, maxReplacedRuns)), 0
-			if r.GetCells().Partition == nil {
-				scan.seeks = min(2*scan.runs, maxReplacementSeeks)
-			}
+		if scan := t.scanCells(r.GetCells(), probedRuns, probedRuns/runsPerSeek); scan.whole {
+			return work + scan.work()
 		}
-		work += scan.work()
+		return work + t.mostWorkToScan(r.GetCells())
 	}
 	return work
+}
+
+func (t *Table) mostWorkToScan(cells *tampv1.Cells) int {
+	scan := cellScan{runs: int(min(t.size.runs, maxReplacedRuns))}
+	if cells.Partition == nil {
+		scan.seeks = min(2*scan.runs, maxReplacementSeeks)
+	}
+	return scan.work()
 }
 
 func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round *wire.MergeRound) int {

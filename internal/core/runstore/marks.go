@@ -76,3 +76,27 @@ func (l *List) Stretch(cells *tampv1.Cells, through Position, from Place, visit 
 	}
 	return StretchEnd{Window: math.MaxInt64}
 }
+
+// Stretches goes through up to so many stretches of some cells, and reports how many it began and whether it reached the end.
+// Most partitions have few runs, so it searches only where the next run is not already the one that a search would find.
+func (l *List) Stretches(cells *tampv1.Cells, most int, visit func(*Run) bool) (begun int, whole bool) {
+	next, begun := FirstPlaceIn(cells), 1
+search:
+	for {
+		for run := range l.Stored(next) {
+			switch {
+			case run.before(&next):
+				continue search
+			case !run.In(cells):
+				next = Place{Cell: cellAfter(run.Cell, cells)}
+				if whole = cells.Partition != nil && next.Partition != cells.GetPartition(); whole || begun == most {
+					return begun, whole
+				}
+				begun++
+			case !visit(run):
+				return begun, false
+			}
+		}
+		return begun, true
+	}
+}

@@ -12,11 +12,18 @@ type coldCommands struct {
 	queues  map[batcher.Queue]bool // Those that have any.
 	due     bool                   // Something has arrived since they were last tried.
 	upsets  uint64
+
+	// A replacement's try can take as long as a whole entry's apply, so a step has a budget for them.
+	spent    int
+	spender  batcher.Queue // The last to use it.
+	deferred bool          // One waits for the next step's.
 }
 
 type coldCommand struct {
 	request
 	queue batcher.Queue
+	// missed is set for a replacement that has been tried in vain since the last arrival.
+	replaces, missed bool
 }
 
 // take is the way in for every command.
@@ -26,22 +33,47 @@ func (l *leader) take(r request) {
 		return
 	}
 	r.plain = r.Result != "" && !wire.IsRare(r.Result)
-	if l.ready(&r) && len(l.cold.waiting) == 0 {
+	switch {
+	case !r.plain && isReplacement(r.Result):
+		l.takeReplacement(coldCommand{request: r, queue: l.queueOf(r), replaces: true})
+	case l.ready(&r) && len(l.cold.waiting) == 0:
 		l.takeWarm(r)
-		return
+	default:
+		l.takeOrPark(coldCommand{request: r, queue: l.queueOf(r)})
 	}
-	l.takeOrPark(coldCommand{r, l.queueOf(r)})
+}
+
+func isReplacement(packed string) bool {
+	var result wire.Result
+	if packed != "" {
+		result.Unpack(packed)
+	}
+	return result.Rare.GetReplace() != nil
+}
+
+// takeReplacement tries one only if it is first in its queue, and the budget allows.
+func (l *leader) takeReplacement(c coldCommand) {
+	switch {
+	case c.missed || l.cold.queues[c.queue]:
+	case l.cold.spent >= entryLimit.Items:
+		l.cold.deferred = true
+	default:
+		before := l.catalog.TriedWork()
+		c.missed = !l.ready(&c.request)
+		l.cold.spent, l.cold.spender = l.cold.spent+l.catalog.TriedWork()-before, c.queue
+	}
+	l.takeOrPark(c)
 }
 
 // readiness is never 0, and changes whenever a plain result that was ready may need something more.
 func (l *leader) readiness() uint64 { return 1 + l.catalog.Sweeps() + l.cold.upsets }
 
 // noteApplied counts the commands that may change where a table's next runs go.
-func (c *coldCommands) noteApplied(cmd *wire.Command) {
+func (cold *coldCommands) noteApplied(cmd *wire.Command) {
 	switch cmd.GetOp().(type) {
 	case *wire.Command_Grant, *wire.Command_Renew, *wire.Command_Collected, *wire.Command_TakeBlock, *wire.Command_BeginIngest:
 	default:
-		c.upsets++
+		cold.upsets++
 	}
 }
 
@@ -85,16 +117,38 @@ func (l *leader) retryCold() {
 	}
 }
 
+// takeArrived begins each step.
 func (l *leader) takeArrived() {
-	if !l.cold.due {
+	cold := &l.cold
+	if cold.spent = 0; !cold.due && !cold.deferred {
 		return
 	}
-	waiting := l.cold.waiting
-	l.cold.waiting, l.cold.due = waiting[:0], false
-	clear(l.cold.queues)
-	for _, c := range waiting {
-		l.ready(&c.request)
-		l.takeOrPark(c)
+	waiting, arrived := cold.waiting, cold.due
+	if cold.deferred {
+		cold.putSpenderLast()
 	}
-	clear(waiting[len(l.cold.waiting):])
+	cold.waiting, cold.due, cold.deferred = waiting[:0], false, false
+	clear(cold.queues)
+	for _, c := range waiting {
+		if c.missed = c.missed && !arrived; c.replaces {
+			l.takeReplacement(c)
+		} else {
+			l.ready(&c.request)
+			l.takeOrPark(c)
+		}
+	}
+	clear(waiting[len(cold.waiting):])
+}
+
+func (cold *coldCommands) putSpenderLast() {
+	var its []coldCommand
+	others := cold.waiting[:0]
+	for _, c := range cold.waiting {
+		if c.queue == cold.spender {
+			its = append(its, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	copy(cold.waiting[len(others):], its)
 }

@@ -77,3 +77,38 @@ func TestADecisionWaitsForRunsThatHaveGoneColdSinceItWasMade(t *testing.T) {
 		t.Errorf("there were %d cold reads, and %d that stalled, and %d decisions are left", status.GetColdReads(), status.GetStalledReads(), len(l.leader.decisions))
 	}
 }
+
+// Trying them all as they came once took so long that each leader in turn was deposed, for ever.
+func TestAStepTriesTheNeedsOfFewWideReplacements(t *testing.T) {
+	const partitions, writers = 9000, 24
+	l, _ := newLone(t, 0)
+	l.do(t, createTable("small"))
+	l.fillPartitions(t, partitions)
+	l.catalog.Checkpoint()
+	small := l.replaceWindow(l.do(t, beginIngest("small")), 1)
+	leases := l.all(t, writers, func(int) *wire.Command { return beginIngest("t") })
+	one, tried := l.catalog.Work(l.replaceWindow(leases[0], 1)), 0
+	wantAShortStep := func() {
+		t.Helper()
+		if work := l.catalog.TriedWork() - tried; work > 3*one {
+			t.Fatalf("one step tried %d of them", work/one)
+		}
+		tried = l.catalog.TriedWork()
+	}
+	var ids []uint64
+	for i, lease := range leases {
+		ids = append(ids, l.send(l.replaceWindow(lease, int64(1+i))))
+	}
+	other := l.send(small)
+	for steps := 0; l.outcomes[other] == nil && steps < 100; steps++ {
+		wantAShortStep()
+		l.finishWrite()
+		l.Advance(l.now)
+	}
+	if wantCommitted(t, l.outcomes[other]); tried == 0 || len(l.leader.cold.waiting) == 0 {
+		t.Errorf("another table's replacement waited for all of them, which cost %d", tried)
+	}
+	for _, id := range ids {
+		wantCommitted(t, l.await(t, id, 0))
+	}
+}

@@ -172,7 +172,7 @@ func (s *Shard) Exchange(now time.Duration) {
 // NeedsAdvance reports whether anyone waits for Advance. If not, a driver may call only the replica's Flush after
 // messages, finished writes and Forward, and leave Advance until the next tick.
 func (s *Shard) NeedsAdvance() bool {
-	return s.replica.NeedsApply() || s.leader != nil && (s.leader.hasNews() || s.leader.cutAllowed || s.leader.unproposed != nil || len(s.leader.decisions) > 0 && s.replica.Uncommitted() == 0)
+	return s.replica.NeedsApply() || s.leader != nil && (s.leader.hasNews() || s.leader.cold.deferred || s.leader.cutAllowed || s.leader.unproposed != nil || len(s.leader.decisions) > 0 && s.replica.Uncommitted() == 0)
 }
 
 // Advance does what the events since the last call made possible. It reports whether it should be
@@ -187,7 +187,7 @@ func (s *Shard) Advance(now time.Duration) (more bool) {
 		more = s.leader.report() || more
 	}
 	s.propose()
-	return s.page() || more || (s.leader != nil && s.leader.hasNews())
+	return s.page() || more || (s.leader != nil && (s.leader.hasNews() || s.leader.cold.deferred))
 }
 
 func (s *Shard) propose() {
