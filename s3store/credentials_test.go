@@ -212,12 +212,19 @@ func TestValidKeysOutlastTheirSourceAndRotatedOnesReplaceThem(t *testing.T) {
 }
 
 func TestAReadGoesOnWithNewKeysOnceTheOldHaveLostTheirRights(t *testing.T) {
+	for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "TokenRefreshRequired": http.StatusBadRequest} {
+		t.Run(code, func(t *testing.T) { wantNewKeysAfter(t, status, code) })
+	}
+}
+
+func wantNewKeysAfter(t *testing.T, status int, code string) {
+	t.Helper()
 	path := clearKeys(t)
 	writeFile(t, path, "[default]\naws_access_key_id=old\naws_secret_access_key=s\n")
 	s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
 		if !strings.Contains(r.Header.Get("Authorization"), "Credential=new/") {
-			w.WriteHeader(http.StatusForbidden)
-			fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
+			w.WriteHeader(status)
+			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 			return
 		}
 		fmt.Fprint(w, "x")

@@ -43,7 +43,8 @@ class _Refusal(NamedTuple):
     @property
     def is_throttling(self) -> bool:
         """An answer to a HEAD has no code."""
-        return self.code == "SlowDown" or self.status == 429 or (self.status, self.operation) == (503, "HeadObject")
+        says_so = self.code == "SlowDown" or "Throttling" in self.code
+        return says_so or self.status == 429 or (self.status, self.operation) == (503, "HeadObject")
 
     def may_pass(self, *, changes: bool) -> bool:
         if self.code == "AccessDenied":
