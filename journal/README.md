@@ -168,6 +168,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
 | [The independent audit](audit.md) | Do the promises hold when someone else checks them? |
+| [Assumptions about S3, Iceberg and Kubernetes](assumptions-checked.md) | Do their own documents agree with the code? |
 | [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
 | [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |

@@ -20,7 +20,7 @@ init:
   restore: ""
 
 keys:
-  # If false, you make the four Secrets that docs/kubernetes.md lists.
+  # If false, you make the Secrets that deploy/helm/README.md lists.
   generate: true
   # More names by which clients reach the coordinators.
   hosts: []
@@ -33,6 +33,7 @@ coordinators:
   # The node label whose values fail apart. Use kubernetes.io/hostname if you have no zones, or "" for a trial on one machine.
   spreadOver: topology.kubernetes.io/zone
   # The rest between two pods of an update. It must outlast your name server's cache, or clients could be left with only old addresses.
+  # Kubernetes heeds it only from 1.34 on.
   minReadySeconds: 35
   storage: 50Gi
   storageClass: ""

@@ -2,7 +2,7 @@
 {{- $name := .Release.Name }}
 {{- $namespace := .Release.Namespace }}
 {{- if not (or (lookup "v1" "ServiceAccount" $namespace "default") (lookup "v1" "Namespace" "" "kube-system")) }}
-{{- fail "Helm cannot read the cluster here, so it would make new keys each time. Use helm install, or set keys.generate=false and make the Secrets as docs/kubernetes.md describes." }}
+{{- fail "Helm cannot read the cluster here, so it would make new keys each time. Use helm install, or set keys.generate=false and make the Secrets as deploy/helm/README.md describes." }}
 {{- end }}
 
 {{- /* What an earlier install made is kept. Only the certificate that clients see is issued anew. */}}
