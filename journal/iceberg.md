@@ -65,6 +65,9 @@ An `upsert` that matches nothing is a scan and then an append, and still cannot 
 - The catalog could make pyiceberg plan on the server, and leave such files out. But planned files lose their bounds in pyiceberg, and polars then fails at a filter.
 - Giving every file every column would rewrite the table at each new column.
 
+**A plan that names no snapshot** was answered by a filtered listing of the newest version, as the specification allows. pyiceberg sends such a plan by default, and reads the files by the field ids of its own load.
+A tester dropped the table and created another, and a column `age` was read as `salary`. A restore can do the same. The request says nothing of its load, so it is now refused, and the listing's path is gone.
+
 ## Appends land once
 
 At first a request was known by its first snapshot alone. A transaction that lost its answer, gained a snapshot and was sent again was confirmed, and its new rows were dropped. Now each snapshot has its own key.

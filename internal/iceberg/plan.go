@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type planRequest struct {
@@ -23,7 +21,7 @@ type planRequest struct {
 
 // plan answers with all of a scan's files, and remembers nothing.
 func (s *Server) plan(r *request) error {
-	asked, body := time.Now(), planRequest{CaseSensitive: true}
+	body := planRequest{CaseSensitive: true}
 	found, err := r.table()
 	if err == nil {
 		err = r.decode(&body)
@@ -34,57 +32,25 @@ func (s *Server) plan(r *request) error {
 	if body.Start != nil || body.End != nil {
 		return unsupported("a snapshot of a Tamp table has no parent, so there are no incremental scans")
 	}
+	if body.Snapshot == nil {
+		// The engine reads the files by the columns of its own load, which may be of another table of this name.
+		return badRequest("a plan must name the snapshot that you loaded. In pyiceberg: scan(snapshot_id=table.current_snapshot().snapshot_id)")
+	}
 	shape, err := metadata.ShapeOf(found.GetSpec())
 	if err != nil {
 		return err
 	}
-	scan := manifests.Scan{Table: found, Shape: shape}
+	scan := manifests.Scan{Table: found, Shape: shape, Snapshot: *body.Snapshot}
 	if scan.Filter, err = shape.Predicate(body.Filter, body.CaseSensitive); err != nil {
 		return badRequest("%v", err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), MaxRequestTime)
 	defer cancel()
 	tasks := &taskWriter{r: r, shape: shape, text: fmt.Appendf(nil, `{"status":"completed","plan-id":"%s","file-scan-tasks":[`, rand.Text())}
-	if body.Snapshot == nil {
-		err = s.planNewest(ctx, r.caller, scan, asked, tasks.add)
-	} else {
-		scan.Snapshot = *body.Snapshot
-		err = s.planSnapshot(ctx, r.caller, scan, tasks.add)
-	}
-	if err != nil {
+	if err := s.planSnapshot(ctx, r.caller, scan, tasks.add); err != nil {
 		return err
 	}
 	return r.send(http.StatusOK, append(tasks.text, "]}"...))
-}
-
-// planNewest has a coordinator choose the files, and so needs no manifest.
-func (s *Server) planNewest(ctx context.Context, c *caller, scan manifests.Scan, asked time.Time, visit func(manifests.File) error) error {
-	t := s.tables.get(scan.Table)
-	edition, err := t.editionFor(ctx, c, scan.Table, asked)
-	if err != nil {
-		return err
-	}
-	var bucket manifests.Bucket
-	return c.ListParts(ctx, &tampv1.ListFilesRequest{Table: t.name, Follow: true, Filter: scan.Filter}, func(part *tampv1.Listing) error {
-		if part.GetTable() != nil {
-			if err := checkListing(part, edition); err != nil {
-				return err
-			}
-			if now, err := metadata.ShapeOf(part.GetTable().GetSpec()); err != nil || now.Key != scan.Shape.Key {
-				return errChanged
-			}
-			bucket.Location = part.GetStore()
-		}
-		for _, run := range part.GetRuns() {
-			for _, f := range run.GetFiles() {
-				file := manifests.File{Cell: scan.Shape.CellOf(run), Address: bucket.Address(f.GetPath()), Rows: int64(f.GetRows()), Bytes: int64(f.GetBytes())}
-				if err := visit(file); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
 }
 
 // planSnapshot reads manifests, since the coordinators know only a table's newest version.

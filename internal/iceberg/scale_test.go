@@ -237,7 +237,6 @@ func BenchmarkPlan(tb *testing.B) {
 			fmt.Printf("1,000 files of %s, in %s: %s\n", name, of, spread(times))
 		}
 	}
-	plan("the newest version", "")
 	plan("a snapshot", snapshot)
 	b.catalog.Kill()
 	b.must(b.catalog.Start(b.Context()))

@@ -148,6 +148,18 @@ func TestALoadOutlastsItsCatalogAndEveryDisk(t *testing.T) {
 	e.wantPresent()
 }
 
+func TestAPlanNeverHasTheFilesOfALaterTableOfThatName(t *testing.T) {
+	r := start(t, oneNode)
+	r.publish("t")
+	e := r.startCatalog()
+	snapshot, _ := e.load()
+	r.tamp("table", "drop", "t", "--yes")
+	r.publish("t")
+	e.load()
+	e.want(400, "must name the snapshot", "POST", tableT+"/plan", "{}")
+	e.want(400, "load the table again", "POST", tableT+"/plan", fmt.Sprintf(`{"snapshot-id":%d}`, snapshot))
+}
+
 func TestWhatALoadKeptGoesInTheEnd(t *testing.T) {
 	r := start(t, oneNode)
 	r.publish("t", "--iceberg-keep", "1s")

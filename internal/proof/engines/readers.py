@@ -127,11 +127,6 @@ def by_pyiceberg(name: str, where: Filter | None, tag: str) -> list[Row]:
     return _scan(table, where, table.refs()[tag].snapshot_id)
 
 
-def by_plan_of_newest(name: str, where: Filter | None, tag: str) -> list[Row]:
-    table = planning_catalog().load_table(("default", name))
-    return _scan(table, where, None if tag == "main" else table.refs()[tag].snapshot_id)
-
-
 def by_plan_of_snapshot(name: str, where: Filter | None, tag: str) -> list[Row]:
     table = catalog().load_table(("default", name))
     table.catalog = planning_catalog("OTHER_CATALOG")  # As a load balancer may do.
@@ -161,7 +156,7 @@ def by_trino(name: str, where: Filter | None, tag: str) -> list[Row]:
 
 
 Reader = Callable[[str, Filter | None, str], list[Row]]
-READERS: list[Reader] = [by_pyiceberg, by_plan_of_newest, by_plan_of_snapshot, by_polars, by_go, by_trino]
+READERS: list[Reader] = [by_pyiceberg, by_plan_of_snapshot, by_polars, by_go, by_trino]
 
 
 def typed(value: Any, kind: pa.DataType) -> Any:

@@ -47,9 +47,9 @@ def store() -> Any:
 
 
 def planned(name: str, where: Filter) -> list[int]:
-    """Counts the files of a scan: as the client plans it, and as the server does in each of its two ways."""
+    """Counts the files of a scan: as the client plans it, and as the server does."""
     own, served = (each.load_table(("default", name)) for each in [catalog(), planning_catalog()])
-    plans = [(own, None), (served, None), (served, served.current_snapshot().snapshot_id)]
+    plans = [(own, None), (served, served.current_snapshot().snapshot_id)]
     return [len(list(t.scan(where.for_pyiceberg(), snapshot_id=at).plan_files())) for t, at in plans]
 
 
@@ -57,7 +57,7 @@ def test_cells_are_partitions_and_bounds_prune(name: str) -> None:
     publish(name, EVENTS, partition_by="tenant", window_by="at", window_length=HOUR)
     client.append(name, events(0, ["", "a/b", "é"], [START + n * HOUR / 2 for n in range(8)]))
     filters = [Filter("tenant", "=", "a/b"), Filter("at", ">=", START + 3 * HOUR), Filter("id", "=", 5)]
-    assert [planned(name, where) for where in filters] == [[4] * 3, [3] * 3, [1] * 3]
+    assert [planned(name, where) for where in filters] == [[4] * 2, [3] * 2, [1] * 2]
     check(name, [None, *filters, Filter("tenant", "=", ""), Filter("at", "<", START + HOUR / 2)])
 
 
@@ -146,7 +146,7 @@ def test_windows_that_are_joined_and_expire(name: str) -> None:
     until(lambda: files(name) == 8)
     client.append(name, events(1000, ["a", "b"], times[27:28]))
     check(name, filters)
-    assert planned(name, Filter("at", "=", times[50])) == [1] * 3
+    assert planned(name, Filter("at", "=", times[50])) == [1] * 2
     assert {task.file.spec_id for task in catalog().load_table(("default", name)).scan().plan_files()} == {0, 3, 4}
     age = dt.datetime.now(dt.UTC) - times[60]
     cli("table", "retain", name, f"{age.days}d", "--yes")
