@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -219,30 +221,55 @@ func (p *plan) vault() *backup.Vault {
 // goBack returns the state from which a restored shard starts, given the head's.
 // A time is read in the store that the head is from.
 func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catalog.Catalog) (*catalog.Catalog, error) {
-	var past *catalog.Catalog
-	var err error
 	switch {
 	case p.Genesis.GetClonedFrom() != nil:
 		return p.clone(ctx, s, head)
 	case head == nil && !p.backup.OldLayout:
 		return nil, p.outOfReach(p.target.noHistory(s.shard))
-	case p.point.backup != nil:
-		past, err = p.vault().Load(ctx, p.backup, s.shard)
-	case p.point.atMs != 0:
-		past, err = from.OfShard(s.shard).LoadAt(ctx, p.point.atMs, chain.Name(head.Chain().LastNamed()))
-	default:
+	case p.point.backup == nil && p.point.atMs == 0:
 		return head, nil
 	}
-	switch {
-	case err != nil:
-	case head == nil: // The backup is an earlier release's, and starts the chain.
+	past, err := p.loadPoint(ctx, s.shard, from, head)
+	if err == nil && head == nil { // The backup is an earlier release's, and starts the chain.
 		return past, nil
-	default:
+	}
+	var gone []catalog.TableID
+	if err == nil {
+		gone, err = p.goneAmong(ctx, from, head.ReservedSince(past))
+	}
+	if err == nil {
 		s.report.Undone = past.UndoneByGoingBack(head.AllDeletions())
-		err = head.Rewind(past)
+		err = head.Rewind(past, gone...)
 	}
 	if err != nil {
 		return nil, p.outOfReach(fmt.Errorf("shard %d cannot go back to %s: %w", s.shard, p.point, err))
 	}
 	return head, nil
+}
+
+func (p *plan) loadPoint(ctx context.Context, shard uint32, from place, head *catalog.Catalog) (*catalog.Catalog, error) {
+	if p.point.backup != nil {
+		return p.vault().Load(ctx, p.backup, shard)
+	}
+	return from.OfShard(shard).LoadAt(ctx, p.point.atMs, chain.Name(head.Chain().LastNamed()))
+}
+
+// goneAmong returns those of some tables that the restore drops. It reads their shards, one at a time.
+func (p *plan) goneAmong(ctx context.Context, from place, tables []catalog.TableID) ([]catalog.TableID, error) {
+	for shard := range p.Genesis.GetShards() {
+		isHere := func(id catalog.TableID) bool { return rules.ShardOfTableID(id) == shard }
+		if !slices.ContainsFunc(tables, isHere) {
+			continue
+		}
+		var past *catalog.Catalog
+		head, _, err := from.OfShard(shard).LoadHead(ctx)
+		if head != nil {
+			past, err = p.loadPoint(ctx, shard, from, head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		tables = slices.DeleteFunc(tables, func(id catalog.TableID) bool { return isHere(id) && (head == nil || head.OutlastsRewind(past, id)) })
+	}
+	return tables, nil
 }

@@ -307,19 +307,6 @@ func TestGoingBackToACondemnedFileIsRefused(t *testing.T) {
 	})
 }
 
-func TestAnImportThatWasUndoneByGoingBackDoesNotPassForPresent(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
-		past := headOf(c)
-		req := &tampv1.ImportRequest{Table: "t", Id: c.Info().Id, Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "elsewhere/f", Bytes: 1, Rows: 1}}}}}
-		c.Do(&wire.Command{Op: &wire.Command_Import{Import: req}})
-		state := headOf(c)
-		must(c.T, state.Rewind(past))
-		if outcome := reloaded(c.T, state).JudgeImport(req); outcome.GetRefusal() == nil {
-			t.Errorf("a repeat of the import gives %v", outcome)
-		}
-	})
-}
-
 // Nothing commits while an override waits for this check, and an operator repeats it until the store is mended.
 func TestAStoreThatLacksEveryFileIsFoundInAFewRequests(t *testing.T) {
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {

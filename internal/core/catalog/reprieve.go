@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -75,6 +76,13 @@ func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
 
 // CondemnedOf returns a live file of a table's past that its present has given up, or "". The present is nil if the table is forgotten.
 func CondemnedOf(past, present *Image) string {
+	for path := range condemnedOf(past, present) {
+		return path
+	}
+	return ""
+}
+
+func condemnedOf(past, present *Image) iter.Seq2[string, uint64] {
 	// Garbage has no sizes.
 	paths := func(yield func(string, uint64) bool) {
 		past.LiveSizes(func(path string, _ uint64) bool { return yield(path, 0) })
@@ -88,8 +96,5 @@ func CondemnedOf(past, present *Image) string {
 			files.Tick(path, 0)
 		}
 	}
-	for path := range files.Unticked(paths) {
-		return path
-	}
-	return ""
+	return files.Unticked(paths)
 }

@@ -21,11 +21,12 @@ import (
 
 // Rewind sets the tables to those of an earlier state of the same shard. It fails if one of their files is condemned.
 // Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
-func (c *Catalog) Rewind(past *Catalog) error {
+// goneElsewhere are those of ReservedSince that do not outlast their own shards' rewinds, by rising id.
+func (c *Catalog) Rewind(past *Catalog, goneElsewhere ...TableID) error {
 	c.entries++
 	past.finishDrops()
 	for old := range past.TablesAfter(0) {
-		if err := c.checkRevival(old); err != nil {
+		if err := c.checkRevival(past, old); err != nil {
 			return err
 		}
 	}
@@ -39,13 +40,19 @@ func (c *Catalog) Rewind(past *Catalog) error {
 		c.ShedAtOnce(loadingBytes)
 	}
 	c.finishDrops()
+	forgotten, borrowed := c.rewindImports(past, goneElsewhere)
 	for old := range past.TablesAfter(0) {
 		if !old.dropped {
-			c.revive(old)
+			c.revive(old, forgotten[old.table])
 			c.ShedAtOnce(loadingBytes)
 		}
 	}
-	c.spoilImportsSince(past.ledger.frozen())
+	for _, id := range slices.Sorted(maps.Keys(borrowed)) {
+		if t := c.table(id); t != nil && !t.dropped {
+			c.touch(t)
+			t.borrowed = true
+		}
+	}
 	return nil
 }
 
@@ -58,7 +65,7 @@ func (c *Catalog) finishDrops() {
 	}
 }
 
-func (c *Catalog) checkRevival(old *Table) error {
+func (c *Catalog) checkRevival(past *Catalog, old *Table) error {
 	if old.dropped {
 		return nil
 	}
@@ -66,14 +73,17 @@ func (c *Catalog) checkRevival(old *Table) error {
 	if namesake := c.Table(name); namesake != nil && namesake.table != old.table && namesake.exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
-	if path := CondemnedOf(old.Image(), c.imageOf(old.table)); path != "" {
-		return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
+	for path := range condemnedOf(old.Image(), c.imageOf(old.table)) {
+		// An import that was undone or forgotten has had no object deleted.
+		if !past.hasImported(old.table, path) || c.hasImported(old.table, path) {
+			return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
+		}
 	}
 	return nil
 }
 
 // revive gives an empty table its past.
-func (c *Catalog) revive(old *Table) {
+func (c *Catalog) revive(old *Table, forgotImports bool) {
 	t := c.table(old.table)
 	if t == nil {
 		// It was dropped and forgotten, and a tag that is unsettled must not find it back.
@@ -89,14 +99,15 @@ func (c *Catalog) revive(old *Table) {
 		}
 	}
 	successors := changedSuccessors(old, t)
-	c.unkeep(t, &t.kept.lingering, live, successors)
-	c.unkeep(t, &t.kept.recent, live, successors)
-	c.takeOutOfGarbage(t, live, successors)
+	c.takeOutOfLeft(t, live, successors)
 
 	now := t.tableState
 	t.tableState = old.tableState
 	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
 	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
+	if forgotImports && old.lastPosition == Position(old.importedRuns) {
+		t.importedRuns = uint64(t.lastPosition) // The writes that followed are gone too, so they may be repeated.
+	}
 	t.runs = runstore.NewList(c.pager)
 	old.Image().runs.FullPages(nil, func(page []byte) bool {
 		c.loadPage(t, string(page))
@@ -148,6 +159,13 @@ func (t *tableState) successors(yield func(path, by string) bool) {
 			}
 		}
 	}
+}
+
+// takeOutOfLeft takes files out of every record of those that have left a table, and gives others new successors.
+func (c *Catalog) takeOutOfLeft(t *Table, files *fileset.Set, successors map[string]string) {
+	c.unkeep(t, &t.kept.lingering, files, successors)
+	c.unkeep(t, &t.kept.recent, files, successors)
+	c.takeOutOfGarbage(t, files, successors)
 }
 
 // unkeep takes files out of a table's records of what backups name, and gives others new successors.
@@ -212,7 +230,7 @@ func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[
 		}
 		return strip(packed, others)
 	})
-	if len(successors) > 0 {
+	if t.unneeded.Totals().Files > 0 {
 		c.rewriteLog(t, &t.unneeded, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
 	}
 	before := t.garbage.Last()
@@ -243,23 +261,6 @@ func (c *Catalog) addMoved(t *Table, moved movedFiles) {
 		g, packed := moved[by], runstore.NewReader(by)
 		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.garbage.Last()%recordsPerRelief == 0 {
 			c.relieve(t)
-		}
-	}
-}
-
-// spoilImportsSince makes a repeat of a later import fail, since its runs would pass for present. Their paths stay taken.
-func (c *Catalog) spoilImportsSince(past ledger) {
-	now := c.ledger.frozen()
-	nextPast, stop := iter.Pull2(past.entries.All)
-	defer stop()
-	had, _, more := nextPast()
-	for hash, v := range now.entries.All {
-		for more && had < hash {
-			had, _, more = nextPast()
-		}
-		if (!more || had != hash) && v[1] != 0 {
-			c.ledger.put(hash, ledgerEntry{TableID(v[0]), mix(v[1], hash) | 1})
-			c.ShedAtOnce(loadingBytes)
 		}
 	}
 }

@@ -165,3 +165,27 @@ func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T
 		t.Errorf("with no file left, the deletion is %v", d)
 	}
 }
+
+func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
+	c := newBackedUp()
+	empty := reloaded(t, c.Catalog)
+	req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").table), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "old/a", Bytes: 1, Rows: 1}}}}}
+	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
+	imported := reloaded(t, c.Catalog)
+	c.do(dropOf(c, &tampv1.Cells{}))
+	c.finishTidying()
+	condemnAll(c.Catalog)
+	c.collectAll(false)
+	c.rewindTo(t, empty)
+	if info := c.Table("t").Info(); info.UnneededFiles > 0 {
+		t.Errorf("the table is %v", info)
+	}
+	if again := c.do(&wire.Command{Op: &wire.Command_Import{Import: req}}); again.GetTable().GetFiles() != 1 || again.GetTable().GetBorrowed() {
+		t.Errorf("a repeat of the import gives %v", again)
+	}
+	c.rewindTo(t, empty)
+	c.rewindTo(t, imported)
+	if again := c.JudgeImport(req); !slices.Equal(again.GetPresent(), []bool{true}) || !again.GetTable().GetBorrowed() {
+		t.Errorf("once it is revived, a repeat gives %v", again)
+	}
+}
