@@ -235,3 +235,24 @@ func TestACopyNamesTheDeletionsOfATableThatWasPutBackUnderItsName(t *testing.T) 
 		t.Errorf("an export names %v", report.Undone)
 	}
 }
+
+func TestAFreshExportIsRefusedOnceItsTableHasLostAColumn(t *testing.T) {
+	ctx, from, table := t.Context(), startCluster(), newName()
+	to := tableops.Cluster{Client: must(client.New(client.Config{Addresses: []string{servertest.Start(t, 1, 1, 1, nil)[0].Address}})), Timeout: time.Minute}
+	defer to.Client.Close()
+	must(from.Client.CreateTable(ctx, &tampv1.TableSpec{
+		Name: table, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","user":"INT64"}}`,
+	}))
+	must(from.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, DeletingPaused: new(true)}))
+	move := func() error {
+		var lines bytes.Buffer
+		must(from.Export(ctx, &lines, tableops.ExportOptions{Tables: []string{table}}))
+		_, err := to.Import(ctx, tableops.ImportOptions{Manifest: &lines})
+		return err
+	}
+	check(move())
+	must(from.Client.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: table, Drop: []string{"user"}}))
+	if err := move(); !strings.Contains(fmt.Sprint(err), "undo") {
+		t.Errorf("the second import gives %v, and its table still has the column", err)
+	}
+}

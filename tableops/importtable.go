@@ -123,8 +123,9 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		}
 		return nil
 	case err == nil && t.Spec != nil &&
-		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec.GetFormatOptions())):
-		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's", t.Name)
+		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec)):
+		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's. "+
+			"If its columns have changed since an earlier import, undo that one first", t.Name)
 	case err == nil && !knowsFolds(has.GetDownsampling(), t.Spec.GetDownsampling()):
 		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
 	}
@@ -144,8 +145,15 @@ func knowsFolds(table, manifest *tampv1.Downsampling) bool {
 }
 
 // hasOptions lets a Parquet table have more columns than a manifest says, since an earlier try may have declared them.
-func hasOptions(table *tampv1.TableSpec, options string) bool {
-	return table.FormatOptions == options || table.Format == parquet.Name && columns.Extends(options, table.FormatOptions)
+// It may have none that the manifest has dropped.
+func hasOptions(table, manifest *tampv1.TableSpec) bool {
+	if table.FormatOptions == manifest.FormatOptions || table.Format != parquet.Name {
+		return table.FormatOptions == manifest.FormatOptions
+	}
+	has, err := columns.Load(table)
+	given, givenErr := columns.Load(manifest)
+	return err == nil && givenErr == nil && columns.Extends(manifest.FormatOptions, table.FormatOptions) &&
+		!slices.ContainsFunc(given.Dropped, func(name string) bool { return has.Column(name) != nil })
 }
 
 // sendChecked checks the table again whenever another import has overtaken this one.
