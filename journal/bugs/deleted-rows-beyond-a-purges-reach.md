@@ -26,11 +26,16 @@ The tombstone must stay too, or the row would come back with the mended file. `T
 
 **A row in an older run than that.** A job of the row and its tombstone has one output, and the quarantined run may hold any of its keys. Above that run, the output's old rows would hide newer ones. Below it, the tombstone would no longer hide that run's row.
 So no job of today's kinds is sound. One that writes below and also leaves its newer inputs listed would give the right rows, but lists a file beside its ancestors, which promise 3 forbids.
-A job that only filters the older file would do, and needs a new operation of every format's plug. It was not tried.
+A job that only filters the older file by the newer one's tombstones would do. It could now be a kind of [rewrite](../deleting-rows.md), and **it was not built**.
+It would be the only job that drops rows on the word of a file which it does not replace, so the catalog, the checker and each format would need a new rule. Nor could it make the promise true: if the quarantined run's range has the key, that run may have the row too.
 
 **An island of over 1 MiB of metadata, with no cutter.** A job must hold all of an island, and only cut keys divide one. `TestKnownBugAPurgeWithMoreMetadataThanAnyJobNeedsAWorkerThatCuts`.
 The limit was first 40 full sizes, since a job that fails is split into rewrites of single files, which succeed, so the purge would start again for ever.
 Such a job is now granted once no cutter has asked for ten minutes, and after a failure each leader tries it once in a period.
+A higher limit would only move the bound, since an island can have 50 MiB of metadata and a message 16. Cuts could be imitated, by parts that lift an island's older files into the tombstone's run a few at a time.
+That **was not built**: it is a second way to do what cut keys do, only for mergers that lack the first. Both built-in formats have it.
 
 **39 runs in a row with no room**, each at 10,000 files or 1.25 MiB of metadata. The tombstone drops their rows, and cannot sink further. Overfilling a run would make a table that no import takes.
 A wider merge was rejected, since each step of one reads all its metadata on the shard's loop. `TestKnownBugATombstoneAboveManyRunsWithNoRoomIsNotPurged`.
+A tombstone's run that overlaps nothing under it could change places with the others. That was rejected on paper: their files would rise to newer positions, which the checker counts as a breach of promise 3.
+The filtering job above would take the rows here too. With short keys and the default target size, such a cell has about 50 TB.
