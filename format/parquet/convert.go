@@ -41,7 +41,7 @@ func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64
 	if admitted != c.table {
 		return nil, errChanged
 	}
-	j := &job{codec: c, ctx: ctx, task: task, runs: [][]*input{{in}}, inputs: []*input{in}}
+	j := &job{codec: c, ctx: ctx, task: task, allowance: w.allowance, runs: [][]*input{{in}}, inputs: []*input{in}}
 	target, err := targetOf(c.table.For(own), j.inputs, habits{})
 	if err != nil {
 		return nil, err

@@ -20,6 +20,8 @@ import (
 const (
 	// A job keeps its readers within this if it can.
 	readerAllowance = 128 << 20
+	// The conversions of one Writer share this, since outside a worker nothing else bounds them.
+	conversionAllowance = 512 << 20
 	// A file whose readers need less than this for each column is not worth rewriting.
 	smallReaderBytes = 8 << 20
 	// A file that is read alone keeps its readers open between windows if it has no more columns than this.
@@ -37,6 +39,23 @@ const (
 	maxDictionaryRoom = 32 << 20
 	dictionaryCopies  = 3
 )
+
+// reserve waits for memory. A conversion that needs all of conversionAllowance, or more, runs alone.
+func (j *job) reserve(bytes int64) (release func(), _ error) {
+	if j.allowance == nil {
+		return j.task.ReserveMemory(j.ctx, bytes)
+	}
+	share := min(max(bytes, 0), conversionAllowance)
+	if err := j.allowance.Acquire(j.ctx, share); err != nil {
+		return nil, err
+	}
+	releaseBudget, err := j.task.ReserveMemory(j.ctx, bytes)
+	if err != nil {
+		j.allowance.Release(share)
+		return nil, err
+	}
+	return func() { releaseBudget(); j.allowance.Release(share) }, nil
+}
 
 // need is the memory that reading a file takes.
 type need struct {
@@ -123,7 +142,7 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	p.maxItems = j.maxItems()
 	// A small job needs only a few copies of its own values.
 	memory := readers + j.planDictionaries(p) + 2*chunks*chunkMetadataBytes + min(passBytes, max(16*decoded, 0))
-	return j.task.ReserveMemory(j.ctx, memory+j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
+	return j.reserve(memory + j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
 }
 
 // planLargeKeys lets a row group with nested categories go on to the end of a key, where its file can end too.
@@ -176,7 +195,7 @@ func (j *job) checkRowDigest(in *input, n need) error {
 	if in.declared == nil || in.declared.Digest == nil || in.declared.ColumnDigest != nil {
 		return nil
 	}
-	release, err := j.task.ReserveMemory(j.ctx, n.atOnce)
+	release, err := j.reserve(n.atOnce)
 	if err != nil {
 		return err
 	}
@@ -190,7 +209,7 @@ func (j *job) checkRowDigest(in *input, n need) error {
 
 // rewrite replaces a file's bytes by a local copy with small pages. Its rows are checked later, with the others'.
 func (j *job) rewrite(in *input, before need) (after need, _ error) {
-	release, err := j.task.ReserveMemory(j.ctx, before.inTurn+passBytes)
+	release, err := j.reserve(before.inTurn + passBytes)
 	if err != nil {
 		return need{}, err
 	}

@@ -57,7 +57,7 @@ func (c *conversion) split(given Cell) (map[Cell][][]*input, error) {
 		tied[i] = cursor{leaf: t.leaf, reader: new(column.Reader)}
 	}
 	step := min(max(sliceBytes/c.in.bytesPerRow(), 1), int64(sizes.groupRows))
-	release, err := c.task.ReserveMemory(c.ctx, min(step, c.in.rows)*(3*c.in.bytesPerRow()+sliceBytesPerRow))
+	release, err := c.reserve(min(step, c.in.rows) * (3*c.in.bytesPerRow() + sliceBytesPerRow))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -80,7 +82,7 @@ func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest 
 }
 
 // A Writer is [UploadRuns] in steps, for several files of which a refusal must leave no column behind. Admit each file. Then, if
-// MustDeclare, Check each and Declare. Then Upload each.
+// MustDeclare, Check each and Declare. Then Upload each. Several files may be checked at once, or uploaded at once.
 type Writer struct {
 	Place Place
 	// Sorts takes rows in any order, as a table with tied cells always does.
@@ -92,6 +94,7 @@ type Writer struct {
 	must   bool
 	// background is nil unless uploads may outlast Upload.
 	background *merging.Uploader
+	allowance  *semaphore.Weighted
 }
 
 // NewWriter takes an ingest's task, and its table as [WithStoredColumns] returns it.
@@ -101,6 +104,7 @@ func NewWriter(table *tampv1.TableSpec, task *worker.Task) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{codec: c, task: task, needed: map[string]bool{}, must: table.GetFormatOptions() != task.Table.GetFormatOptions()}
+	w.allowance = semaphore.NewWeighted(conversionAllowance)
 	for i := 0; w.must && i < len(c.table.Columns); i++ {
 		w.needed[c.table.Columns[i].Name] = true
 	}

@@ -9,12 +9,17 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
+
+// Each conversion holds pages in memory, and its output in the temporary folder.
+const conversionsAtOnce = 4
 
 // uploadParquet converts each file to the table's schema, and stores it as a run for each cell. It checks them all before it
 // declares their columns, so that a put that is refused fixes no column's type.
@@ -31,11 +36,11 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, err
 	}
 	w.Place = parquet.Place{Partition: c.partition(), Window: c.Window}
-	if err := c.eachParquet(func(file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
+	if err := c.eachParquet(1, func(_ int, file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
 		return nil, err
 	}
 	if w.MustDeclare() {
-		if err := c.eachParquet(func(file io.ReaderAt, size int64) error { return w.Check(ctx, file, size) }); err != nil {
+		if err := c.eachParquet(conversionsAtOnce, func(_ int, file io.ReaderAt, size int64) error { return w.Check(ctx, file, size) }); err != nil {
 			return nil, err
 		}
 		if err := c.declare(ctx, conn, w, ingest.GetTableId()); err != nil {
@@ -45,25 +50,37 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	uploaded := w.UploadInBackground(ctx)
-	var runs []*tampv1.Run
-	err = c.eachParquet(func(file io.ReaderAt, size int64) error {
-		own, err := w.Upload(ctx, strconv.Itoa(len(runs)), file, size)
-		runs = append(runs, own...)
+	runs := make([][]*tampv1.Run, len(c.Files))
+	err = c.eachParquet(conversionsAtOnce, func(i int, file io.ReaderAt, size int64) (err error) {
+		runs[i], err = w.Upload(ctx, strconv.Itoa(i), file, size)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return runs, uploaded()
+	return slices.Concat(runs...), uploaded()
 }
 
-func (c *putCmd) eachParquet(visit func(file io.ReaderAt, size int64) error) error {
-	for _, name := range c.Files {
-		if err := withFile(name, visit); err != nil && (!errors.Is(err, parquet.ErrNoRows) || !c.takesNoRows()) {
-			return fmt.Errorf("%s: %w", name, err)
+// eachParquet starts the files in order until one fails, and returns the failure of the earliest.
+func (c *putCmd) eachParquet(atOnce int, visit func(i int, file io.ReaderAt, size int64) error) error {
+	var running sync.WaitGroup
+	var failed atomic.Bool
+	slots, failures := make(chan struct{}, atOnce), make([]error, len(c.Files))
+	for i, name := range c.Files {
+		if slots <- struct{}{}; failed.Load() {
+			break
 		}
+		running.Go(func() {
+			defer func() { <-slots }()
+			err := withFile(name, func(file io.ReaderAt, size int64) error { return visit(i, file, size) })
+			if err != nil && (!errors.Is(err, parquet.ErrNoRows) || !c.takesNoRows()) {
+				failures[i] = fmt.Errorf("%s: %w", name, err)
+				failed.Store(true)
+			}
+		})
 	}
-	return nil
+	running.Wait()
+	return cmp.Or(failures...)
 }
 
 func withFile(path string, visit func(file io.ReaderAt, size int64) error) error {

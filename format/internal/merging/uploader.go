@@ -3,6 +3,7 @@ package merging
 import (
 	"context"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +14,7 @@ import (
 type Upload func(context.Context) (*tampv1.File, error)
 
 // An Uploader names the files of one lease and stores them, each while the next is being written.
-// It is not safe for concurrent use, and must be closed.
+// Only calls of Start may be concurrent. It must be closed.
 type Uploader struct {
 	// Limit is how many files may be uploading at once. With the default of 1 they finish in order.
 	// It must be set before the first upload.
@@ -25,6 +26,7 @@ type Uploader struct {
 	// These are nil until a file is uploaded in the background.
 	background *errgroup.Group
 	cancel     context.CancelCauseFunc
+	prepare    sync.Once
 }
 
 // NewUploader returns an uploader of files whose names end in an extension.
@@ -41,11 +43,11 @@ func (u *Uploader) NextName() string {
 // Start begins an upload once there is room for it, and returns the failure of any earlier one.
 // The file is complete only when Wait has returned nil.
 func (u *Uploader) Start(file *tampv1.File, upload Upload) error {
-	if u.background == nil {
+	u.prepare.Do(func() {
 		u.background = &errgroup.Group{}
 		u.background.SetLimit(u.Limit)
 		u.ctx, u.cancel = context.WithCancelCause(u.ctx)
-	}
+	})
 	u.background.Go(func() error {
 		err := u.store(file, upload)
 		if err != nil {
