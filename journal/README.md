@@ -118,6 +118,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
 | [Waiting for a distant store](waiting-for-a-distant-store.md) | What do workers and commands do while the store answers? |
 | [Frames without a search](frames-without-a-search.md) | How much of Zstandard's work does a Parquet merge need? |
+| [What Parquet still costs](what-parquet-still-costs.md) | Why are puts and some merges no faster? |
 | [Pruning](pruning.md) | How does a filter find its files, and who decides? |
 | [Downsampling](downsampling.md) | How are old rows folded, so that late ones still count once? |
 | [Checking outputs](checking-outputs.md) | How is a damaged output noticed before its inputs are deleted? |

@@ -54,5 +54,5 @@ Seconds in three runs each, on four busy cores. The runs of each release overlap
 | `verify --contents` of 2,000 files | 3.3 to 4.2 | 2.5 | Copies |
 | `put` of 300 MB of rows | 2.5 to 3.0 | 2.2 to 2.5 | |
 | `scan` of those | 3.7 to 4.5 | 1.4 to 1.5 | Eight pieces of 4 MiB at once. In four alternating runs, one connection took 3.7 to 3.8. Its CPU would allow 0.7, but each file still starts with one piece. |
-| `put` of ten Parquet files of 6.7 MB | 1.6 to 1.9 | 2.7 to 3.1 | **Slower,** since it now [converts them](one-schema.md), one at a time |
+| `put` of ten Parquet files of 6.7 MB | 1.6 to 1.9 | 2.7 to 3.1 | **Slower,** since it now [converts them](one-schema.md). This was one at a time, before [four at once](what-parquet-still-costs.md#puts). |
 | `scan` of those | 8.1 to 8.8 | 8.6 to 9.0 | It is bound by one core |
