@@ -101,8 +101,10 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 	if p.req.GetOnlyUnborn() && !v.recovery.GetRestoring() {
 		return nil, nil
 	}
+	present := cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore())
+	stays := present.SameObjects(p.target.location)
 	// A shard that is migrating has yet to begin its chain, and one that is moving must first seal its store.
-	if phase := v.chain.Phase(); phase == chainstate.Migrating && v.chain.GetHeldUp() == "" || phase == chainstate.Sealed && p.req.GetMovedTo() == "" {
+	if phase := v.chain.Phase(); phase == chainstate.Migrating && v.chain.GetHeldUp() == "" && stays || phase == chainstate.Sealed && p.req.GetMovedTo() == "" {
 		return nil, nil
 	}
 	head, err := p.target.OfShard(v.shard).Head(ctx)
@@ -110,7 +112,7 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 		return nil, p.target.cannotRead(err)
 	}
 	s := &shardPlan{view: v, head: head, report: &tampv1.ShardTakeover{Shard: v.shard}}
-	if present := cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore()); !present.SameObjects(p.target.location) {
+	if !stays {
 		s.old = present
 	}
 	s.rolledBack = s.old == nil && v.chain.GetStage() != chainstate.Arriving && s.owns(head) && string(head.Link.Name) < v.chain.GetSettledName()

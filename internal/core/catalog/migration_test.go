@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -50,5 +51,18 @@ func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheEx
 	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d records {exported_tables: 64}}`, c.Chain().GetTenure()))
 	if c.RefuseWrite() != nil || c.Table("t").Phase() != PhaseExported || c.Chain().Phase() != chainstate.Migrating {
 		t.Errorf("it refuses with %v, has the table %v, and the chain %v", c.RefuseWrite(), c.Table("t").Info(), c.Chain())
+	}
+}
+
+// Other shards have been taken over in a copy of the bucket. That may be a rehearsal, which must not seal the real store.
+func TestAMigratingShardThatHearsOfAnotherStoreWaitsForItsTakeover(t *testing.T) {
+	t.Parallel()
+	c := migrating(t)
+	record := clone(c.Cluster())
+	record.Version, record.Settings.Store.Endpoint = record.Version+1, "https://copy.invalid"
+	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}})
+	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d last: true}`, c.Chain().GetTenure()))
+	if phase := c.Chain().Phase(); phase != chainstate.AwaitingTakeover {
+		t.Errorf("it is in %v", phase)
 	}
 }

@@ -40,6 +40,9 @@ func (c *Catalog) followMove() {
 		c.arrive()
 	case stage == chainstate.Open:
 		c.enterPhase(chainstate.Sealed)
+	// No move begins during a migration, so a takeover has missed this shard. It may be a rehearsal's, which must not touch the old store.
+	case stage == chainstate.Migrating:
+		c.enterPhase(chainstate.AwaitingTakeover)
 	}
 }
 

@@ -66,7 +66,9 @@ func (h *host) inspectChain() {
 		h.logf("%v is in %v", h, phase)
 		h.reach("phase: " + phase.String())
 	}
-	if state.GetStage() == chainstate.Arriving && h.mayPart[h.group.id] {
+	// A takeover leaves a shard migrating, if it has yet to begin its chain.
+	takenOver := state.GetStage() == chainstate.Migrating && h.shard.Catalog().Recovery().GetTakenEpoch() != 0
+	if (state.GetStage() == chainstate.Arriving || takenOver) && h.mayPart[h.group.id] {
 		h.part(h.group.id)
 	}
 	leaves := state.Phase() == chainstate.Arriving && h.shard.Catalog().Settings().GetStoreMove().GetOldStoreGone() && before.Phase() == chainstate.Open
