@@ -69,3 +69,32 @@ func TestATakeoverFromBeforeAHoleInTheChainNeedsConsent(t *testing.T) {
 		})
 	}
 }
+
+// The original has sealed the old store, and has yet to arrive in the new one.
+func TestAnImageFollowsNoMoveWhileItCannotReadTheSeal(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		down := func(onebox.Request) error { return onebox.ErrDown }
+		time.Sleep(aWhile)
+		image, files := c.Image(), c.Ingest(1)
+		other.Mount(old.Copy())
+		o := operatorOf(c.Cluster)
+		o.Cluster = deciding{c.Cluster, func() { other.Before(down) }}
+		if _, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}}); !strings.Contains(fmt.Sprint(err), "the move is decided") {
+			c.T.Fatalf("the move gave %v", err)
+		}
+		c.Stop()
+		other.Before(nil)
+		c = image.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+
+		old.Before(down)
+		_, err := operatorOf(c.Cluster).Takeover(c.T.Context(), &tampv1.TakeoverRequest{AcceptDataLoss: true, MovedTo: moved.Endpoint})
+		if !strings.Contains(fmt.Sprint(err), "may have later commits") {
+			c.T.Errorf("the takeover gave %v", err)
+		}
+		old.Before(nil)
+		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: moved.Endpoint})
+		wantLive(c, files...)
+	})
+}

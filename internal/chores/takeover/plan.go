@@ -259,7 +259,14 @@ func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error)
 		state.TagHead(string(head.Link.Name))
 	}
 	// The cluster may have stopped between its seal and its arrival. The new store then has at most a copy of earlier links.
-	if sealed, seal, old := p.loadSeal(ctx, s); sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
+	sealed, seal, old, unread := p.loadSeal(ctx, s)
+	hasAll := head.Link.Seal() || state != nil && state.ChainStore().SameObjects(p.target.location)
+	if unread != nil && !hasAll && !p.givesUpOldStore() {
+		return nil, refusef("%s may have later commits and revocations of shard %d than %s has, and cannot be read: %v. Bring it back. "+
+			"If it is gone for good, add --old-store-gone. For a rehearsal, which must leave no note there, add --give-up-commits",
+			s.old.GetEndpoint(), s.shard, p.target.location.GetEndpoint(), unread)
+	}
+	if sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
 		state, head, from = sealed, seal, old
 	}
 	if s.owns(head) {
@@ -292,22 +299,24 @@ func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Catalog) error {
 		p.target.location.GetEndpoint(), s.shard)
 }
 
-// loadSeal returns the last state of the store that a shard is leaving, if that answers and ends with a seal which the shard lacks.
-func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (*catalog.Catalog, *chain.Head, place) {
+func (p *plan) givesUpOldStore() bool {
+	return p.req.GetOldStoreGone() || p.req.GetGiveUpCommits() || p.req.GetMovedTo() == "" && p.record.GetSettings().GetStoreMove().GetOldStoreGone()
+}
+
+// loadSeal returns the last state of the store that a shard is leaving, if that ends with a seal which the shard lacks.
+func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (state *catalog.Catalog, head *chain.Head, old place, err error) {
 	if s.old == nil {
-		return nil, nil, place{}
+		return nil, nil, old, nil
 	}
-	old, err := p.open(s.old, p.target.Root, p.target.ID)
-	if err != nil {
-		return nil, nil, place{}
+	if old, err = p.open(s.old, p.target.Root, p.target.ID); err != nil {
+		return nil, nil, old, err
 	}
 	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
 	defer cancel()
-	if head, err := old.OfShard(s.shard).Head(brief); err != nil || !head.Link.Seal() || s.owns(head) {
-		return nil, nil, place{}
+	if head, err = old.OfShard(s.shard).Head(brief); err == nil && head.Link.Seal() && !s.owns(head) {
+		state, head, err = old.OfShard(s.shard).LoadHead(ctx)
 	}
-	state, head, _ := old.OfShard(s.shard).LoadHead(ctx) // The state is nil after an error.
-	return state, head, old
+	return state, head, old, err
 }
 
 // reasonOf leaves out what gRPC puts before the reason of a refusal.

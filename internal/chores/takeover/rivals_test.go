@@ -216,7 +216,7 @@ func TestAMoverDoesNotAdoptARestoreThatLacksWhatItHasSettled(t *testing.T) {
 		c.Stop()
 		other.Before(nil)
 		old.Before(down)
-		c.Restore(latestOf(c), &tampv1.TakeoverRequest{MovedTo: otherStore}).Stop()
+		c.Restore(latestOf(c), &tampv1.TakeoverRequest{MovedTo: otherStore, GiveUpCommits: true}).Stop()
 		old.Before(nil)
 		c = mover.Start(c.T).Table(c.Name)
 		time.Sleep(aWhile)

@@ -53,7 +53,7 @@ func (w *world) finishOverride() {
 func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	refusal, refused := errors.AsType[takeover.Refusal](err)
 	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
-	case !refused:
+	case !refused || advises("cannot be read"): // No simulated store is gone for good.
 		return false
 	case advises("--give-up-commits"):
 		return w.keepOrGiveUpCommits(req, at, advises("--moved-to"))
