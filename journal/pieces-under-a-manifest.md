@@ -55,7 +55,9 @@ That figure is with the first change. With both, a node that had 285 MiB free st
 
 The cause was a closure that would count the dropped runs for a reader. It held a view of the shard, and so every segment, until the drop's end. The reader now counts from its own image.
 On a tight disk, a replica also tidies no further while 32 MiB that it has freed are still there. That first stalled for 15 s at a time, until a sweep let go of tables' images, so it now starts one.
-With under 1 GB free, three nodes dropped 6 million files in 200 s, and ended with twice the room. One follower paused for 30 s meanwhile, which was not traced.
+With under 1 GB free, three nodes dropped 6 million files in 200 s, and ended with twice the room. One follower paused for 30 s meanwhile.
+With the disk only called tight, and 100 idle tables, both followers paused until the run was stopped, after 65 s. A table that fell asleep kept the image that the last snapshot had taken, and so every segment of that moment.
+Something still pointed to such a table, probably a B-tree's spare room. A table now drops its image as it falls asleep, and the longest pause of the same run was 3 s. A paused follower refuses reads of that shard, and clients go to another node.
 A piece or snapshot that finds no room is now tried again, and the node hands over. One that cannot write its log still exits, since a failed sync cannot be repeated.
 
 ## What the checks catch
@@ -74,6 +76,8 @@ A piece or snapshot that finds no room is now tried again, and the node hands ov
 Damage also showed an older stall: a link waited for ever for the ballots of replicas that had since copied a later state. It now gives way to another link.
 One stall remains in the simulator. With listings of three objects a page, and two replicas that are copies, the replay that would judge them lists more slowly than links arrive.
 Such a stall, with garbage left and nothing lost, was the one failure in 900 seeds of `TestDamagedSegments` at 462d7fc7 (seed 301). Seeds 98 and 508, which once failed, pass on 14 commits of that time.
+Nothing was kept of how 508 failed, and 12 runs of it at 3fb85e88 gave the same passing trace, so it cannot be traced. Of 2,000 fresh seeds there, one failed, 41000223, with files that seemed missing.
+The simulator had taken its last inventory just before a purge began on time. It now waits for that. 1,000 fresh seeds of `TestEveryReplicaIsDamaged` passed.
 
 ## No sound replica
 

@@ -46,14 +46,14 @@ So a very old backup that stays, as for an export, costs a pass over its replace
 
 Hashes have no locality. By arithmetic, plain pages would write 3 kB for each path, before cleaning. Sorted runs with Bloom filters write least, but need over a byte of memory for each path, and merges that no command's needs could name.
 
-`hashtrie` gives every node a buffer, and a full one passes entries only to the child on the new entry's way. That child was read for the look-up anyway, so a change needs nothing more.
+The first `hashtrie` gave every node a buffer, and a full one passed entries only to the child on the new entry's way. That child was read for the look-up anyway, so a change needed nothing more.
 
 | `BenchmarkFilling`, one run, cleaning included | 5 million | 50 million |
 | --- | --- | --- |
 | Written for each hash, bytes | 304 | 1,061 |
 | Reads for each, with nothing kept for over 100,000 hashes | 0.28 | 0.82 |
 
-That is 44 times the entry's 24 bytes, and rises with the depth. It is paid once, and [an import](whole-table-work.md) slows with it. Two changes were tried, and neither was kept:
+That is 44 times the entry's 24 bytes, and rises with the depth. [An import](whole-table-work.md) slowed with it. Two changes were tried, and neither was kept:
 
 | | At 50 million: bytes written; reads | A real import of 3 million in 96 MiB |
 | --- | --- | --- |
@@ -61,7 +61,17 @@ That is 44 times the entry's 24 bytes, and rises with the depth. It is paid once
 | Entries sink only in batches of 32 | 1,144; 0.50 | Not run |
 | A fan-out of 4, and batches of 64 | 611; 0.54 | 5.4 GB, 119 s |
 
-Larger batches were expected to halve the writes. Probably cleaning undoes that, since moving a small leaf rewrites its parent. A cost that stays flat needs sorted runs with filters.
+Larger batches were expected to halve the writes. Probably cleaning undoes that, since moving a small leaf rewrites its parent.
+
+**So it was replaced by sorted batches with filters.** Both objections fell. A filter is an item like any other, so it takes memory, about 2 bytes a path, only during an import.
+And merges need be no command's: each replica does its own, between entries, 32,000 paths at a time. A trie of four keeps every merge that small, with no state from one to the next.
+
+| `BenchmarkFilling`, one run | 5 million | 50 million |
+| --- | --- | --- |
+| Written for each hash, bytes | 126 | 171 |
+| Reads for each, apart from the merges' own, which are in order | 0.017 | 0.053 |
+
+That still grows, by one level for each four times the paths. Only memory for every path would make it constant.
 
 ## Checks
 

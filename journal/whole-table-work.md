@@ -32,8 +32,33 @@ The first rows are the gain of the sieve alone, and the last that of the roll ca
 [On disk, and at ten times the size](../docs/performance.md#work-on-a-whole-table), requests and memory grow with the files, and the time for each file about doubles. The set then misses every cache, and the machine was busier too.
 That was not profiled, since a real store takes longer over a page than all of this.
 
-Importing slowed from 13 µs a file at first to about 40 at the end, and wrote 93 GB for a catalog of 7.6 GB. In a profile at about 40 million, [the ledger's](queues-on-disk.md#imported-paths) needs were 30% of the CPU, since they are tried
-at the leader, again as reads arrive, and at the gate. Applying was 23%.
+## Imports
+
+Importing slowed from 13 µs a file at first to about 40 at the end. So 50 million took 28 minutes, and wrote 93 GB for a catalog of 7.6 GB. [The ledger](queues-on-disk.md#imported-paths) was the cause, and was replaced.
+These are single runs, on cores that also ran tests, more of them in the last row's later part.
+
+| The node's CPU for each file, µs | Up to 5 million | 15 to 20 million | 45 to 50 million |
+| --- | --- | --- | --- |
+| Batches with filters | 12.0 | | |
+| And each filter tried for all of a request's paths at once | 10.6 | 16.1 | |
+| And the paths found absent remembered for the apply | 8.5 | 11.9 | 14.4 |
+
+What still rises is the cost of trying filters, as they get more and leave the processor's caches. In the second row at 17 million, that was 45% of the CPU, and merging 2%. The last row has no profile.
+
+## Listings
+
+A cold listing waited for one page of 2 KiB at a time, and a node ended every listing after five minutes.
+
+| Option | Why not, or why |
+| --- | --- |
+| Go on where it stopped | The node would have to keep that version between calls, or the answer would mix two. |
+| Goroutines that read ahead | The core has none, and every listing would need buffers. |
+| **Tell the kernel which pages come next** | Chosen. It begins at the first miss, and reaches four times as far as the walk has come, up to 4,096 pages. Sweeps and backups get it too. It does nothing outside Linux. |
+
+Of 50 million imported files, with their pages dropped from the cache every second, 15 s listed 195,000 to 331,000 a second before and 1.09 to 1.35 million after, in three alternating runs.
+With a warm cache it is 1.80 to 1.95 million, which is the limit, and was 1.84 to 2.17, in two runs: a closed file counts as a miss. A table whose pages are scattered has only a test's count of waits.
+
+A slow reader would still have met the five minutes. So a listing now ends only once it has fallen that far behind 1 MB a second. It keeps at most one old version of its shard on the disk meanwhile.
 
 ## What is left
 
