@@ -25,11 +25,46 @@ The run of 200 million had the bug, and showed no sign of it. Its lab ran out of
 At 50 million files, jobs had started 20 s late after a leader's death. Each loaded cell had a job for a worker that cuts, the lab's workers do not, and a leader kept and read them all.
 With [ready cells bounded](planning-from-an-index.md), the same case's slowest start was 0.4 s, and commit p99 was 127 ms in the first 2 s and about 30 afterwards. The old run was not repeated, so that cause is inferred.
 
+## Why the rate falls after ten minutes
+
+The guess was garbage. But the delete delay and the quiet time are both ten minutes, so two shorter runs set them apart. Their nodes also printed how busy each loop was.
+
+| Suspect | What was seen |
+| --- | --- |
+| Garbage | It cost about a tenth: 20,200 jobs/s became 18,300. |
+| **Quiet cells** | Two million loaded cells fell quiet within half a minute. At once 17,500 became 13,500, and a minute later it was 16,000 to 18,000, with their merges. |
+| **One shard's loop** | The busiest leader's went from 45% busy to between 80 and 95%, with turns of up to 380 ms. Writers pile up behind that shard. Saving and cleaning took 8 to 31% of it, applying about 20%, scans 11 to 27%, and planning 10%. |
+| The disk | No. It wrote 90 to 175 MB/s of 400, read nothing, and was under a third busy. |
+| **The machines** | Their hosts took up to 43% of a node's time. With no other change, that took 18,500 to 12,900. The first run did not record this. |
+
+A loop is on a processor for only about 60% of its busy time, since nodes have only 10 to 20% idle. So the limit is both the node's CPU and that loop. Each of these was tried, in one run:
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| The cleaner frees a shelf at once, and so need not save every table. And indexes may waste more (3939497a). | Beside an unchanged node, saving and cleaning took 5.1% in place of 7.3%. The two were not timed apart. | The first. The second breaks the bound on space. |
+| More of the memory for what is changing (4f688716) | With two thirds, 5% fewer bytes were written. That node also led less. | No: the cache's loss was not timed. |
+| A scan flushes slabs once, and long turns earn fewer steps (b4671fc3) | Flushing fell from 3 to 10% of that loop to under 4%. Scans still took up to 34%. | No: no rate showed a gain. |
+
+A run of 18 minutes had all but the second half of the first row, and half of the memory. Its machines were of another kind, and one lost a quarter of its time. It gave 12,000 jobs/s before the tenth minute, 6,400 to 8,800 for four, and then about 10,700.
+So the fall is still there. A scan reads every page of a table whose cells fall quiet, on the loop that commits. Moving scans and saves off that loop is the next thing to try. None of these three runs reached its check.
+
+## A million tables, again
+
+Three coordinators had 40 million files, 2,000 jobs/s and their page cache. These machines were at times a fifth short of their CPU too, and still met the targets that the first had missed, so much of that miss was probably the machines'.
+
+| | Result | Profile | Limit |
+| --- | --- | --- | --- |
+| A leader loses its disk | 9.2 GB in 21 s. The shard of 2.5 GB came last, and the others within 16 s. | It used 2.3 cores: writing segments 29%, receiving them 13%, opening checkpoints 12%, Go's collector 12%. A donor used 2.4 with its load. | One `dd` with a final sync wrote 400 to 455 MB/s. This is 440. |
+| Meanwhile | The slowest commit took 0.40 s, and start 0.46 s. | In the first 3 s a new leader used 2.7 cores, and its walk through restless tables 12% of that. | The failover itself |
+| All restart, three times each in turn | 3.7 to 4.1 s while a new leader woke every restless table, and 3.6 to 3.8 s now that it only looks at their headers | That cut the CPU of the first 5 s by a tenth. Unpacking shelves is now 24% of it, scans 19%, the replay 11% and Go's collector 11%. | Loading and replaying take 10 s of CPU, so 1.2 s on 8 cores. |
+
+The restarts are timed from the launch until 100 probes, each of another table, had committed. They were not repeated without page cache.
+
 ## Misses
 
 | Miss | Profile | Limit | Tried |
 | --- | --- | --- | --- |
-| 20,000 jobs/s is not sustained, and p99 is far over 100 ms | At about 19,000 a node uses 5.4 cores: applying 22%, saving and cleaning 16%, Go's collector 10%, allocating 9%, system calls 7%, listings 5%. Once garbage is due it uses 4.9, of which deleting takes 4%. | At 280 µs for a job, 8 cores would give 28,000. Flat out, the first half minute gave about 24,000. | Nothing more. Since CPU falls with the rate, something else limits it: the busiest shards' loops, or the disk. |
-| A restart takes over 5 s with a million tables on a node | Of its first 5 s, the new leaders' scans take 27%, unpacking every idle table's header 22%, and the replay 17%. | Headers need not be unpacked if shelves kept their sums, and names were on disk. | An entry is now shown ahead until all its reads are done, and not once. Before that, a busy shard's cold replay took 9 s on 4 cores. It was not timed alone. |
-| One shard of 13 GB is copied at a sixth of the disk's speed | None. It read, sent and synced each segment in turn. | 370 MB/s. Shards side by side reached 240. | With three segments in flight at each end, the member took 127 s in place of 229, though with no load. That is still under half. |
-| Starts of up to 1.7 s, and p99 up to 171 ms, while eight shards of 40,000 tables change leaders | Not profiled alone. A new leader wakes every table that its index calls restless, and here all are. | Only those with a job need waking. | Nothing. |
+| 20,000 jobs/s is not sustained, and p99 is far over 100 ms | At about 19,000 a node uses 5.4 cores: applying 22%, saving and cleaning 16%, Go's collector 10%, allocating 9%, system calls 7%, listings 5%. Once garbage is due it uses 4.9, of which deleting takes 4%. | At 280 µs for a job, 8 cores would give 28,000. Flat out, the first half minute gave about 24,000. | [Four changes](#why-the-rate-falls-after-ten-minutes) |
+| A restart took 5.5 s with a million tables on a node, and 10.4 s without page cache | Of its first 5 s, the new leaders' scans take 27%, unpacking every idle table's header 22%, and the replay 17%. | Headers need not be unpacked if shelves kept their sums, and names were on disk. | An entry is now shown ahead until all its reads are done, and not once. Before that, a busy shard's cold replay took 9 s on 4 cores. It was not timed alone. [Tables now stay asleep](#a-million-tables-again). |
+| One shard of 13 GB is copied at a sixth of the disk's speed | Only [that of a smaller member](#a-million-tables-again), which no processor limits. It read, sent and synced each segment in turn. | 370 MB/s. Shards side by side reached 240. | With three segments in flight at each end, the member took 127 s in place of 229, though with no load. That is still under half. |
+| Starts of up to 1.7 s, and p99 up to 171 ms, while eight shards of 40,000 tables change leaders | A new leader woke every table that its index calls restless, and here all are. | Only those with a job need waking. | That is done, and [a later run](#a-million-tables-again) had no late start. It did not time the old code. |
