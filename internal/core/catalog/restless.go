@@ -36,13 +36,21 @@ func (t *tableState) Planned() bool { return t.Merging() && !t.cached.ownPlanner
 // ForcedMerges returns the operators' latest requests to merge, which may be done. They must not be changed.
 func (t *tableState) ForcedMerges() []*wire.ForcedMerge { return t.forced }
 
-// RestlessAfter yields the tables with higher ids that are Restless, by rising id. It wakes each.
+// RestlessAfter yields the tables with higher ids that are Restless, by rising id. They are only for reading, at once.
 func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
 		for id := range idsAfter(id, &c.tablesInOrder, &c.shelves, func(s *shelf) shelfSet { return s.restless }) {
-			if t := c.wakeBriefly(id); t.Restless() && !yield(t) {
+			if t := c.peek(id); t.Restless() && !yield(t) {
 				return
 			}
 		}
 	}
+}
+
+// Awake returns the table itself, given one that was only for reading. The next sweep may put it to sleep again.
+func (c *Catalog) Awake(t *Table) *Table {
+	if t.asleep {
+		c.wake(t)
+	}
+	return t
 }

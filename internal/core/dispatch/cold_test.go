@@ -3,6 +3,7 @@ package dispatch
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -139,4 +140,22 @@ func (r *rig) planOnce() (g *wire.Grant) {
 		g = r.Plan(&wire.Claim{Call: r.calls, Poll: &tampv1.PollRequest{Formats: []string{"f"}}}, 1)
 	}
 	return g
+}
+
+func TestANewLeaderWakesNoTableThatOnlyWaitsForACutter(t *testing.T) {
+	r := newStockedRig(t, 1000, 1)
+	r.useDisk(nil)
+	r.Follow()
+	for range 3 {
+		r.catalog.ShedIdle()
+		r.catalog.ShedAtOnce(0)
+	}
+	r.Lead()
+	for r.claimOnce(); r.walking; r.endReads() {
+		r.SetTime(r.now)
+	}
+	// Until the first claim, it expects a worker that cuts.
+	if awake := len(slices.Collect(r.catalog.AwakeTables)); awake > 500 {
+		t.Errorf("%d tables are awake", awake)
+	}
 }

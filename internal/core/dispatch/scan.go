@@ -128,14 +128,14 @@ func (d *Dispatcher) scanCell(t *table, c catalog.Cell) {
 	d.startScan(s)
 }
 
-// scanTable finds all of a table's work. One that has none yet needs no state.
+// scanTable finds all of a table's work. One that has none yet needs no state, and may stay asleep.
 func (d *Dispatcher) scanTable(of *catalog.Table) {
 	if !of.Restless() {
 		return
 	}
 	u, sieve := of.Unrest(), d.newSieve(of, anyWork, 0)
 	if sieve.wants(u) {
-		d.startScan(newScan(d.table(of), anyWork, rangeOf(allCells)))
+		d.startScan(newScan(d.table(d.catalog.Awake(of)), anyWork, rangeOf(allCells)))
 	}
 	d.leave(&sieve, rangeOf(allCells))
 	d.scanAllForced(of)
@@ -144,7 +144,7 @@ func (d *Dispatcher) scanTable(of *catalog.Table) {
 func (d *Dispatcher) scanAllForced(of *catalog.Table) {
 	for _, f := range of.ForcedMerges() {
 		if through := catalog.Position(f.GetThrough()); of.Unrest().Forcible <= through {
-			d.scanForced(of, f.GetCells(), through)
+			d.scanForced(d.catalog.Awake(of), f.GetCells(), through)
 		}
 	}
 }
