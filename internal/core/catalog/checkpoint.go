@@ -171,7 +171,7 @@ func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item str
 		case owner == ledgerOwner:
 			c.ledger.entries.Move(item)
 		case owner == shelfOwner:
-			c.shelves.move(at, item)
+			c.shelves.move(c.pager, at, item)
 		default:
 			if t := c.wakeBriefly(TableID(owner)); t != nil && t.runs.Move(lane, at, item) {
 				c.noteUnsaved(t)

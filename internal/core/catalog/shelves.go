@@ -105,10 +105,14 @@ func (s *shelves) save(p *pager.Pager, work int) int {
 	return work
 }
 
-// move has a shelf saved again, if this is its item.
-func (s *shelves) move(at segment.Ref, item string) {
+// move has a shelf saved again, if this is its item. It frees that at once, or the cleaner would have to save every table.
+func (s *shelves) move(p *pager.Pager, at segment.Ref, item string) {
 	number := new(runstore.NewReader(item)).Uvarint()
 	if found, ok := s.byNumber.Get(number); ok && found.saved == at {
+		next := *found
+		next.saved = segment.Ref{}
+		p.Free(at)
+		s.byNumber.Set(number, &next)
 		s.unsaved.Insert(number)
 	}
 }
