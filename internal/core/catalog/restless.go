@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"iter"
+
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -14,6 +16,12 @@ func (t *Table) IsSurelyUnder(cell Cell, bytes uint64) bool { return t.runs.IsSu
 
 // Unrest says whether any of the table's cells may have a merge. It reads none.
 func (t *Table) Unrest() runstore.Unrest { return t.runs.Unrest() }
+
+// BeginScan lets SkipResting and WholeCells see all that the table has now. They may miss later runs.
+func (t *Table) BeginScan() { t.runs.FlushAll() }
+
+// WholeCells is that of runstore.List. So that a caller can bound its work, it also yields the dropped runs that are not tidied yet.
+func (t *Table) WholeCells(from Place) iter.Seq2[*Run, bool] { return t.runs.WholeCells(from) }
 
 // SkipResting returns the first cell from one on whose unrest may be wanted, or false if there is none. It should be tried.
 func (t *Table) SkipResting(from Cell, want func(runstore.Unrest) bool) (next Cell, more bool) {

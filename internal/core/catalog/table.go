@@ -163,11 +163,7 @@ func (t *Table) Around(s Span, margin int, buf []Run) []Run {
 	return t.runs.Around(s, margin, buf)
 }
 
-// StoredFrom yields the runs at or after a place, in a listing's order. So that a caller can bound its work,
-// it also yields the dropped runs that are not tidied yet. The Run is reused.
-func (t *tableState) StoredFrom(at Place) func(yield func(*Run) bool) { return t.runs.Stored(at) }
-
-// Live reports whether a run from StoredFrom has not been dropped.
+// Live reports whether a run from WholeCells has not been dropped.
 func (t *tableState) Live(run *Run) bool { return run.Position > t.runs.MarkedThrough(run.Cell) }
 
 // RunsIn yields the live runs of a cell, oldest first. The Run is reused.

@@ -159,3 +159,37 @@ func TestANewLeaderWakesNoTableThatOnlyWaitsForACutter(t *testing.T) {
 		t.Errorf("%d tables are awake", awake)
 	}
 }
+
+// Flushing a slab changes a page, and the cell's next ingest then starts another.
+func TestAScanLeavesAloneTheCellsThatItHasPassed(t *testing.T) {
+	const cells = 20_000
+	r := newStockedRig(t, 1, cells)
+	r.useDisk(nil)
+	r.reload()
+	step := func() {
+		r.SetTime(r.now)
+		r.endReads()
+	}
+	for len(r.cellRoster.items) < 10 {
+		step()
+	}
+	r.ingest("t", 0, 1)
+	r.ingest("t", 3000, ones(38)...)
+	before := r.catalog.Pager().DirtyBytes()
+	if step(); r.catalog.Pager().DirtyBytes() != before {
+		t.Error("a turn of the scan changed a page")
+	}
+	for len(r.cellRoster.items) < 4000 {
+		step()
+	}
+	jobs := 0
+	for range 200 {
+		if r.claimOnce() != nil {
+			jobs++
+		}
+		r.endReads()
+	}
+	if jobs != 4 {
+		t.Errorf("%d jobs are left of the blocks that filled ahead of the scan", jobs)
+	}
+}

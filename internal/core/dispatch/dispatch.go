@@ -35,7 +35,8 @@ const (
 	maxPassed = 1024
 	// On a busy node a shard's turns are far apart. Scans then take more steps in each, so that a new leader's jobs do not
 	// wait for thousands of turns. A step must take well under this time, or the scan's own work would lengthen the turns.
-	timeForEachStep, maxStepsAtOnce = 2 * time.Millisecond, 8
+	// Over pages that only the kernel has cached, it takes several milliseconds.
+	timeForEachStep, maxStepsAtOnce = 16 * time.Millisecond, 8
 	// An idle shard logs the age clock this often while anything waits for it. A restart of every replica loses at most this.
 	ageLogEveryMs = 60_000
 )

@@ -77,7 +77,8 @@ type scan struct {
 	recent    bool
 	ofBacklog bool
 
-	next catalog.Place
+	begun bool
+	next  catalog.Place
 	// Set while it is in the middle of a cell, with the last run that it saw.
 	inCell     bool
 	lastNumber uint64
@@ -286,6 +287,10 @@ type visitor func(s *scan, runs []seenRun, endsCell bool) (work int)
 
 func (d *Dispatcher) scanTurn(s *scan, visit visitor) (work int, end turnEnd) {
 	sieve, from, more := d.newSieve(s.table.Table, s.goal, s.forced), s.next.Cell, true
+	if !s.begun {
+		s.begun = true
+		s.table.BeginScan()
+	}
 	inMemory := s.table.Try(func() {
 		for more && work < scanTurnWork {
 			if s.next.Position == 0 && (s.toEnd || s.next.Cell != s.last) {
@@ -319,7 +324,7 @@ func (d *Dispatcher) readOn(s *scan, sieve *sieve, visit visitor, work *int) (mo
 		s.inCell, runs = !endsCell, runs[:0]
 		d.view = runs
 	}
-	for run := range s.table.StoredFrom(s.next) {
+	for run, whole := range s.table.WholeCells(s.next) {
 		if n := len(runs); n > 0 && run.Cell != runs[0].Cell {
 			take(true)
 		} else if n == maxRunsAtRest {
@@ -338,7 +343,7 @@ func (d *Dispatcher) readOn(s *scan, sieve *sieve, visit visitor, work *int) (mo
 			}
 			if s.endsBefore(run.Cell) {
 				return false
-			} else if *work >= scanTurnWork || inVain >= skipWork {
+			} else if !whole || *work >= scanTurnWork || inVain >= skipWork {
 				return true
 			}
 		}

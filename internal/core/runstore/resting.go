@@ -1,5 +1,7 @@
 package runstore
 
+import "iter"
+
 // One call of SkipResting reads about this many pages at most.
 const maxSkippedPages = 64
 
@@ -16,8 +18,8 @@ func (l *List) Unrest() Unrest {
 
 // SkipResting returns the first cell from one on whose unrest may be wanted, or false if there is none. It may stop sooner, though
 // not where it started. All that it passes has been shown to want, and it reads no page whose entry was enough for that.
+// It does not see the runs in slabs.
 func (l *List) SkipResting(from Cell, newestWins bool, want func(Unrest) bool) (next Cell, more bool) {
-	l.FlushAll()
 	s := restSkipper{walk: walk{tree: &l.pages}, from: Place{Cell: from}, newestWins: newestWins, want: want}
 	if s.empty() || s.skip(s.top(), s.height) {
 		return Cell{}, false
@@ -82,4 +84,19 @@ func (s *restSkipper) pass(o outline) bool {
 		s.passed, s.begun = o, true
 	}
 	return true
+}
+
+// WholeCells yields the runs from a place on, and flushes only the first cell's slab. So it leaves out cells that are only in a
+// slab. Of a later cell that has one, it yields the first run with false, and ends.
+func (l *List) WholeCells(from Place) iter.Seq2[*Run, bool] {
+	return func(yield func(*Run, bool) bool) {
+		cell := from.Cell
+		l.flushCell(cell)
+		for run := range l.inPages(from) {
+			whole := run.Cell == cell || !l.HasSlab(run.Cell)
+			if cell = run.Cell; !yield(run, whole) || !whole {
+				return
+			}
+		}
+	}
 }

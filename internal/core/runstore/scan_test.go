@@ -2,6 +2,7 @@ package runstore
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -90,5 +91,29 @@ func TestAColdListingAnnouncesItsPages(t *testing.T) {
 	disk.reads, disk.waits = 0, 0
 	if got := allPlaces(list.Frozen()); !slices.Equal(got, want) || disk.waits > disk.reads/100 {
 		t.Errorf("it listed %d runs, and waited for %d of %d reads", len(got), disk.waits, disk.reads)
+	}
+}
+
+func TestAWalkOfWholeCellsNeverGivesPartOfOne(t *testing.T) {
+	r, list, pool := rand.New(rand.NewPCG(1, 3)), NewList(&pager.Pager{}), &Pool{}
+	want, got := map[Cell]int{}, map[Cell]int{}
+	for position := range Position(1050) {
+		at := Place{Cell{Window: r.Int64N(100)}, position + 1}
+		record := string(AppendRecord(nil, at, 1, &Facts{}, []File{{Name: "f"}}))
+		list.SlabFor(pool, 1, at.Cell, false).Add(nil, new(firstRecord(record)).Rest(), at.Position, 1, &Facts{})
+		if want[at.Cell]++; position == 1000 {
+			list.FlushAll()
+		}
+	}
+	for from, more := (Place{}), true; more; {
+		more = false
+		for run, whole := range list.WholeCells(from) {
+			if from, more = (Place{Cell: run.Cell}), !whole; whole {
+				got[run.Cell]++
+			}
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("it gave so many runs of each cell: %v, and not %v", got, want)
 	}
 }
