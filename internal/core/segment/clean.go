@@ -5,6 +5,8 @@ import "fmt"
 const (
 	// A lane is cleaned while it has a dead byte for this many live ones, and a segment's worth more.
 	livePerDeadByte = 2
+	// Indexes are few and die young, so their lane may have this many dead bytes for each live one, up to so many segments.
+	deadPerLiveIndexByte, spareIndexSegments = 3, 24
 	// A segment is small if this many would fit in one. A lane may have as many of those, and one for each that is not.
 	smallPerSegment = 16
 )
@@ -40,8 +42,13 @@ func (w *Writer) Victim(tightDisk bool) (ID, Lane) {
 		}
 	}
 	for lane := range lanes {
-		switch u := uses[lane]; {
-		case u.stored-u.live > u.live/allowance+uint64(w.limits[lane]):
+		u, segmentBytes := uses[lane], uint64(w.limits[lane])
+		mayWaste := u.live / allowance
+		if lane == Index && !tightDisk {
+			mayWaste = max(mayWaste, min(deadPerLiveIndexByte*u.live, spareIndexSegments*segmentBytes))
+		}
+		switch {
+		case u.stored-u.live > mayWaste+segmentBytes:
 			return u.emptiest, lane
 		case u.small > smallPerSegment+u.large:
 			return u.least, lane
