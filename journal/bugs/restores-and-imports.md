@@ -8,7 +8,7 @@
 | A backup, and `tamp import --undo` | The cluster could not be restored to that backup, since the undo's files counted as condemned. | The restore brings the import back. |
 
 Shard 0 knows every imported path, but not which tables the other shards drop. So if paths were taken since the backup, its part of the restore reads those shards too.
-It frees only the paths of tables that go. A table that stays keeps its claim, because a backup's parts are not of one instant, and it may have the files.
+It frees only the paths that their tables will not have. Its own past would not do, because a backup's parts are not of one instant.
 
 A table whose import is brought back counts as borrowed, so Tamp never offers its imported objects for deletion. An exported table in another shard may have imported them meanwhile.
 

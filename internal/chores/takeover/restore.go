@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -233,13 +233,12 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 	if err == nil && head == nil { // The backup is an earlier release's, and starts the chain.
 		return past, nil
 	}
-	var gone []catalog.TableID
 	if err == nil {
-		gone, err = p.goneAmong(ctx, from, head.ReservedSince(past))
+		err = p.unreserve(ctx, from, head, head.ReservedSince(past))
 	}
 	if err == nil {
 		s.report.Undone = past.UndoneByGoingBack(head.AllDeletions())
-		err = head.Rewind(past, gone...)
+		err = head.Rewind(past)
 	}
 	if err != nil {
 		return nil, p.outOfReach(fmt.Errorf("shard %d cannot go back to %s: %w", s.shard, p.point, err))
@@ -254,22 +253,20 @@ func (p *plan) loadPoint(ctx context.Context, shard uint32, from place, head *ca
 	return from.OfShard(shard).LoadAt(ctx, p.point.atMs, chain.Name(head.Chain().LastNamed()))
 }
 
-// goneAmong returns those of some tables that the restore drops. It reads their shards, one at a time.
-func (p *plan) goneAmong(ctx context.Context, from place, tables []catalog.TableID) ([]catalog.TableID, error) {
-	for shard := range p.Genesis.GetShards() {
-		isHere := func(id catalog.TableID) bool { return rules.ShardOfTableID(id) == shard }
-		if !slices.ContainsFunc(tables, isHere) {
-			continue
-		}
+// unreserve frees the imported paths that other shards' restores forget. It reads those shards, one at a time.
+func (p *plan) unreserve(ctx context.Context, from place, in *catalog.Catalog, reserved map[uint32][]catalog.Reserved) error {
+	for _, shard := range slices.Sorted(maps.Keys(reserved)) {
 		var past *catalog.Catalog
 		head, _, err := from.OfShard(shard).LoadHead(ctx)
 		if head != nil {
 			past, err = p.loadPoint(ctx, shard, from, head)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		tables = slices.DeleteFunc(tables, func(id catalog.TableID) bool { return isHere(id) && (head == nil || head.OutlastsRewind(past, id)) })
+		if head != nil {
+			in.Unreserve(reserved[shard], head, past)
+		}
 	}
-	return tables, nil
+	return nil
 }

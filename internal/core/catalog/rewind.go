@@ -21,8 +21,7 @@ import (
 
 // Rewind sets the tables to those of an earlier state of the same shard. It fails if one of their files is condemned.
 // Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
-// goneElsewhere are those of ReservedSince that do not outlast their own shards' rewinds, by rising id.
-func (c *Catalog) Rewind(past *Catalog, goneElsewhere ...TableID) error {
+func (c *Catalog) Rewind(past *Catalog) error {
 	c.entries++
 	past.finishDrops()
 	for old := range past.TablesAfter(0) {
@@ -40,7 +39,7 @@ func (c *Catalog) Rewind(past *Catalog, goneElsewhere ...TableID) error {
 		c.ShedAtOnce(loadingBytes)
 	}
 	c.finishDrops()
-	forgotten, borrowed := c.rewindImports(past, goneElsewhere)
+	forgotten, borrowed := c.rewindImports(past)
 	for old := range past.TablesAfter(0) {
 		if !old.dropped {
 			c.revive(old, forgotten[old.table])

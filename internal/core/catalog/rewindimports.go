@@ -64,21 +64,49 @@ func (l *ledger) changesSince(earlier *ledger) iter.Seq[ledgerChange] {
 	}
 }
 
-// ReservedSince returns the other shards' tables that have reserved or given up paths here since a past state.
-func (c *Catalog) ReservedSince(past *Catalog) []TableID {
-	tables := map[TableID]bool{}
+// A Reserved is a path that LedgerShard keeps for another shard's table, or the mark that voids those.
+type Reserved struct {
+	hash  uint64
+	table TableID
+}
+
+// ReservedSince returns, by the table's shard, those that a past state lacks.
+func (c *Catalog) ReservedSince(past *Catalog) map[uint32][]Reserved {
+	all := map[uint32][]Reserved{}
 	if c.shard == LedgerShard {
 		for change := range c.ledger.changesSince(&past.ledger) {
-			if id := change.now.table; id != 0 && rules.ShardOfTableID(id) != c.shard {
-				tables[id] = true
+			if id, shard := change.now.table, rules.ShardOfTableID(change.now.table); id != 0 && shard != c.shard {
+				all[shard] = append(all[shard], Reserved{change.hash, id})
 			}
 		}
 	}
-	return slices.Sorted(maps.Keys(tables))
+	return all
 }
 
-// OutlastsRewind reports whether a table of this shard would be there after going back to a past state.
-func (c *Catalog) OutlastsRewind(past *Catalog, id TableID) bool {
+// Unreserve precedes a rewind. It removes what their own shard will not have after going back from its head to its past.
+func (c *Catalog) Unreserve(reserved []Reserved, head, past *Catalog) {
+	type fate struct{ stays, exported bool }
+	fates := map[TableID]fate{}
+	for _, r := range reserved {
+		f, known := fates[r.table]
+		if !known {
+			f = fate{head.outlastsRewind(past, r.table), head.isExported(r.table)}
+			fates[r.table] = f
+		}
+		had, _ := past.ledger.find(r.hash)
+		kept := f.exported || f.stays && had.table == r.table
+		if isUndoMark(r.hash, ledgerEntry{table: r.table}) {
+			kept = !f.stays
+		}
+		if !kept {
+			c.ledger.put(r.hash, ledgerEntry{})
+			c.ShedAtOnce(loadingBytes)
+		}
+		past.ShedAtOnce(loadingBytes)
+	}
+}
+
+func (c *Catalog) outlastsRewind(past *Catalog, id TableID) bool {
 	old := past.peek(id)
 	return old != nil && !old.dropped || c.isExported(id)
 }
@@ -89,28 +117,25 @@ func (c *Catalog) isExported(id TableID) bool {
 }
 
 // rewindImports follows the drops. It returns the tables whose later imports it has forgotten, and those that must count as borrowed.
-func (c *Catalog) rewindImports(past *Catalog, goneElsewhere []TableID) (forgotten, borrowed map[TableID]bool) {
+func (c *Catalog) rewindImports(past *Catalog) (forgotten, borrowed map[TableID]bool) {
 	forgotten, borrowed = map[TableID]bool{}, map[TableID]bool{}
 	for change := range c.ledger.changesSince(&past.ledger) {
 		id, next := change.now.table, change.then
-		own := id != 0 && rules.ShardOfTableID(id) == c.shard
-		_, gone := slices.BinarySearch(goneElsewhere, id)
-		gone = gone || own && !c.OutlastsRewind(past, id)
 		switch {
 		case isUndoMark(change.hash, change.then):
 			continue // What it had voided is removed.
 		case id == 0 || id == next.table:
+		case rules.ShardOfTableID(id) != c.shard:
+			next = change.now // Unreserve has left it.
 		case isUndoMark(change.hash, change.now):
-			if borrowed[id] = true; gone {
+			if borrowed[id] = true; !c.outlastsRewind(past, id) {
 				continue
 			}
-		case own && c.isExported(id):
+		case c.isExported(id):
 			// A repeat must fail, since its runs would pass for present.
 			next, borrowed[id] = ledgerEntry{id, mix(change.now.fingerprint, change.hash) | 1}, true
-		case own:
+		default:
 			forgotten[id] = true
-		case !gone:
-			next = change.now
 		}
 		if change.then.table != id && change.then.table != 0 {
 			next, borrowed[change.then.table] = change.then, true

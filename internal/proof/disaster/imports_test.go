@@ -77,21 +77,34 @@ func TestARestoreOffersNoObjectOfALaterImportForDeletion(t *testing.T) {
 	r.dropAll()
 }
 
-func TestARestoreLeavesAnExportedTableItsImportedPaths(t *testing.T) {
-	r := start(t, local.Config{Nodes: 1, Shards: 2})
-	manifest, tables := r.manifestFromElsewhere()
-	before := r.tamp("backup", "create")
-	must(t, r.importText(manifest))
-	r.handOverAll()
-	r.goBackTo(before)
-	for _, table := range tables {
-		run := &tampv1.Run{Files: []*tampv1.File{{Path: r.liveFiles(table)[0], Bytes: 1, Rows: 1}}}
-		for _, other := range []string{"a", "b", "c", "d"} {
-			_, err := r.client().Import(r.ctx, &tampv1.ImportRequest{Table: other, Runs: []*tampv1.Run{run}, DryRun: true})
-			if !strings.Contains(fmt.Sprint(err), "already imported") {
-				t.Errorf("an import of a file of %s into %s gave %v", table, other, err)
+func TestARestoreFreesThePathsOfLaterImportsUnlessTheyWereExported(t *testing.T) {
+	t.Parallel()
+	for _, exported := range []bool{false, true} {
+		t.Run(fmt.Sprint("exported: ", exported), func(t *testing.T) {
+			r := start(t, local.Config{Nodes: 1, Shards: 2})
+			manifest, tables := r.manifestFromElsewhere()
+			r.createTables(2)
+			before := r.tamp("backup", "create")
+			must(t, r.importText(manifest))
+			var paths []string
+			for _, table := range tables {
+				paths = append(paths, r.liveFiles(table)[0])
 			}
-		}
+			if exported {
+				r.handOverAll()
+			}
+			r.goBackTo(before)
+			cluster := r.client()
+			for _, path := range paths {
+				run := &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}}
+				for _, other := range []string{"a", "b", "c", "d"} {
+					_, err := cluster.Import(r.ctx, &tampv1.ImportRequest{Table: other, Runs: []*tampv1.Run{run}, DryRun: true})
+					if exported && !strings.Contains(fmt.Sprint(err), "already imported") || !exported && err != nil {
+						t.Errorf("an import of %s into %s gave %v", path, other, err)
+					}
+				}
+			}
+		})
 	}
 }
 
