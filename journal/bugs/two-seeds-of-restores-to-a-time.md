@@ -40,5 +40,5 @@ The same went for the commits after a missing link. Now only `--give-up-commits`
 | Seeds | What happened | Change |
 | --- | --- | --- |
 | 8001991, 8006100, 8011614, 9000619 | The refusal took any arriving shard for a mover, and advised `--moved-to` after a rollback with no move. The simulated operator named an empty store, with the `--allow-missing` that it had added for the real one. Nothing was deleted. | The advice says when it applies. The operator names another store only if that has the links, and carries no consent there. |
-| 8009382 | A backup was deleted in the old store. Shard 0 went on from an earlier copy of the bucket, which listed it. Shard 1 arrived from the old store's seal, and trimmed its links. | The checker was wrong to promise that backup. Shard 0 withdraws it, and refuses to export it. |
+| 8009382, and 13015896 at a2e25dbd | A backup was deleted in the old store. Shard 0 went on from an earlier copy of the bucket, which listed it. Shard 1 arrived from the old store's seal, and trimmed its links. | The checker was wrong to promise that backup. Shard 0 withdraws it, and refuses to export it. |
 | 9013359 | A backup was deleted after a move. The new store was rolled back, and one shard moved back first and deleted the backup's files. | The checker had forgotten, at the rollback, that the deletion was settled. |
