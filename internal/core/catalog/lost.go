@@ -26,7 +26,7 @@ func (c *Catalog) inheritLost(local *Catalog) {
 		Lists: slices.Clone(had.GetLists()), LastNumber: had.GetLastNumber(),
 		Unlisted: max(had.GetUnlisted(), brought.GetUnlisted()) + u.count - shared - uint64(len(tail)),
 	}
-	past, bytes := c.pastIngests(), 0
+	past, contested, bytes := c.pastIngests(), c.inheritKeys(local), 0
 	for _, list := range next.Lists {
 		for _, in := range list.Ingests {
 			past.ids[in.Id], bytes = true, bytes+in.SizeVT()
@@ -40,7 +40,7 @@ func (c *Catalog) inheritLost(local *Catalog) {
 			case bytes >= maxLostBytes:
 				next.Unlisted++
 			default:
-				if !past.lacks(in, u.settled, ingests) {
+				if !past.lacks(in, u.settled, ingests) || contested[Origin{Incarnation: in.Incarnation, Counter: in.Counter}] {
 					in = proto.CloneOf(in)
 					in.Doubtful = true
 				}
