@@ -53,6 +53,28 @@ func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, sna
 	return nil
 }
 
+// unclaimed is for an append that fails before its claim. An earlier copy of the request may have committed,
+// so the failure is definite only if the table is gone, or the caller may not write.
+func unclaimed(err error) error {
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+		return err
+	}
+	return outcomeUnknown(err)
+}
+
+// refuseAppends returns a refusal, once it is sure that none of the snapshots was committed.
+func refuseAppends(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot, refusal error) error {
+	ingest, fresh, err := claim(ctx, c, table, snapshots)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	if len(fresh) < len(snapshots) {
+		return outcomeUnknown(refusal)
+	}
+	return refusal
+}
+
 // claim returns an ingest that is the only one for those of some snapshots that have yet to be committed.
 func claim(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot) (*client.Ingest, []snapshot, error) {
 	for _, each := range snapshots {
@@ -65,7 +87,7 @@ func claim(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snap
 	for {
 		ingest, err := c.BeginIngest(ctx, table.GetSpec().GetName())
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, unclaimed(err)
 		}
 		var fresh []snapshot
 		err = errChanged

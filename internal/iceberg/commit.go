@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
@@ -57,17 +58,23 @@ func outcomeUnknown(cause error) *failure {
 
 func (s *Server) commit(r *request) error {
 	var body commitRequest
-	found, err := r.table()
-	if err == nil {
-		err = r.decode(&body)
+	if err := r.decode(&body); err != nil {
+		return err
 	}
-	if err != nil {
+	found, err := r.table()
+	if err != nil && slices.ContainsFunc(body.Updates, func(u update) bool { return u.Action == "add-snapshot" }) {
+		return unclaimed(err)
+	} else if err != nil {
 		return err
 	}
 	wanted, err := body.change(metadata.UUID(found))
 	if err == nil && wanted.schema != nil {
+		before := found
 		if err = addColumns(r, found, wanted.schema); err == nil {
 			found, err = r.table()
+		}
+		if err != nil && wanted.appends != nil {
+			return refuseAppends(r.Context(), r.caller, before, wanted.appends, err)
 		}
 	}
 	if err == nil && wanted.appends != nil {

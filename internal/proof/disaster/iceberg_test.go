@@ -160,6 +160,21 @@ func TestAPlanNeverHasTheFilesOfALaterTableOfThatName(t *testing.T) {
 	e.want(400, "load the table again", "POST", tableT+"/plan", fmt.Sprintf(`{"snapshot-id":%d}`, snapshot))
 }
 
+func TestAnAppendThatCannotBeLookedUpIsNotSaidToHaveFailed(t *testing.T) {
+	r := start(t, oneNode)
+	r.publish("t")
+	e := r.startCatalog()
+	const repeat = `{"updates":[{"action":"add-snapshot","snapshot":{"snapshot-id":7,"summary":{"operation":"append"}}},
+		{"action":"set-snapshot-ref","ref-name":"main","snapshot-id":7}]}`
+	r.tamp("table", "alter", "t", "--no-iceberg")
+	e.want(500, "CommitStateUnknown", "POST", tableT, repeat)
+	r.tamp("table", "alter", "t", "--iceberg")
+	r.tamp("pause", "t", "--deleting")
+	r.tamp("export", "t")
+	e.want(500, "CommitStateUnknown", "POST", tableT, repeat)
+	e.want(404, "NoSuchTable", "POST", tableT+"2", repeat)
+}
+
 func TestWhatALoadKeptGoesInTheEnd(t *testing.T) {
 	r := start(t, oneNode)
 	r.publish("t", "--iceberg-keep", "1s")
