@@ -68,3 +68,4 @@ The restarts are timed from the launch until 100 probes, each of another table, 
 | A restart took 5.5 s with a million tables on a node, and 10.4 s without page cache | Of its first 5 s, the new leaders' scans take 27%, unpacking every idle table's header 22%, and the replay 17%. | Headers need not be unpacked if shelves kept their sums, and names were on disk. | An entry is now shown ahead until all its reads are done, and not once. Before that, a busy shard's cold replay took 9 s on 4 cores. It was not timed alone. [Tables now stay asleep](#a-million-tables-again). |
 | One shard of 13 GB is copied at a sixth of the disk's speed | Only [that of a smaller member](#a-million-tables-again), which no processor limits. It read, sent and synced each segment in turn. | 370 MB/s. Shards side by side reached 240. | With three segments in flight at each end, the member took 127 s in place of 229, though with no load. That is still under half. |
 | Starts of up to 1.7 s, and p99 up to 171 ms, while eight shards of 40,000 tables change leaders | A new leader woke every table that its index calls restless, and here all are. | Only those with a job need waking. | That is done, and [a later run](#a-million-tables-again) had no late start. It did not time the old code. |
+| Ten times the files and tables cost 1.17 and 1.19 times the CPU for each job, and 1.4 and 1.6 in two pairs of runs that shared their cores with a build | Of the larger's CPU, saving and cleaning take 8%, giving back memory after the load 4%, scans 3% and the gate 2%. In the smaller, each is too little to show. | No more than the smaller's, but for the reads of a quarter of the jobs' cells | Only [the changes above](#why-the-rate-falls-after-ten-minutes) |
