@@ -38,8 +38,13 @@ func (s *Shard) AllowCut() {
 	}
 }
 
-// mayCut reports whether an entry should leave now. Any number of small ones may be in flight. A backlog goes one
-// entry at a time, so that what comes later and deserves a turn has less in front of it. But where commits are slow,
+// hasSlice reports whether more of what waits may leave at once.
+func (l *leader) hasSlice() bool {
+	return l.cutAllowed && l.unproposed == nil && l.waiting().Items > 0 && l.mayCut()
+}
+
+// mayCut reports whether an entry should leave now. Any number of small ones may be in flight. A backlog has only
+// entryLimit in flight, so that what comes later and deserves a turn has less in front of it. But where commits are slow,
 // that would leave the leader idle, and hold a shard to one entry for each round trip: see journal/scaling-to-24.md.
 func (l *leader) mayCut() bool {
 	waiting := l.waiting()
@@ -56,7 +61,7 @@ func (l *leader) mayCut() bool {
 	for _, p := range l.proposed[max(0, len(l.proposed)-uncommitted):] {
 		inFlight = batcher.Size{Items: inFlight.Items + p.work, Bytes: inFlight.Bytes + len(p.data)}
 	}
-	all := batcher.Size{Items: inFlight.Items + waiting.Items, Bytes: inFlight.Bytes + waiting.Bytes}
+	all := batcher.Size{Items: inFlight.Items + min(waiting.Items, sliceLimit.Items-1), Bytes: inFlight.Bytes + waiting.Bytes*min(waiting.Items, sliceLimit.Items)/waiting.Items}
 	if !all.Reaches(entryLimit) {
 		return true
 	}

@@ -8,22 +8,30 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestSmallEntriesOverlapAndABacklogGoesOneAtATime(t *testing.T) {
+func (l *lone) commandsInFlight() (commands int) {
+	for _, p := range l.leader.proposed {
+		commands += len(p.requests)
+	}
+	return commands
+}
+
+func TestSmallEntriesOverlapAndABacklogHasALimitInFlight(t *testing.T) {
 	for _, c := range []struct {
 		arrivals []int
 		want     int
 	}{
 		{[]int{10, 1, 1, 1}, 4},
-		{[]int{10, entryLimit.Items}, 1},
+		{[]int{10, entryLimit.Items}, entryLimit.Items / sliceLimit.Items},
 	} {
 		l, _ := newLone(t, 0)
 		for _, n := range c.arrivals {
 			for range n {
 				l.send(beginIngest("t"))
 			}
-			l.Advance(l.now)
+			for l.Advance(l.now) {
+			}
 		}
-		if got := l.Replica().Uncommitted(); got != c.want {
+		if got := l.Replica().Uncommitted(); got != c.want || l.commandsInFlight() > entryLimit.Items {
 			t.Errorf("commands in groups of %v: %d entries are in flight, want %d", c.arrivals, got, c.want)
 		}
 	}
@@ -34,19 +42,16 @@ func TestABacklogOverlapsAFewEntriesWhileCommitsAreSlow(t *testing.T) {
 	for range 2 * backlogEntries * entryLimit.Items {
 		l.send(commitOf(&tampv1.Token{Counter: 1}))
 	}
-	l.Advance(l.now)
-	l.Advance(l.now)
-	if got := l.Replica().Uncommitted(); got != 1 {
-		t.Fatalf("%d entries are in flight before any has had to wait", got)
+	for l.Advance(l.now) {
+	}
+	if got := l.commandsInFlight(); got != entryLimit.Items {
+		t.Fatalf("%d commands are in flight before any has had to wait", got)
 	}
 	for range 100 {
 		l.now += backlogPatience
 		l.Advance(l.now)
 	}
-	commands := 0
-	for _, p := range l.leader.proposed {
-		commands += len(p.requests)
-	}
+	commands := l.commandsInFlight()
 	if got := commands / entryLimit.Items; got != backlogEntries {
 		t.Errorf("%d commands are in flight, which would fill %d entries", commands, got)
 	}

@@ -11,9 +11,13 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// An entry takes this much from the batcher, and as many grants and expiries again. It applies in
+// This much from the batcher may be in flight, and an entry may have as many grants and expiries. It applies in
 // about 10 ms, which is then the most that one table's burst adds to another's wait.
 var entryLimit = batcher.Size{Items: 2048, Bytes: 1 << 20}
+
+// What is queued leaves in slices. Callers wait for their answers, so a few large batches would go round from one stage to the
+// next, and leave the others idle: see journal/from-the-log-on.md.
+var sliceLimit = batcher.Size{Items: 512, Bytes: entryLimit.Bytes}
 
 // Renewals are small and quick to apply, and go ahead of the tables' turns. An entry adds at most half a
 // second to shard time, so at this many every lease that admission allows is renewed within the default lease.
@@ -252,7 +256,7 @@ func (l *leader) gather() []request {
 	}
 	requests := slices.Grow(l.takeSpare(), renewals+min(l.queue.Size().Items+len(l.claims), 2*entryLimit.Items))
 	requests = l.appendLives(requests)
-	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), entryLimit)
+	requests = l.queue.Cut(append(requests, l.renewals[:renewals]...), sliceLimit)
 	l.renewals = slices.Delete(l.renewals, 0, renewals)
 	requests = l.appendDecisions(l.appendGrants(requests))
 	if l.tidying {

@@ -81,7 +81,7 @@ func TestJobsOfManyTablesShareAFewEntries(t *testing.T) {
 	}
 	jobs := append(l.all(t, tables-1, func(int) *wire.Command { return l.claim() }), first)
 	wantCommitted(t, l.all(t, tables, func(i int) *wire.Command { return resultOf(jobs[i], 2) })...)
-	if entries := l.appliedEntries - before; entries > 5 {
+	if entries := l.appliedEntries - before; entries > 3+tables/uint64(sliceLimit.Items)+1 {
 		t.Fatalf("%d jobs took %d entries", tables, entries)
 	}
 }

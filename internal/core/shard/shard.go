@@ -187,7 +187,7 @@ func (s *Shard) Advance(now time.Duration) (more bool) {
 		more = s.leader.report() || more
 	}
 	s.propose()
-	return s.page() || more || (s.leader != nil && (s.leader.hasNews() || s.leader.cold.deferred))
+	return s.page() || more || s.leader != nil && (s.leader.hasNews() || s.leader.cold.deferred || s.leader.hasSlice())
 }
 
 func (s *Shard) propose() {
