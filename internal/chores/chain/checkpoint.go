@@ -204,7 +204,7 @@ func (f Folder) plainPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
 
 // readPiece leaves the piece compressed.
 func (f Folder) readPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
-	data, err := f.get(ctx, p.Object, math.MaxInt64)
+	data, err := f.getWhole(ctx, p.Object, p.Bytes)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ const (
 	maxLinkHeaderBytes = 64 << 10
 	// MaxLinkBytes bounds the entries of one link, before compression.
 	MaxLinkBytes = 1 << 30
+	// windowBytes is how far back the compressor looks. An encoder holds twice this.
+	windowBytes = 1 << 20
 )
 
 // ErrNewer means that a later release wrote an object. It is not damage.
@@ -42,7 +44,7 @@ var (
 // Each fails only for bad options, and starts no goroutine for EncodeAll and DecodeAll.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true))
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(windowBytes))
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 
@@ -80,6 +81,19 @@ func (f Folder) put(ctx context.Context, object string, data []byte) error {
 // get returns up to limit bytes of an object.
 func (f Folder) get(ctx context.Context, object string, limit int64) ([]byte, error) {
 	return read(ctx, f.Store, f.Prefix()+object, limit)
+}
+
+// getWhole returns all of an object. If it has the size that is expected, it is read without a copy.
+func (f Folder) getWhole(ctx context.Context, object string, expectedBytes int64) ([]byte, error) {
+	r, err := f.Store.Get(ctx, f.Prefix()+object, 0, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	const mostExpected = 64 << 20
+	b := bytes.NewBuffer(make([]byte, 0, min(max(expectedBytes, 0), mostExpected)+bytes.MinRead))
+	_, err = b.ReadFrom(r)
+	return b.Bytes(), err
 }
 
 func read(ctx context.Context, store Store, path string, limit int64) ([]byte, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -81,13 +80,13 @@ func (f Folder) Header(ctx context.Context, name Name) (h *wire.LinkHeader, err 
 
 // Link reads and verifies a link. The error is a *Fault if it is damaged, and matches fs.ErrNotExist if it is absent.
 func (f Folder) Link(ctx context.Context, name Name) (Link, error) {
-	link, _, err := f.readLink(ctx, name)
+	link, _, err := f.readLink(ctx, name, 0)
 	return link, err
 }
 
 // Entries is Link, and returns the link's entries too.
 func (f Folder) Entries(ctx context.Context, name Name) (Link, [][]byte, error) {
-	link, body, err := f.readLink(ctx, name)
+	link, body, err := f.readLink(ctx, name, 0)
 	if err != nil {
 		return Link{}, nil, err
 	}
@@ -95,8 +94,8 @@ func (f Folder) Entries(ctx context.Context, name Name) (Link, [][]byte, error) 
 	return link, entries, f.damaged(string(name), err)
 }
 
-func (f Folder) readLink(ctx context.Context, name Name) (link Link, body []byte, err error) {
-	object, err := f.get(ctx, string(name), math.MaxInt64)
+func (f Folder) readLink(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
+	object, err := f.getWhole(ctx, string(name), expectedBytes)
 	if err != nil {
 		return Link{}, nil, err
 	}

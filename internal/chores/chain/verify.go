@@ -42,7 +42,7 @@ func (f Folder) Verify(ctx context.Context, o Object) (err error) {
 	case o.Name == o.owner.checkpoint():
 		_, err = f.Manifest(ctx, o.owner)
 	default:
-		_, err = f.Link(ctx, o.owner)
+		_, _, err = f.readLink(ctx, o.owner, o.Bytes)
 	}
 	return err
 }

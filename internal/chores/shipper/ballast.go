@@ -1,12 +1,11 @@
 package shipper
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"math/rand/v2"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
@@ -69,10 +68,7 @@ func (s *Shipper) keepBallast(ctx context.Context, v view, at site) error {
 		return err
 	}
 	if err != nil || size < b.wanted || v.GetFull() {
-		// A store that compresses must still give up the room.
-		data := make([]byte, b.wanted)
-		_, _ = rand.NewChaCha8([32]byte{byte(s.id), byte(s.id >> 8)}).Read(data) // It never fails.
-		if err := at.store.Put(ctx, at.ballastPath(), bytes.NewReader(data), b.wanted); errors.Is(err, s3store.ErrFull) {
+		if err := at.store.Put(ctx, at.ballastPath(), io.NewSectionReader(newNoise(uint64(s.id)), 0, b.wanted), b.wanted); errors.Is(err, s3store.ErrFull) {
 			return nil // The room that there is serves the next link.
 		} else if err != nil {
 			return err
