@@ -31,12 +31,9 @@ type call struct {
 	shard    uint32
 	table    string
 	// encoded is a tampv1.Call with no id. The caller's goroutine encodes it, while the request is still in its cache.
-	encoded   []byte
-	tooLarge  bool
-	token     plainToken
-	mayBundle bool
-	members   []*call // Of a bundle.
-	pollWait  time.Duration
+	encoded  []byte
+	tooLarge bool
+	pollWait time.Duration
 	// The answer goes to one of these, once and with no lock held, unless cancel returns true. It is nil if the
 	// client is closed. The channel has room for it.
 	answered func(*tampv1.Answer)
@@ -96,9 +93,6 @@ func (c *call) encodeCommit(commit *tampv1.CommitRequest) {
 	c.hasShard, c.shard = true, commit.GetToken().GetShard()
 	c.kind, c.encoded = commitKind, codec.AppendCommit(c.encoded[:0], commit)
 	c.tooLarge = len(c.encoded) > maxCallBytes || len(c.encoded) > frameBytes && partsOf(commit) > codec.MaxParts/4
-	if t := commit.GetToken(); t != nil && len(c.encoded) <= maxBundledBytes {
-		c.mayBundle, c.token = true, plainToken{t.Incarnation, t.Counter, t.TableId, t.Revision}
-	}
 }
 
 func (c *call) deliver(answer *tampv1.Answer) {

@@ -31,9 +31,6 @@ func (s *session) take(st *stream, frame []sending) []sending {
 	for _, c := range s.queue[:min(len(s.queue), prefetchedCalls)] {
 		prefetch.Object(c)
 	}
-	if s.client.config.Observe == nil {
-		s.bundle()
-	}
 	for bytes := 0; len(frame) < maxOwedCalls && bytes < frameBytes && s.hasNext(); {
 		c := s.pop()
 		if c.over {

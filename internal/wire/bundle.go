@@ -91,19 +91,6 @@ type Reply struct {
 	Outcome  *Outcome
 	Version  uint64
 	AskAgain bool
-	Bundle   *Bundle
-}
-
-// A Bundle is one call with many results for one shard.
-type Bundle struct {
-	Parts []BundlePart
-	Open  int
-}
-
-// A BundlePart has a result until it has a reply.
-type BundlePart struct {
-	Result string
-	Reply  Reply
 }
 
 // Reply returns the outcome as a reply. It must not be nil, which would pass for a commit.

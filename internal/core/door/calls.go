@@ -21,7 +21,6 @@ type Call struct {
 	Command *wire.Command
 	// A commit has only this, packed.
 	Result string
-	Bundle *wire.Bundle
 }
 
 // CallOf checks and routes a client's call. It keeps no part of a commit, but has the packer pack it.

@@ -13,7 +13,7 @@ func (d *Door) count() (unsent, sent int) {
 	crowd := 0
 	for _, l := range d.links {
 		if !l.silent(d.now) {
-			unsent, sent = unsent+len(l.unsent)+l.bundled, sent+max(0, l.open-len(l.unsent)-l.bundled)
+			unsent, sent = unsent+len(l.unsent), sent+max(0, l.open-len(l.unsent))
 			crowd += min(l.open, maxLinkCrowd)
 		}
 	}

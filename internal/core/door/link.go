@@ -42,7 +42,6 @@ type link struct {
 	finished uint64
 	open     int // The ops that are not nil.
 	unsent   []*op
-	bundled  int // The unsent results beyond one for each op.
 	forwards uint64
 	sentAt   time.Duration
 	mustPing bool
@@ -52,7 +51,6 @@ type link struct {
 type op struct {
 	id uint64
 	wire.Request
-	bundle *wire.Bundle
 	format string // Of the offer that a claim was made for.
 	// The caller, unless the command is the door's own.
 	session *Session
@@ -80,9 +78,6 @@ func (l *link) send(o *op) {
 	if !o.queued && !o.answered {
 		o.queued = true
 		l.unsent = append(l.unsent, o)
-		if o.bundle != nil {
-			l.bundled += o.bundle.Open - 1
-		}
 	}
 }
 
@@ -95,18 +90,11 @@ func (l *link) find(id uint64) *op {
 
 func (l *link) remove(o *op) {
 	o.answered = true
+	l.open--
 	if o.asksForLease {
 		l.requests.count(o.Command, -1)
 	}
-	if o.bundle == nil {
-		l.open--
-		l.ops[o.id-l.finished-1] = nil
-	} else {
-		for id := range o.openParts {
-			l.open--
-			l.ops[id-l.finished-1] = nil
-		}
-	}
+	l.ops[o.id-l.finished-1] = nil
 	for len(l.ops) > 0 && l.ops[0] == nil {
 		l.ops = l.ops[1:]
 		l.finished++
@@ -159,10 +147,6 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 }
 
 func (d *Door) settle(l *link, o *op, reply wire.Reply) {
-	if o.bundle != nil {
-		d.settlePart(l, o, reply)
-		return
-	}
 	if o.waiter != nil {
 		d.settleClaim(l, o, reply.Outcome)
 		return
@@ -231,8 +215,6 @@ func (d *Door) sweep(l *link) {
 }
 
 func (d *Door) flush(l *link) {
-	bundled := l.bundled
-	l.bundled = 0
 	if l.leader == 0 {
 		// The first report sends everything.
 		for _, o := range l.unsent {
@@ -246,7 +228,7 @@ func (d *Door) flush(l *link) {
 		l.sentAt, l.mustPing = d.now, false
 		f := &wire.Forward{
 			Shard: l.shard, Door: d.boot, Number: l.forwards, SentMs: d.now.Milliseconds(), Reach: d.reach(d.now), Shortage: d.shortage,
-			Ids: make([]uint64, 0, len(rest)+bundled), Results: make([]string, 0, len(rest)+bundled), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
+			Ids: make([]uint64, 0, len(rest)), Results: make([]string, 0, len(rest)), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
 		}
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
@@ -255,13 +237,6 @@ func (d *Door) flush(l *link) {
 			if !o.answered {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
-				if o.bundle != nil {
-					for id, result := range o.openParts {
-						f.Add(id, wire.Request{Result: result, Owner: o.Owner})
-						bytes += len(result)
-					}
-					continue
-				}
 				f.Add(o.id, o.Request)
 				bytes += o.Size()
 			}

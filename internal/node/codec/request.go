@@ -13,9 +13,6 @@ const mostKeptBytes, mostKeptParts = 64 << 10, 2048
 // stream, and decodes its commits without allocating.
 type Request struct {
 	encoded mem.Buffer
-	// Part counts the commits of a bundle from 1, while they are visited. It is 0 for any other call.
-	Part   int
-	bundle []byte
 
 	call     tampv1.Call
 	oneof    tampv1.Call_Commit
@@ -38,9 +35,7 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 			continue
 		}
 		s.err = r.decodeCall(s.bytes())
-		if s.err == nil && r.bundle != nil {
-			s.err = r.eachOfBundle(visit)
-		} else if s.err == nil {
+		if s.err == nil {
 			s.err = visit(&r.call, len(s.bytes()))
 		}
 	}
@@ -51,14 +46,12 @@ func (r *Request) Each(visit func(call *tampv1.Call, bytes int) error) (session 
 }
 
 func (r *Request) decodeCall(b []byte) error {
-	r.call, r.Part, r.bundle = tampv1.Call{}, 0, nil
+	r.call = tampv1.Call{}
 	s := scanner{message: b}
 	for s.next() {
 		switch {
 		case s.tag == tagCallID:
 			r.call.Id = s.number
-		case s.tag == tagCallBundle:
-			r.bundle = s.bytes()
 		case s.tag == tagCallCommit && r.call.Request == nil:
 			s.err = r.decodeCommit(s.bytes())
 		default:

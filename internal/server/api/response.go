@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/binary"
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -33,9 +32,7 @@ func (r *response) fill(head *tampv1.SessionResponse, refused []*tampv1.Answer, 
 		before := len(r.encoded)
 		if n < len(refused) {
 			err = r.add(refused[n])
-		} else if reply := replies[n-len(refused)]; reply.Bundle != nil {
-			err = r.addBundle(reply)
-		} else if reply.Outcome == nil {
+		} else if reply := replies[n-len(refused)]; reply.Outcome == nil {
 			r.encoded = codec.AppendCommitted(r.encoded, reply.ID, reply.Version, reply.AskAgain)
 		} else {
 			door.FillAnswer(&r.answer, reply.Whole(), &r.inputs)
@@ -53,27 +50,4 @@ func (r *response) add(answer *tampv1.Answer) (err error) {
 	r.part.Answers = append(r.part.Answers[:0], answer)
 	r.encoded, err = codec.Append(r.encoded, &r.part)
 	return err
-}
-
-func (r *response) addBundle(reply wire.Reply) (err error) {
-	start := len(r.encoded)
-	b, field := codec.StartBundleAnswer(r.encoded, reply.ID)
-	for _, p := range reply.Bundle.Parts {
-		switch {
-		case p.Reply.Outcome != nil:
-			door.FillAnswer(&r.answer, p.Reply.Outcome, &r.inputs)
-			r.answer.Id = 0
-			if b, err = codec.Append(binary.AppendUvarint(append(b, 0), uint64(r.answer.SizeVT())), &r.answer); err != nil {
-				return err
-			}
-		case p.Reply.AskAgain:
-			b = binary.AppendUvarint(b, p.Reply.Version<<2|3)
-		default:
-			b = binary.AppendUvarint(b, p.Reply.Version<<2|1)
-		}
-	}
-	codec.EndBundle(b[field:])
-	codec.EndBundle(b[start:])
-	r.encoded = b
-	return nil
 }

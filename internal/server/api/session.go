@@ -162,19 +162,7 @@ func (se *session) receive() (req request, err error) {
 		if len(req.calls)+len(req.refused) == maxRequestCalls {
 			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
 		}
-		if call, refusal := se.service.checkCall(&se.caller, c, se.shards, &se.packer); se.encoded.Part > 0 {
-			if se.encoded.Part == 1 {
-				bundle := &wire.Bundle{Parts: make([]wire.BundlePart, 0, bytes/180+1)}
-				req.calls = append(req.calls, checkedCall{door.Call{ID: c.Id, Bundle: bundle}, weightOf(c, nil, bytes)})
-			}
-			last, part := &req.calls[len(req.calls)-1], wire.BundlePart{Result: call.Result}
-			if refusal != nil {
-				part.Reply.Outcome = &wire.Outcome{Refusal: refusal}
-			} else {
-				last.Shard = call.Shard
-			}
-			last.Bundle.Parts = append(last.Bundle.Parts, part)
-		} else if refusal != nil {
+		if call, refusal := se.service.checkCall(&se.caller, c, se.shards, &se.packer); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
 			req.calls = append(req.calls, checkedCall{call, weightOf(c, call.Command, bytes)})
