@@ -13,7 +13,7 @@ import (
 
 // A small heap may grow by this much between collections, or it would be collected constantly.
 const (
-	CoordinatorGrowthBytes = 1 << 30
+	CoordinatorGrowthBytes = 256 << 20
 	// WorkerGrowthBytes is less, since one machine may run many workers.
 	WorkerGrowthBytes = 32 << 20
 )
