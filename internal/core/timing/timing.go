@@ -34,7 +34,7 @@ const (
 // Between a door and a shard's leader.
 const (
 	// DoorBeat is the longest that a door holds a command back, so that others can join it.
-	DoorBeat = 20 * time.Millisecond
+	DoorBeat = 10 * time.Millisecond
 	// BusyBeat is the longest that it does so under a heavy load.
 	BusyBeat = 4 * time.Millisecond
 	// EntryBeat is the longest that a leader does. It covers the spread of the doors' timers, and a short network.
