@@ -67,7 +67,7 @@ We had estimated planning at a third of a busy table's loop. Choosing runs is 9%
 
 ## One table
 
-The leader's loop was not the first limit. A backlog goes one entry of 2,048 commands at a time, so 6,000 writers go round in three batches, and most stages are idle at any moment.
+The leader's loop was not the first limit. A backlog went one entry of 2,048 commands at a time, so 6,000 writers went round in three batches, and most stages were idle at any moment.
 These are jobs/s of `cycle --tables 1 --writers 6000`, two at a time on 16 cores each.
 
 | Commands in an entry; in flight | Jobs/s | Commit p99, ms |
@@ -78,7 +78,18 @@ These are jobs/s of `cycle --tables 1 --writers 6000`, two at a time on 16 cores
 | 512; 6,144 | 16,583 / 15,196 / 14,377 | 61 / 65 / 67 |
 | 2,048; 6,144 | 15,406 / 14,637 / 14,838 | 49 / 53 / 54 |
 
-The first row is today's rule. The second is commit 7ba7fc91, and came after changes for speed had stopped. It is the one to take, since another table waits behind no more than before.
+The first row was the rule. We took the second, since another table waits behind no more than before. It was then timed by itself in six pairs, which swapped halves of the machine.
+
+| | Entries of 2,048 | Of 512 |
+| --- | --- | --- |
+| One table, jobs/s | 12,700 to 13,800 | 16,200 to 18,200: 1.32 / 1.34 / 1.33 / 1.24 / 1.31 / 1.36 times |
+| Its commit p99; ingest p99, ms | 35 to 46; 98 to 117 | 47 to 59; 65 to 77 |
+| Its slowest start, ms | 226 to 260 | 311 to 346 |
+| Flushes of 200 into 4,000 tables, jobs/s | 23,900 to 33,900 | 1.13 / 1.01 / 1.03 / 1.08 / 0.97 / 1.02 times |
+| `hot-table --duration 4s`: 10,000 results, ms | 187 to 279 | 167 to 284 |
+| Other tables meanwhile: commit p99; slowest start, ms | 16 to 51; 56 to 89 | 13 to 70; 53 to 77 |
+
+So a busy table's own commits and starts wait about a third longer, at a third more jobs.
 
 ## The roofline
 

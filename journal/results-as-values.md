@@ -28,8 +28,6 @@ The first row's build was the second's with its buffers switched off. It kept a 
 
 - **Packing in the client only moved the work.** Encoding rose from 3.8% of the client's CPU to 12.4%. That is 14 µs a job, for 11 that the doors saved, and a second format that strangers can send.
 - **A lazy second follower** makes each commit wait for two particular disks, in place of the quickest two of three.
-- **One call from the client for a shard's results was not built.** Queueing, framing and matching single calls is 7.5% of the client's CPU, and tracking them 2.7% of the coordinators'. So it can save 4% of the whole at most.
-  One answer would also make a table's verdict wait for another's backlog or cold read. Tokens already come in ranges, and each needs its own verdict to be applied once.
 
 The rest had two pairs with 6,000 writers and two with 1,200. Pairs from a minute in which the host was starved are left out.
 
@@ -47,6 +45,29 @@ A client also pings only while its calls and their answers do not do that work. 
 
 **Wrong guesses.** We took the number of objects for the cost, and it was the bytes: an entry was allocated nine times on its way to the followers' logs.
 The estimate for one command came from ingests of ten runs each, which also spare nine tokens, nine searches for the cell and nine wakings of a writer. Gathering separate calls spares none of those.
+
+## One call for each shard
+
+We had left this out, on an estimate of 4% at most. It was then built, in the commit "Try one call for all of a client's results for a shard".
+The client gathers all its queued commits for a shard into one call, with one range of tokens. The session admits it once, the door keeps one record of it, and one answer has every verdict.
+The leader still judges each result alone, in its table's turn, since each must fail alone and be applied once. These are six pairs, with no store, and every run passed its checks.
+
+| Load | Jobs/s | Coordinators' CPU for a job | The lab's CPU for a job |
+| --- | --- | --- | --- |
+| 6,000 writers, 5 s | 1.02 / 1.02 / 0.97 / 1.04 / 1.00 / 0.98 | 1.00 / 0.98 / 1.03 / 0.96 / 1.02 / 1.01 | 0.99 / 1.01 / 1.07 / 1.02 / 1.02 / 1.08 |
+| Flushes of 200, 4 s | 1.00 / 1.03 / 1.01 / 1.03 / 0.97 / 1.04 | 1.03 / 0.99 / 0.99 / 0.98 / 1.02 / 0.99 | 0.97 / 0.99 / 1.02 / 0.98 / 1.01 / 0.95 |
+
+**It gains nothing, and was taken out.** A frame already shares the system calls, and each file still needs its checks, its verdict and the waking of its writer. The client also copies each commit once more.
+One answer would make a table's verdict wait for another's backlog or cold read, too.
+
+So each of the four changes of structure has a figure by itself:
+
+| Change | Estimate | Measured |
+| --- | --- | --- |
+| One command, range of tokens and answer for a shard | 15 to 20% | Nothing from the client to the door, and nothing from the door to the leader |
+| Packing once, and reused buffers | 10% | 9% from the buffers. Packing in the client only moves the work. |
+| [Followers do less](from-the-log-on.md#what-did-not-help) | Up to 25% | 2% |
+| [Planning leaves the loop](from-the-log-on.md#what-did-not-help) | A third of a busy table's loop | 0 to 10% of that loop, and nothing seen in a real node |
 
 ## The result
 
@@ -82,4 +103,5 @@ The parts below are a profile's shares of those totals.
 The load's own process takes nearly all of the 175 µs. So on shared cores, with one file to each blocking call, no change to the coordinators alone can reach the goal: with free ones it would just be met.
 
 At 500 jobs/s, about 30% of the CPU is the clients' connections, 27% peers' messages for 2,100 entries and 1,000 listings a second, 16% the loops and 10% the log. The first alone is 0.6 of a core.
-A longer beat would make fewer entries, and add its length to commits. It was not tried.
+We expected a beat of 20 ms, in place of 10, to save a fifth by making fewer entries. In six pairs of 5 s, with the chain, the ratios of cores were 1.02 / 0.84 / 1.00 / 1.11 / 1.03 / 1.01, and commit p99 rose from 15 to 19 ms to 26 to 44.
+It was dropped. Clients' calls, pings and listings cost the same at any beat, and system calls alone are 23% of the profile. The goal of 0.7 cores needs a cheaper transport than gRPC, or fewer clients.
