@@ -49,7 +49,7 @@ func (c *Cluster) secure() (Login, error) {
 	for _, node := range c.Nodes {
 		node.args = append(node.args, "--secrets", c.secrets().Node())
 	}
-	return Login{c.secrets().Root(), c.secrets().CA()}, c.secrets().Generate([]string{"127.0.0.1", "localhost"}, nil)
+	return Login{c.secrets().Root(), c.secrets().CA()}, c.secrets().Generate(append([]string{"127.0.0.1", "localhost"}, c.config.Hosts...), nil)
 }
 
 // makeLogins keeps the credentials of an earlier start in the same folder.

@@ -189,7 +189,15 @@ func (d *Driver) deleteRows(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = d.insist(ctx, func() error { return d.Delete(ctx, table, request, rows) }); err == nil {
+	for {
+		// After a recovery, the table takes no deletion until the operator has resumed those that are open.
+		err = d.insist(ctx, func() error { return d.Delete(ctx, table, request, rows) })
+		if !refusedFor(err, "a recovery has paused the open deletions") || !d.Rest(ctx) {
+			break
+		}
+		d.Counts["waits for paused deletions"]++
+	}
+	if err == nil {
 		d.model.doom(rows, request)
 		d.open = append(d.open, request)
 	}

@@ -89,6 +89,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	}
 	c.Cluster, err = local.Start(ctx, local.Config{
 		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas), TLS: cfg.tls, MetadataOnly: cfg.crowd,
+		Hosts: []string{"*." + links.Domain},
 		Settings: &tampv1.Settings{
 			LeaseMs: uint64(cfg.lease.Milliseconds()), DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), ShipEveryMs: uint64(cfg.shipEvery.Milliseconds()),
 		},

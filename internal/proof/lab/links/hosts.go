@@ -54,7 +54,10 @@ func (n *Network) Name() (*Hosts, error) {
 	return h, nil
 }
 
-func nameOf(node int) string { return fmt.Sprintf("n%d.tamp.test", node+1) }
+// Domain ends every node's name.
+const Domain = "tamp.test"
+
+func nameOf(node int) string { return fmt.Sprintf("n%d.%s", node+1, Domain) }
 
 // Address is [Network.Address] by name.
 func (h *Hosts) Address(from, to int) string {
