@@ -189,12 +189,21 @@ func (d *Driver) deleteRows(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for {
+	for before := table; ; {
 		// After a recovery, the table takes no deletion until the operator has resumed those that are open.
 		err = d.insist(ctx, func() error { return d.Delete(ctx, table, request, rows) })
-		if !refusedFor(err, "a recovery has paused the open deletions") || !d.Rest(ctx) {
+		if !refusedFor(err, "a recovery has paused the open deletions") {
 			break
 		}
+		after, getErr := d.get(ctx)
+		if getErr != nil {
+			return getErr
+		}
+		// A pause that came and went between the two looks has raised the revision.
+		if paused := before.DeletionsPaused || after.DeletionsPaused || after.Revision > before.Revision; !paused || !d.Rest(ctx) {
+			break
+		}
+		before = after
 		d.Counts["waits for paused deletions"]++
 	}
 	if err == nil {
