@@ -6,7 +6,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A hole in the chain was written over](hole-in-the-chain-was-written-over.md)
 - [A replica that restarted in a second takeover could not adopt its state](a-pinned-segment-was-dropped.md)
 - [A restore mishandled the imports since its backup](restores-and-imports.md)
-- [Two faults of takeovers in another store](takeovers-in-another-store.md)
+- [Faults of takeovers in another store](takeovers-in-another-store.md)
 - [A salvage applied an Iceberg append twice](salvage-repeated-an-append.md)
 - [Two seeds of restores to a time](two-seeds-of-restores-to-a-time.md)
 - [A restore to a time went back too far, if it also ended a move](restore-at-read-a-stale-copy.md)

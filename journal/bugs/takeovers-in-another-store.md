@@ -1,4 +1,4 @@
-# Two faults of takeovers in another store
+# Faults of takeovers in another store
 
 **Found by** the simulator.
 
@@ -16,3 +16,8 @@ Seed 70666 of `TestDisastersDuringTheMigration`, at b9ef6412. A takeover in a co
 That shard then heard of the new store, and took writes there. At the end of its migration it sealed the first store, as if for a move, with a state whose files that store lacked.
 
 Now the takeover takes such a shard too, and one that it could not reach waits for another. The test is `TestAMigratingShardThatHearsOfAnotherStoreWaitsForItsTakeover`.
+
+## A takeover that adopted left no note
+
+Seed 14007064 of `TestDisasters`, at 0c4c8dd9. A shard that left an unsealed store owed it a note only if it kept its own log.
+If it adopted the head of a copy of the bucket, a later restore went on in the old store with no word. Now both leave one: `TestATakeoverThatAdoptsTheHeadOfACopyMarksTheOldStoreAsLeft`.

@@ -37,3 +37,24 @@ func TestTheBackupsOfAStoreThatWasLeftDoNotPassForTheLatest(t *testing.T) {
 		})
 	}
 }
+
+func TestATakeoverThatAdoptsTheHeadOfACopyMarksTheOldStoreAsLeft(t *testing.T) {
+	old, other := onebox.NewStore(), onebox.NewStore()
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, otherStore: other}}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		image := c.Image()
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		c.Stop()
+		other.Mount(old.Copy())
+		c = image.Start(c.T).Table(c.Name)
+		time.Sleep(aWhile)
+		c.TakeOver(&tampv1.TakeoverRequest{MovedTo: otherStore, OldStoreGone: true})
+		time.Sleep(aWhile)
+
+		_, err := operatorOf(c.Cluster).CheckRestore(c.T.Context(), &tampv1.CheckRestoreRequest{From: "latest", Settings: c.Genesis.GetSettings()})
+		if !strings.Contains(fmt.Sprint(err), "has moved") {
+			c.T.Errorf("a restore from the old store gave %v", err)
+		}
+	})
+}

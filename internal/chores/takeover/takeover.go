@@ -169,7 +169,7 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
 	}
 	// With --moved-to alone this may be a rehearsal, which must leave the real store as it is.
-	if last := s.chain.LastNamed(); s.old != nil && state == nil && last != "" && (p.req.GetMovedTo() == "" || p.req.GetOldStoreGone()) {
+	if last := s.linkToNote(state); s.old != nil && last != "" && (p.req.GetMovedTo() == "" || p.req.GetOldStoreGone()) {
 		take.Left = &wire.LeftStore{Store: s.old, Link: last}
 	}
 	if s.recovery.GetRestoring() {
@@ -179,6 +179,17 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		}
 	}
 	return pieces.log(&wire.RecoveryStep{Step: &wire.RecoveryStep_Take{Take: take}})
+}
+
+// linkToNote returns the link after which the store that a shard is leaving must be told so, or "" if the state that it adopts has seen to that.
+func (s *shardPlan) linkToNote(state *catalog.Catalog) string {
+	switch {
+	case state == nil:
+		return s.chain.LastNamed()
+	case state.ChainStore().SameObjects(s.old) && state.Chain().GetStage() != chainstate.Sealed && state.Recovery().GetLeft() == nil:
+		return max(s.chain.LastNamed(), state.Chain().LastNamed())
+	}
+	return ""
 }
 
 // await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.

@@ -1,5 +1,7 @@
 package sim
 
+import "fmt"
+
 // A shard goes on in one store only. It may go on in both for three reasons:
 //
 //   - an operator has asked to go on without a seal, or has followed one that never settled;
@@ -37,10 +39,16 @@ func (s *store) checkSealed(l *link) {
 		s.reach("a takeover ends a move")
 		s.part(l.shard)
 	} else if !l.sealed && l == s.heads[l.shard] && other.settled[l.shard] != nil {
-		if s.reach("checked: seals"); !other.heads[l.shard].sealed {
+		if s.reach("checked: seals"); !other.heads[l.shard].sealed && !other.endsWithNoteBefore(l) {
 			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])
 		}
 	}
+}
+
+// endsWithNoteBefore reports whether a store's head is in the past of the other's link, and has a note, as one gets that has beaten a seal.
+func (s *store) endsWithNoteBefore(l *link) bool {
+	head := s.heads[l.shard]
+	return len(s.own[fmt.Sprintf("%s/chain/%016x/left/%d/%s", root, s.chainID(), l.shard, head.name)]) > 0 && s.includes(l, head)
 }
 
 // wasLeftInATakeover reports whether a link of the other store owes this one a note, and is of an incarnation that never wrote here.
