@@ -153,6 +153,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Shipping for Kubernetes](kubernetes.md) | How can an install be repeated safely, and tested with no containers? |
 | [Traces with nothing on the wire](traces.md) | How do a worker and a coordinator add to one trace? |
 | [A distant store](a-distant-store.md) | What stands in for S3 in the lab, and what does it assume? |
+| [The backfill against the third release](the-backfill-against-the-third-release.md) | What does that release do on the same model of S3, and what limits each miss? |
 | [Python on a distant store](python-on-a-distant-store.md) | What does a small file cost, and how are requests repeated? |
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |

@@ -31,4 +31,4 @@ The first two rows alternated, and differ by lanes and by length. In their first
 
 26 lanes allow 4,300 jobs/s, and 1,000 need six evenly loaded ranges. That target is missed once deletes count.
 The guess that lanes alone would reach it was wrong. Two causes are likely, and neither is shown: a client paces a whole folder by its busiest range,
-and the model splits a range only while it keeps refusing, which a paced client seldom lets it do. Pacing each lane apart is the next thing to try.
+and the model splits a range only while it keeps refusing, which a paced client seldom lets it do. A later profile found that [the collector is the first limit](the-backfill-against-the-third-release.md#kilobyte-files-in-one-table).
