@@ -1,7 +1,7 @@
 # What the code assumes of S3, Iceberg and Kubernetes
 
 Tamp has run on no cloud, with few engines, and in no container. So a model that wrote none of the code read it against the makers' documents. "Shown" means on a mock. The rest is only read.
-The reading found nothing that loses data or gives a wrong answer. It missed one that a test with pyiceberg found: see plans, below.
+The reading found nothing that loses data or gives a wrong answer. It missed two wrong answers that tests with real engines found: see plans and repeated appends, below.
 
 ## S3
 
@@ -35,13 +35,14 @@ The documents are `format/spec.md` and `open-api/rest-catalog-open-api.yaml` of 
 | Bounds | None is a NaN, a lower zero is negative, and a cut upper bound is raised. |
 | Partitions | Hours, days, months and years count from 1970, rounding down. |
 | Plans | A completed one has its id, and each file its seven required fields. |
-| A commit's status | Java takes 409 for "not made", and 500 and 503 for "unknown". Tamp's use agrees. Unknown updates and requirements get the required 400. |
+| A commit's status | Java takes 409 for "not made", and 500 and 503 for "unknown". Unknown updates and requirements get the required 400. |
 | Snapshots' summaries | The keys that Java and Spark's batch writer add to a plain append are taken. |
 
 | Mismatch | What was done |
 | --- | --- |
 | Requirements on the head of `main`, the schema's id and the like are not checked. | Left, on purpose: merges move the head all the time. The manual says that appends never conflict. A new schema must contain the present one instead. |
 | A plan need not name its snapshot, but Tamp demands that. | On purpose. pyiceberg named none, and read the newest files by the columns of its older load. |
+| A repeated append that was refused before it had been looked up got 400 or 404, which engines take for "not made". | Fixed: `TestAnAppendThatCannotBeLookedUpIsNotSaidToHaveFailed` |
 | A negative decimal's bound has 16 bytes, not the fewest. | Left, on purpose, since polars loses the sign otherwise. |
 | A namespace never gives 404 or 409, and a staged table exists at once. | Left. Namespaces are only parts of names, and the manual tells of the empty table. |
 | Java's `encodeString` makes a space a `+`, and only lately have paths had an encoder of their own. Tamp reads a `+` as itself, so an older client would ask for the wrong name. | The manual says to keep spaces out of names. |
