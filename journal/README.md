@@ -22,6 +22,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Shared rounds](rounds.md) | How do many shards share syncs and frames, and when does a batch leave? |
 | [The cycle on three machines](the-cycle-on-three-machines.md) | Where does an ingest's time go, and what keeps Tamp from twice PostgreSQL's rate? |
 | [Results as values](results-as-values.md) | What do bundles and reused buffers save between the client and the log, and what does a job still cost? |
+| [Earlier figures of the cycle](earlier-figures-of-the-cycle.md) | What did it do on separate machines, and against the first release? |
 | [The cycle from the log on](from-the-log-on.md) | Why did a job cost more in a large catalog, and what limits one table? |
 | [The apply and cache misses](apply-and-cache-misses.md) | Why was the apply slower in a busy node than in its benchmark? |
 | [Where claims go](where-claims-go.md) | Which shard does a door ask for a job, when leaders are scarce? |

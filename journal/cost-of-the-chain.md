@@ -21,7 +21,7 @@ These are shares of the coordinators' CPU in `cycle --ship --writers 6000 --dura
 
 | | Before | With fewer large buffers | What changed |
 | --- | --- | --- | --- |
-| Making and sending links | 5.2% | 4.9% | The compressor's window is 1 MiB, and is no longer moved for each block |
+| Making and sending links | 5.2% | 4.9% | The compressor's window is 1 MiB, and is no longer moved for each block. Links were 0.7% larger, in one pair. |
 | Remembering unsettled ingests, on all replicas | 3.1% | 3.4% | |
 | Reading links back | 2.5% | 1.5% | One buffer of the known size |
 | Making the ballast | 2.5% | Under 0.5% | It is generated as it is sent |

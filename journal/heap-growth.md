@@ -19,6 +19,6 @@ Setting `GOGC` or `GOMEMLIMIT` turns this off.
 
 **Choice.** Fitted: 9 to 15% less CPU for 145 MiB. The rates are too noisy to claim more. The large end is arithmetic, and has not been measured.
 
-**A step of 1 GiB was dropped.** It had gained 9% in runs of 4 s with no store, which then hardly collect. With the chain, about 450 MiB is live, so the heap already grows by that much.
+**A step of 1 GiB (8d9bcf85) was dropped.** It had gained 9% in runs of 4 s with no store, which then hardly collect. With the chain, about 450 MiB is live, so the heap already grows by that much.
 In six pairs of `cycle --ship --writers 6000 --duration 12s`, at once on 16 cores each, the ratios of jobs/s were 0.99 / 1.07 / 1.02 / 1.06 / 0.99 / 1.04. Those of peak RSS were 1.10 / 1.02 / 1.09 / 1.22 / 1.03 / 1.07.
 That gain is within the noise. By the rule above it would do nothing for a heap of over 1 GiB, or under `GOMEMLIMIT`.

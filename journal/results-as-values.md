@@ -48,7 +48,7 @@ The estimate for one command came from ingests of ten runs each, which also spar
 
 ## One call for each shard
 
-We had left this out, on an estimate of 4% at most. It was then built, in the commit "Try one call for all of a client's results for a shard".
+We had left this out, on an estimate of 4% at most. It was then built, in 37f39571.
 The client gathers all its queued commits for a shard into one call, with one range of tokens. The session admits it once, the door keeps one record of it, and one answer has every verdict.
 The leader still judges each result alone, in its table's turn, since each must fail alone and be applied once. These are six pairs, with no store, and every run passed its checks.
 
@@ -71,24 +71,25 @@ So each of the four changes of structure has a figure by itself:
 
 ## The result
 
-At d36b560e, in three alternating rounds on 16 quiet cores. [The manual](../docs/performance.md#the-whole-cycle-metadata-only) has the rates and the method.
+At 3442ea3c, in three alternating rounds of 7 s on 16 quiet cores. [The manual](../docs/performance.md#the-whole-cycle-metadata-only) has the rates and the method. The stalls are from d36b560e.
 
 | | Goal | With the chain | With no store | 9b995ff, with no store |
 | --- | --- | --- | --- | --- |
-| Times PostgreSQL's rate, 6,000 writers | 2 | 0.57 / 0.64 / 0.64 | 0.69 / 0.75 / 0.79 | 0.60 / 0.78 / 0.72 |
-| 1,200 writers | 2 | 0.82 / 0.88 / 1.01 | 0.90 / 1.01 / 1.09 | |
-| Flushes of 200 | 2 | 0.66 / 0.66 / 0.80 | 0.86 / 0.84 / 0.96 | |
-| One table, thousands of jobs/s | 40 | 13.7 / 13.8 / 14.7 | | 12.6 / 14.4 / 15.0 |
-| Cores at 500 jobs/s, with 600 clients | 0.7 | 2.2 / 1.7 / 2.1 | | 2.5 / 2.1 / 2.0 |
+| Times PostgreSQL's rate, 6,000 writers | 2 | 0.56 / 0.72 / 0.70 | 0.65 / 0.87 / 0.80 | 0.53 / 0.72 / 0.80 |
+| 1,200 writers | 2 | 0.73 / 1.07 / 0.97 | | 0.94 / 1.05 / 1.01 |
+| Flushes of 200 | 2 | 0.57 / 0.73 / 0.71 | | 0.69 / 0.96 / 0.92 |
+| One table, thousands of jobs/s | 40 | 15.5 / 18.0 / 18.9 | | 14.1 / 16.6 / 16.0 |
+| Cores at 500 jobs/s, with 600 clients | 0.7 | 2.4 / 1.9 / 1.7 | | 1.8 / 1.7 / 1.8 |
 | Stall at a kill, at 80% of the peak, ms | 50 | | 73 / 43 / 88 | |
 | At a pause | 420 | | 409 / 381 / 407 | |
 
+The chain costs 13 to 17% of the rate with 6,000 writers. With flushes, this release and its chain are 17 to 24% slower than the last.
 The goals for stalls come from runs at 4,300 jobs/s. The earlier release was not run at this rate.
 
 ## What separates it from the roofline
 
-With 6,000 writers the cores are 90% busy, so the rate is 14.4 cores over the CPU for a job. Twice the peer is 83,000 jobs/s, which allows **175 µs**. A job takes about 470 with no store, and 560 with the chain.
-The parts below are a profile's shares of those totals.
+With 6,000 writers the cores are 90% busy, so the rate is 14.4 cores over the CPU for a job. Twice the peer is 83,000 jobs/s, which allows **175 µs**. A job takes 420 to 490 with no store, and 480 to 560 with the chain.
+The parts below are a profile's shares of 470 and 560, which it took at d36b560e.
 
 | Part | µs a job | What would remove it |
 | --- | --- | --- |
@@ -103,5 +104,5 @@ The parts below are a profile's shares of those totals.
 The load's own process takes nearly all of the 175 µs. So on shared cores, with one file to each blocking call, no change to the coordinators alone can reach the goal: with free ones it would just be met.
 
 At 500 jobs/s, about 30% of the CPU is the clients' connections, 27% peers' messages for 2,100 entries and 1,000 listings a second, 16% the loops and 10% the log. The first alone is 0.6 of a core.
-We expected a beat of 20 ms, in place of 10, to save a fifth by making fewer entries. In six pairs of 5 s, with the chain, the ratios of cores were 1.02 / 0.84 / 1.00 / 1.11 / 1.03 / 1.01, and commit p99 rose from 15 to 19 ms to 26 to 44.
+We expected a beat of 20 ms (07ac8b83), in place of 10, to save a fifth by making fewer entries. In six pairs of 5 s, with the chain, the ratios of cores were 1.02 / 0.84 / 1.00 / 1.11 / 1.03 / 1.01, and commit p99 rose from 15 to 19 ms to 26 to 44.
 It was dropped. Clients' calls, pings and listings cost the same at any beat, and system calls alone are 23% of the profile. The goal of 0.7 cores needs a cheaper transport than gRPC, or fewer clients.
