@@ -19,7 +19,8 @@ func (h *host) inspectEpoch(number uint64) {
 	}
 	g.epoch = number
 	since := g.epochAt
-	g.epochAt = cmp.Or(g.proposedAt[g.applied+1], h.now)
+	// An entry that this history never proposed came with its image, and is older than its start.
+	g.epochAt = cmp.Or(g.proposedAt[g.applied+1], since)
 	h.takeLoan()
 	if h.takenOver {
 		return
