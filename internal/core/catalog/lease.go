@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -203,7 +204,8 @@ func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *w
 	counter := token.Counter
 	current := token.Incarnation == c.Incarnation()
 	switch {
-	case !current && slices.Contains(c.incarnations, token.Incarnation):
+	// The state that a takeover is about to adopt may have committed it.
+	case !current && (slices.Contains(c.incarnations, token.Incarnation) || c.chain.GetStage() == chainstate.AwaitingTakeover):
 		return nil, verdict{}, verdict{}.outcome()
 	case !current || token.Shard != c.shard || counter == 0 || counter > c.lastCounter:
 		return nil, verdict{}, invalid("this cluster never issued the token")
