@@ -83,10 +83,14 @@ func (s *Server) commit(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.answerWithTable(r, found, time.Now()); err != nil {
+	answer, shown, err := s.load(r.Context(), r.caller, found, time.Now(), r.needsDecoy())
+	if err == nil && metadata.UUID(shown) != metadata.UUID(found) {
+		err = errChanged // A recovery may have lost the commit since.
+	}
+	if err != nil {
 		return outcomeUnknown(err)
 	}
-	return nil
+	return r.send(http.StatusOK, answer)
 }
 
 // change does not hold an append to its parent snapshot, nor to the schema, spec or order that its writer knew. Its rows are

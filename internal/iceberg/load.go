@@ -53,18 +53,18 @@ func (s *Server) loadTable(r *request) error {
 }
 
 func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Time) error {
-	answer, err := s.load(r.Context(), r.caller, found, asked, r.needsDecoy())
+	answer, _, err := s.load(r.Context(), r.caller, found, asked, r.needsDecoy())
 	if err != nil {
 		return err
 	}
 	return r.send(http.StatusOK, answer)
 }
 
-// load returns the answer to one. Callers that have waited for a turn share the work.
-func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time, decoy bool) (_ []byte, err error) {
+// load returns the answer to one, and the table that it shows. Callers that have waited for a turn share the work.
+func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time, decoy bool) (_ []byte, _ *tampv1.Table, err error) {
 	t := s.tables.get(found)
 	if err := t.loading.take(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer t.loading.end()
 	// A large table's first load goes on even if its caller gives up, so that a retry gets somewhere.
@@ -76,18 +76,19 @@ func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked
 		case err == nil:
 			t.view = next
 		case try == maxTries:
-			return nil, err
+			return nil, nil, err
 		case errors.Is(err, errChanged), errors.Is(err, manifests.ErrLost):
 			t.view, t.tags, found = nil, nil, cmp.Or(next.table, found)
 		case !errors.Is(err, client.ErrListingBroken):
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	tags, err := s.tagsOf(ctx, c, t)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return t.answerWith(ctx, tags, decoy)
+	answer, err := t.answerWith(ctx, tags, decoy)
+	return answer, t.view.table, err
 }
 
 // follow brings the table's view up to date. Even with an error, it returns what it learnt of the table.

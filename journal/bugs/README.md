@@ -430,3 +430,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [`tamp worker --memory` did not bound a merge of large rows](worker-memory-and-large-rows.md)
 - [geopandas could not read a merge of files whose geometries were all missing](merge-of-null-geometries-was-unreadable.md)
 - [polars hung on a stream of a snapshot](python-polars-hangs-on-a-stream.md)
+- [What the last independent checks found, and what is left untraced](the-last-checks.md)

@@ -118,6 +118,14 @@ func (c *Catalog) RefuseRead() *wire.Outcome {
 	return c.refusalOfPhase()
 }
 
+// RefuseNames returns why the shard cannot say which tables it has, or nil.
+func (c *Catalog) RefuseNames() *wire.Outcome {
+	if c.chain.GetStage() != chainstate.AwaitingTakeover {
+		return nil
+	}
+	return c.refusalOfPhase()
+}
+
 // RefuseInPhase returns the refusal of a command that the shard's phase does not allow, or nil.
 func (c *Catalog) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
 	if k := kindOf(cmd); k.gate != nil {

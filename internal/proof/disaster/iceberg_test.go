@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pq "github.com/parquet-go/parquet-go"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/server/access"
 )
@@ -173,6 +175,31 @@ func TestAnAppendThatCannotBeLookedUpIsNotSaidToHaveFailed(t *testing.T) {
 	r.tamp("export", "t")
 	e.want(500, "CommitStateUnknown", "POST", tableT, repeat)
 	e.want(404, "NoSuchTable", "POST", tableT+"2", repeat)
+}
+
+func TestACommitIsNotAcknowledgedAfterARestoreThatMayHaveLostIt(t *testing.T) {
+	r := start(t, oneNode)
+	r.publish("t")
+	r.tamp("backup", "create")
+	table, err := r.Client.GetTable(r.ctx, "t")
+	must(t, err)
+	e, answered := r.startCatalog(), make(chan int, 1)
+	r.store.blockChain() // The answer has a load, which waits for a link.
+	go func() {
+		defer close(answered)
+		status, _ := e.call("POST", tableT, fmt.Sprintf(`{"requirements":[{"type":"assert-table-uuid","uuid":%q}]}`, metadata.UUID(table)))
+		answered <- status
+	}()
+	time.Sleep(time.Second)
+	e.catalog.Pause()
+	r.takeDisks()
+	r.store.unblock()
+	r.boot(nil)
+	r.tamp(r.restore("latest", r.store)...)
+	e.catalog.Resume()
+	if status := <-answered; status < http.StatusInternalServerError {
+		t.Errorf("the commit got %d", status)
+	}
 }
 
 func TestWhatALoadKeptGoesInTheEnd(t *testing.T) {

@@ -82,7 +82,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 	for more := true; more; {
 		part := &tampv1.ListTablesResponse{}
 		var described catalog.Descriptions
-		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
 			seen, size := 0, 0
 			more = false
 			for t := range c.TablesAfter(catalog.TableID(after)) {
@@ -98,7 +98,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 			}
 		})
 		if err != nil {
-			return statusOfFault(err)
+			return err
 		}
 		described.Finish()
 		if len(part.Tables) > 0 {
@@ -185,6 +185,20 @@ func (l *jobList) fit(jobs iter.Seq[*tampv1.JobStatus]) (fitting []*tampv1.JobSt
 func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
 	reaches := func() bool { return s.node.Reaches(shard) }
 	return whileLed(ctx, reaches, func(ctx context.Context) error { return s.node.Read(ctx, shard, f) })
+}
+
+// withTables is readShard for a list of tables. A shard that awaits a takeover may have yet to get them.
+func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	var refusal *wire.Outcome
+	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		if refusal = c.RefuseNames(); refusal == nil {
+			f(c)
+		}
+	})
+	if err == nil && refusal != nil {
+		return statusOfRefusal(refusal.GetRefusal())
+	}
+	return statusOfFault(err)
 }
 
 // withTable is readShard for a table that must exist.
