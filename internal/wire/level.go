@@ -10,8 +10,10 @@ import (
 const (
 	// BaseLevel is the lowest at which a cluster serves. One of an earlier release rises to it by itself: see package legacy.
 	BaseLevel = 3
+	// Level4 is the first to which a cluster rolls. The catalog keeps the rules that it replaces, for earlier logs and chains.
+	Level4 = 4
 	// ReleaseLevel is the highest level of this release, at which it starts a cluster.
-	ReleaseLevel = BaseLevel
+	ReleaseLevel = Level4
 )
 
 // A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has

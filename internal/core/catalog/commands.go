@@ -17,6 +17,8 @@ type command[R any] struct {
 	check func(R) error
 	// frequent spares a call on a lease the search for unknown fields. The state must keep no message of it.
 	frequent bool
+	// level returns the level that a request needs: that of its kind, or of the newest field that it sets. With none, any will do.
+	level func(R) uint32
 
 	// The first of these that is set routes the command. With none, it goes to the shard of its token, or else to shard 0.
 	table   func(R) string
@@ -50,7 +52,7 @@ func register[O, R any](get func(*wire.Command) R, k command[R]) {
 	}
 	entry := &command[*wire.Command]{
 		check: after(get, k.check), table: after(get, k.table), tableID: after(get, k.tableID), shard: after(get, k.shard),
-		frequent: k.frequent, grows: k.grows, gate: k.gate, needs: k.needsAs,
+		frequent: k.frequent, grows: k.grows, gate: k.gate, needs: k.needsAs, level: after(get, k.level),
 	}
 	if k.needs != nil {
 		entry.needs = func(c *Catalog, cmd *wire.Command) { k.needs(c, get(cmd)) }

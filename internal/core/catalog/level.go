@@ -8,6 +8,15 @@ import (
 // Level returns what this shard may log and store. It never falls.
 func (c *Catalog) Level() uint32 { return c.cluster.Level }
 
+// StateLevel has a command say which level it needs, if that is above the lowest.
+func StateLevel(cmd *wire.Command) {
+	if k := kindOf(cmd); k.level != nil {
+		if level := k.level(cmd); level > max(cmd.GetLevel(), wire.BaseLevel) {
+			cmd.Level = level
+		}
+	}
+}
+
 // RefuseAboveLevel returns the refusal of a command that the shard may not log yet, or nil. A door of a later release
 // says which level each of its commands needs, so a leader can refuse one that it does not understand.
 func (c *Catalog) RefuseAboveLevel(cmd *wire.Command) *wire.Outcome {

@@ -75,6 +75,7 @@ func Route(id uint64, cmd *wire.Command, shards uint32) (Call, *tampv1.Refusal) 
 	if err := catalog.CheckCommand(cmd); err != nil {
 		return Call{}, badRequest(err)
 	}
+	catalog.StateLevel(cmd)
 	return Call{ID: id, Shard: catalog.ShardOf(cmd, shards), Command: cmd}, nil
 }
 
