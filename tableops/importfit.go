@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -100,16 +99,19 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 	if !t.unordered || t.id == 0 || len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil
 	}
-	firstName := map[catalog.Cell]string{}
-	for _, encoded := range slices.Backward(t.fresh) {
-		run := encoded.Decode()
-		firstName[rules.CellOf(run)] = run.Files[0].Path
+	firstName, rivals := map[catalog.Cell]string{}, map[catalog.Cell][]*tampv1.File{}
+	begin := func(listed *tampv1.Table) {
+		t.joining = listed.GetJoining() // More windows may have been joined since the table was found.
+		for _, encoded := range slices.Backward(t.fresh) {
+			run := encoded.Decode()
+			firstName[t.cellOf(run)] = run.Files[0].Path
+		}
 	}
-	rivals := map[catalog.Cell][]*tampv1.File{}
-	err := eachLiveRun(ctx, conn, t.Name, func(run *tampv1.Run) error {
+	err := eachLiveRunOf(ctx, conn, t.Name, begin, func(run *tampv1.Run) error {
+		cell := t.cellOf(run)
 		for _, file := range run.Files {
-			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[rules.CellOf(run)]) > 0 {
-				rivals[rules.CellOf(run)] = append(rivals[rules.CellOf(run)], file)
+			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cell]) > 0 {
+				rivals[cell] = append(rivals[cell], file)
 			}
 		}
 		return nil
@@ -131,7 +133,7 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 	}
 	for _, encoded := range t.fresh {
 		run := encoded.Decode()
-		file, files, reach := run.Files[0], rivals[rules.CellOf(run)], furthest[rules.CellOf(run)]
+		file, files, reach := run.Files[0], rivals[t.cellOf(run)], furthest[t.cellOf(run)]
 		n := sort.Search(len(files), func(i int) bool { return bytes.Compare(files[i].MinKey, file.MaxKey) > 0 })
 		if n > 0 && bytes.Compare(reach[n-1].MaxKey, file.MinKey) >= 0 {
 			return markf(ErrMayHideRows, "%q may share keys with %q, which the table already has, and would count as newer", file.Path, reach[n-1].Path)

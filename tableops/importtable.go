@@ -126,6 +126,8 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		(has.GetFormat() != t.Spec.GetFormat() || has.GetMergeRule() != t.Spec.GetMergeRule() || !hasOptions(has, t.Spec)):
 		return fmt.Errorf("table %q exists with another format, format options or merge rule than the manifest's. "+
 			"If its columns have changed since an earlier import, undo that one first", t.Name)
+	case err == nil && undropped(has, t.Spec) != "":
+		return fmt.Errorf("the manifest's files may have the dropped column %q, and table %q exists without having dropped it: let the import create the table", undropped(has, t.Spec), t.Name)
 	case err == nil && !knowsFolds(has.GetDownsampling(), t.Spec.GetDownsampling()):
 		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
 	}
@@ -154,6 +156,24 @@ func hasOptions(table, manifest *tampv1.TableSpec) bool {
 	given, givenErr := columns.Load(manifest)
 	return err == nil && givenErr == nil && columns.Extends(manifest.FormatOptions, table.FormatOptions) &&
 		!slices.ContainsFunc(given.Dropped, func(name string) bool { return has.Column(name) != nil })
+}
+
+// undropped returns a column that a manifest has dropped and a table would take from its files, or "".
+func undropped(table, manifest *tampv1.TableSpec) string {
+	if manifest.GetFormat() != parquet.Name {
+		return ""
+	}
+	has, err := columns.Load(table)
+	given, givenErr := columns.Load(manifest)
+	if err != nil || givenErr != nil {
+		return ""
+	}
+	for _, name := range given.Dropped {
+		if !slices.Contains(has.Dropped, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 // sendChecked checks the table again whenever another import has overtaken this one.

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/wire"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -139,17 +140,11 @@ func (c Cluster) findRestore(ctx context.Context, o RestoreOptions) (r *tableRes
 
 // find looks up the new table and the backup. A restore that is under way stays with its backup, though a later one is now the latest.
 func (r *tableRestore) find(ctx context.Context, backupName string) (err error) {
-	asking, cancel := r.conn.Bound(ctx)
-	defer cancel()
-	r.table, err = r.conn.GetTable(asking, r.name)
-	if err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+	if r.table, err = r.namedTable(ctx); err != nil || !r.at.IsZero() {
 		return err
 	}
-	if !r.at.IsZero() {
-		return nil
-	}
-	if words := strings.Fields(r.table.GetSpec().GetRestoring()); len(words) > 1 && backupName == "latest" && isBackupID(words[1]) {
-		backupName = words[1]
+	if backupName == "latest" {
+		backupName = cmp.Or(backupOf(r.table), backupName)
 	}
 	r.from, err = r.vault.Find(ctx, backupName)
 	return err
@@ -218,6 +213,9 @@ func (r *tableRestore) run(ctx context.Context, image *catalog.Image) error {
 	var err error
 	if committed == 0 {
 		err = r.create(ctx, image, producer)
+	}
+	if err == nil {
+		err = r.renewUse(ctx) // Until the table was there, the end of an earlier restore to its name could end the use.
 	}
 	if err == nil {
 		err = r.fill(ctx, producer, batches, committed)
@@ -316,22 +314,80 @@ func (r *tableRestore) use(ctx context.Context, request *tampv1.KeepBackupReques
 }
 
 // release ends every use under the new table's name, which is no longer being restored. One may be left from a run
-// that was killed when another backup was the latest, or whose table was dropped.
+// that was killed when another backup was the latest, or whose table was dropped. If another restore has the name
+// by now, that is left to its end, and if one takes it meanwhile, its use begins again.
 func (r *tableRestore) release(ctx context.Context) error {
-	return r.use(ctx, &tampv1.KeepBackupRequest{End: true})
+	if used, err := r.backupInUse(ctx); err != nil || used != "" {
+		return err
+	}
+	if err := r.use(ctx, &tampv1.KeepBackupRequest{End: true}); err != nil {
+		return err
+	}
+	return r.renewUse(ctx)
+}
+
+// renewUse keeps the backup from which the table of the new one's name is being restored, if it is.
+func (r *tableRestore) renewUse(ctx context.Context) error {
+	used, err := r.backupInUse(ctx)
+	if err != nil || used == "" {
+		return err
+	}
+	return r.use(ctx, &tampv1.KeepBackupRequest{Id: used})
+}
+
+func (r *tableRestore) backupInUse(ctx context.Context) (string, error) {
+	table, err := r.namedTable(ctx)
+	return backupOf(table), err
+}
+
+// backupOf returns the id of the backup from which a table is being restored, or "".
+func backupOf(table *tampv1.Table) string {
+	if words := strings.Fields(table.GetSpec().GetRestoring()); len(words) > 1 && isBackupID(words[1]) {
+		return words[1]
+	}
+	return ""
+}
+
+// namedTable returns the table that has the new one's name now, or nil.
+func (r *tableRestore) namedTable(ctx context.Context) (*tampv1.Table, error) {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	table, err := r.conn.GetTable(ctx, r.name)
+	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		return nil, nil
+	}
+	return table, err
 }
 
 func (r *tableRestore) cancel(ctx context.Context) error {
-	if r.table != nil && !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.source()+" ") {
-		return fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.source())
-	}
 	if r.table != nil {
-		ctx, cancel := r.conn.Bound(ctx)
-		defer cancel()
-		if err := r.conn.DropTable(ctx, r.name, r.table.Id); err != nil {
+		if err := r.dropUnfinished(ctx); err != nil {
 			return err
 		}
 	}
 	// The use goes last. If the drop is refused, the restore can still go on.
 	return r.release(ctx)
+}
+
+// dropUnfinished leaves a table whose restore has ended, even if that was just now.
+func (r *tableRestore) dropUnfinished(ctx context.Context) error {
+	ended := fmt.Errorf("nothing was changed: table %q is not being restored from %s", r.name, r.source())
+	if !strings.HasPrefix(r.table.Spec.Restoring, restorerPrefix+r.source()+" ") {
+		return ended
+	}
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	if r.conn.Node.GetStoredLevel() >= wire.Level4 {
+		return r.conn.DropRestoringTable(ctx, r.table)
+	}
+	// Until an upgrade is finished, a drop has no such condition. A new revision keeps a run that is under way from ending.
+	fence := remote.AlterationOf(r.table)
+	fence.DeletingPaused = new(r.table.DeletingPaused)
+	switch now, err := r.conn.AlterTable(ctx, fence); {
+	case err != nil:
+		return err
+	case now.Spec.Restoring == "":
+		return ended
+	}
+	return r.conn.DropTable(ctx, r.name, r.table.Id)
 }

@@ -92,9 +92,17 @@ func (c *connection) isOwn(f *tampv1.File) bool {
 // eachLiveRun visits one version of a table, whose listing may be too large to hold or to fetch within the timeout.
 // Its import may be unfinished.
 func eachLiveRun(ctx context.Context, conn *connection, table string, visit func(*tampv1.Run) error) error {
+	return eachLiveRunOf(ctx, conn, table, func(*tampv1.Table) {}, visit)
+}
+
+// eachLiveRunOf first shows the table as it is at that version.
+func eachLiveRunOf(ctx context.Context, conn *connection, table string, begin func(*tampv1.Table), visit func(*tampv1.Run) error) error {
 	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
 		if phase := catalog.PhaseOf(part.GetTable()); phase == catalog.PhaseRestoring {
 			return errors.New(phase.NoReads(table))
+		}
+		if part.GetTable() != nil {
+			begin(part.GetTable())
 		}
 		for _, run := range part.Runs {
 			if err := visit(run); err != nil {

@@ -331,7 +331,7 @@ type Deletions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version at which runs last changed their cell while any was open.
 	JoinedVersion uint64 `protobuf:"varint,30,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
-	// The number and the request of the latest.
+	// The number and the request of the latest. From level 4, the request may be that of a drop.
 	Last        uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	LastRequest uint64 `protobuf:"fixed64,6,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	// By number.
@@ -342,7 +342,10 @@ type Deletions struct {
 	Forgotten        uint64 `protobuf:"varint,4,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	ForgottenVersion uint64 `protobuf:"varint,5,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
 	// Set only while some are open.
-	Paused        bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// From level 4: the latest drops of cells, oldest first. Each has its cells, a request, and the number of the deletion before it.
+	Drops         []*v1.Deletion `protobuf:"bytes,8,rep,name=drops,proto3" json:"drops,omitempty"`
+	ForgotDrops   bool           `protobuf:"varint,9,opt,name=forgot_drops,json=forgotDrops,proto3" json:"forgot_drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +436,119 @@ func (x *Deletions) GetPaused() bool {
 	return false
 }
 
+func (x *Deletions) GetDrops() []*v1.Deletion {
+	if x != nil {
+		return x.Drops
+	}
+	return nil
+}
+
+func (x *Deletions) GetForgotDrops() bool {
+	if x != nil {
+		return x.ForgotDrops
+	}
+	return false
+}
+
+// From level 4: the shard's tables that were restored from others, by rising id.
+type Copies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*Copy                `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copies) Reset() {
+	*x = Copies{}
+	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copies) ProtoMessage() {}
+
+func (x *Copies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copies.ProtoReflect.Descriptor instead.
+func (*Copies) Descriptor() ([]byte, []int) {
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Copies) GetAll() []*Copy {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type Copy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has deletions only once the table is forgotten.
+	Shown *v1.TableCopy `protobuf:"bytes,1,opt,name=shown,proto3" json:"shown,omitempty"`
+	// Once the table is forgotten: the last tag that may have its rows, or its source's.
+	LastHold      uint64 `protobuf:"varint,2,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_internal_wire_deletion_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_deletion_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Copy) GetShown() *v1.TableCopy {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *Copy) GetLastHold() uint64 {
+	if x != nil {
+		return x.LastHold
+	}
+	return 0
+}
+
 type SavedDeletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// While it is open, deleted_rows has the table's count at its start.
@@ -453,7 +569,7 @@ type SavedDeletion struct {
 
 func (x *SavedDeletion) Reset() {
 	*x = SavedDeletion{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	mi := &file_internal_wire_deletion_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +581,7 @@ func (x *SavedDeletion) String() string {
 func (*SavedDeletion) ProtoMessage() {}
 
 func (x *SavedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	mi := &file_internal_wire_deletion_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +594,7 @@ func (x *SavedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDeletion.ProtoReflect.Descriptor instead.
 func (*SavedDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedDeletion) GetShown() *v1.Deletion {
@@ -566,7 +682,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\xaa\x02\n" +
+	"lastWindow\"\xf6\x02\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
@@ -575,7 +691,14 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x05ended\x18\x03 \x03(\v2\x18.tamp.wire.SavedDeletionR\x05ended\x12\x1c\n" +
 	"\tforgotten\x18\x04 \x01(\x04R\tforgotten\x12+\n" +
 	"\x11forgotten_version\x18\x05 \x01(\x04R\x10forgottenVersion\x12\x16\n" +
-	"\x06paused\x18\a \x01(\bR\x06paused\"\xa0\x02\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12'\n" +
+	"\x05drops\x18\b \x03(\v2\x11.tamp.v1.DeletionR\x05drops\x12!\n" +
+	"\fforgot_drops\x18\t \x01(\bR\vforgotDrops\"+\n" +
+	"\x06Copies\x12!\n" +
+	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
+	"\x04Copy\x12(\n" +
+	"\x05shown\x18\x01 \x01(\v2\x12.tamp.v1.TableCopyR\x05shown\x12\x1b\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xa0\x02\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +
@@ -598,32 +721,38 @@ func file_internal_wire_deletion_proto_rawDescGZIP() []byte {
 	return file_internal_wire_deletion_proto_rawDescData
 }
 
-var file_internal_wire_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_deletion_proto_goTypes = []any{
 	(*DeleteRows)(nil),       // 0: tamp.wire.DeleteRows
 	(*DeletionProgress)(nil), // 1: tamp.wire.DeletionProgress
 	(*DeletionCount)(nil),    // 2: tamp.wire.DeletionCount
 	(*CellRange)(nil),        // 3: tamp.wire.CellRange
 	(*Deletions)(nil),        // 4: tamp.wire.Deletions
-	(*SavedDeletion)(nil),    // 5: tamp.wire.SavedDeletion
-	(*v1.Deletion)(nil),      // 6: tamp.v1.Deletion
-	(*v1.RowFilter)(nil),     // 7: tamp.v1.RowFilter
+	(*Copies)(nil),           // 5: tamp.wire.Copies
+	(*Copy)(nil),             // 6: tamp.wire.Copy
+	(*SavedDeletion)(nil),    // 7: tamp.wire.SavedDeletion
+	(*v1.Deletion)(nil),      // 8: tamp.v1.Deletion
+	(*v1.RowFilter)(nil),     // 9: tamp.v1.RowFilter
+	(*v1.TableCopy)(nil),     // 10: tamp.v1.TableCopy
 }
 var file_internal_wire_deletion_proto_depIdxs = []int32{
-	6, // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
-	7, // 1: tamp.wire.DeleteRows.filter:type_name -> tamp.v1.RowFilter
-	2, // 2: tamp.wire.DeletionProgress.counts:type_name -> tamp.wire.DeletionCount
-	3, // 3: tamp.wire.DeletionCount.cells:type_name -> tamp.wire.CellRange
-	5, // 4: tamp.wire.Deletions.open:type_name -> tamp.wire.SavedDeletion
-	5, // 5: tamp.wire.Deletions.ended:type_name -> tamp.wire.SavedDeletion
-	6, // 6: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
-	7, // 7: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
-	3, // 8: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
+	9,  // 1: tamp.wire.DeleteRows.filter:type_name -> tamp.v1.RowFilter
+	2,  // 2: tamp.wire.DeletionProgress.counts:type_name -> tamp.wire.DeletionCount
+	3,  // 3: tamp.wire.DeletionCount.cells:type_name -> tamp.wire.CellRange
+	7,  // 4: tamp.wire.Deletions.open:type_name -> tamp.wire.SavedDeletion
+	7,  // 5: tamp.wire.Deletions.ended:type_name -> tamp.wire.SavedDeletion
+	8,  // 6: tamp.wire.Deletions.drops:type_name -> tamp.v1.Deletion
+	6,  // 7: tamp.wire.Copies.all:type_name -> tamp.wire.Copy
+	10, // 8: tamp.wire.Copy.shown:type_name -> tamp.v1.TableCopy
+	8,  // 9: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
+	9,  // 10: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
+	3,  // 11: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_deletion_proto_init() }
@@ -637,7 +766,7 @@ func file_internal_wire_deletion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_deletion_proto_rawDesc), len(file_internal_wire_deletion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

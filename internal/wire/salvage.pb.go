@@ -148,7 +148,7 @@ type Ingest struct {
 	Replaced *v1.Cells `protobuf:"bytes,8,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Its table's writes_sum until then.
 	WritesBefore uint64 `protobuf:"fixed64,9,opt,name=writes_before,json=writesBefore,proto3" json:"writes_before,omitempty"`
-	// The request of its table's latest deletion of rows then.
+	// The request of its table's latest deletion of rows or drop of cells then.
 	AfterDeletion uint64 `protobuf:"fixed64,35,opt,name=after_deletion,json=afterDeletion,proto3" json:"after_deletion,omitempty"`
 	// The count and the hash of Unsettled, just after it.
 	Count uint64 `protobuf:"varint,10,opt,name=count,proto3" json:"count,omitempty"`
@@ -706,6 +706,13 @@ type LostIngests struct {
 	Ingests []*Ingest `protobuf:"bytes,3,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	// What those that were given up would have added to the table's writes_sum.
 	WritesGivenUp uint64 `protobuf:"fixed64,4,opt,name=writes_given_up,json=writesGivenUp,proto3" json:"writes_given_up,omitempty"`
+	// The rest are from level 4. This is the table that had the name at the takeover, if the lost history had dropped it.
+	Predecessor uint64 `protobuf:"varint,5,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// Set if the adopted history had dropped their table, and another had its name.
+	Successor uint64 `protobuf:"varint,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The table's deletions and drops of cells that were lost too, oldest first, and the request of the one before them.
+	Removals      []*v1.Deletion `protobuf:"bytes,7,rep,name=removals,proto3" json:"removals,omitempty"`
+	AfterRemoval  uint64         `protobuf:"fixed64,8,opt,name=after_removal,json=afterRemoval,proto3" json:"after_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +771,34 @@ func (x *LostIngests) GetIngests() []*Ingest {
 func (x *LostIngests) GetWritesGivenUp() uint64 {
 	if x != nil {
 		return x.WritesGivenUp
+	}
+	return 0
+}
+
+func (x *LostIngests) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
+	}
+	return 0
+}
+
+func (x *LostIngests) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *LostIngests) GetRemovals() []*v1.Deletion {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+func (x *LostIngests) GetAfterRemoval() uint64 {
+	if x != nil {
+		return x.AfterRemoval
 	}
 	return 0
 }
@@ -1139,7 +1174,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\x03\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\x03\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -1186,12 +1221,16 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa2\x01\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xb6\x02\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
 	"\aingests\x18\x03 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12&\n" +
-	"\x0fwrites_given_up\x18\x04 \x01(\x06R\rwritesGivenUp\"\x8f\x03\n" +
+	"\x0fwrites_given_up\x18\x04 \x01(\x06R\rwritesGivenUp\x12 \n" +
+	"\vpredecessor\x18\x05 \x01(\x04R\vpredecessor\x12\x1c\n" +
+	"\tsuccessor\x18\x06 \x01(\x04R\tsuccessor\x12-\n" +
+	"\bremovals\x18\a \x03(\v2\x11.tamp.v1.DeletionR\bremovals\x12#\n" +
+	"\rafter_removal\x18\b \x01(\x06R\fafterRemoval\"\x8f\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +
@@ -1268,10 +1307,11 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*EarlierStep)(nil),       // 13: tamp.wire.EarlierStep
 	(*v1.Cells)(nil),          // 14: tamp.v1.Cells
 	(*v1.TableSpec)(nil),      // 15: tamp.v1.TableSpec
-	(*v1.Token)(nil),          // 16: tamp.v1.Token
-	(*v1.Table)(nil),          // 17: tamp.v1.Table
-	(*v1.TableSalvage)(nil),   // 18: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 19: tamp.v1.EarlierUploads
+	(*v1.Deletion)(nil),       // 16: tamp.v1.Deletion
+	(*v1.Token)(nil),          // 17: tamp.v1.Token
+	(*v1.Table)(nil),          // 18: tamp.v1.Table
+	(*v1.TableSalvage)(nil),   // 19: tamp.v1.TableSalvage
+	(*v1.EarlierUploads)(nil), // 20: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
 	14, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
@@ -1282,19 +1322,20 @@ var file_internal_wire_salvage_proto_depIdxs = []int32{
 	9,  // 5: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
 	15, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
 	2,  // 7: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
-	0,  // 8: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
-	16, // 9: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
-	9,  // 10: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	17, // 11: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
-	18, // 12: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	19, // 13: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	1,  // 14: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	19, // 15: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
+	0,  // 9: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
+	17, // 10: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
+	9,  // 11: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
+	18, // 12: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	19, // 13: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	20, // 14: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	1,  // 15: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	20, // 16: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }

@@ -435,8 +435,10 @@ type TableHeader struct {
 	ImportedRuns uint64 `protobuf:"varint,30,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
 	Importing    bool   `protobuf:"varint,31,opt,name=importing,proto3" json:"importing,omitempty"`
 	ImportName   string `protobuf:"bytes,33,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
-	Released     uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
-	Borrowed     bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
+	// From level 4: the table's last position before its unfinished import.
+	ImportBegan uint64 `protobuf:"varint,35,opt,name=import_began,json=importBegan,proto3" json:"import_began,omitempty"`
+	Released    uint64 `protobuf:"varint,32,opt,name=released,proto3" json:"released,omitempty"`
+	Borrowed    bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// How many KeptRuns end the table: first those that linger, and then the others.
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
@@ -618,6 +620,13 @@ func (x *TableHeader) GetImportName() string {
 		return x.ImportName
 	}
 	return ""
+}
+
+func (x *TableHeader) GetImportBegan() uint64 {
+	if x != nil {
+		return x.ImportBegan
+	}
+	return 0
 }
 
 func (x *TableHeader) GetReleased() uint64 {
@@ -1159,7 +1168,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xcf\v\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xf2\v\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1180,7 +1189,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rimported_runs\x18\x1e \x01(\x04R\fimportedRuns\x12\x1c\n" +
 	"\timporting\x18\x1f \x01(\bR\timporting\x12\x1f\n" +
 	"\vimport_name\x18! \x01(\tR\n" +
-	"importName\x12\x1a\n" +
+	"importName\x12!\n" +
+	"\fimport_began\x18# \x01(\x04R\vimportBegan\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
 	"\bborrowed\x18\" \x01(\bR\bborrowed\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +

@@ -639,6 +639,13 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ImportBegan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportBegan))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Borrowed {
 		i--
 		if m.Borrowed {
@@ -1402,6 +1409,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.Borrowed {
 		n += 3
+	}
+	if m.ImportBegan != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportBegan))
 	}
 	if m.Kept != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kept))
@@ -3189,6 +3199,25 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Borrowed = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportBegan", wireType)
+			}
+			m.ImportBegan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportBegan |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)

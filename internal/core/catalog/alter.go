@@ -42,9 +42,9 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
 	exported := *cmp.Or(req.Exported, &t.exported)
 	if req.GetId() != 0 && (TableID(req.GetId()) != t.table || req.GetRevision() != t.revision) {
-		asAsked := proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
+		asAsked := TableID(req.GetId()) == t.table && proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
 			proto.Equal(t.joiningAfter(req), t.joining) && (!req.GetResumeDeletions() || !t.DeletionsPaused()) &&
-			(req.GetRetention() == nil || (TableID(req.GetId()) == t.table && proto.Equal(req.GetRetention(), t.retention)))
+			(req.GetRetention() == nil || proto.Equal(req.GetRetention(), t.retention))
 		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 		}

@@ -26,6 +26,12 @@ func init() {
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.DropTableRequest], table: (*tampv1.DropTableRequest).GetTable,
 		needs: (*Catalog).needsOfDropTable, work: (*Catalog).workOfDrop, apply: (*Catalog).dropTable,
+		level: func(req *tampv1.DropTableRequest) uint32 {
+			if req.GetIfRestoring() != "" {
+				return wire.Level4
+			}
+			return 0
+		},
 	})
 }
 
@@ -78,6 +84,9 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	outcome := &wire.Outcome{Table: t.Info()}
 	if t.dropped {
 		return outcome
+	}
+	if restorer := req.GetIfRestoring(); restorer != "" && restorer != t.spec.GetRestoring() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the restore of table %q has ended, so it was not dropped", req.GetTable())
 	}
 	if req.GetIfEmpty() {
 		if refusal := t.judgeEmpty("is no longer empty, so it was not dropped"); refusal != nil {

@@ -27,7 +27,8 @@ const UnknownImport = "begun by an earlier release"
 // imports is a table's state that only imports give it.
 type imports struct {
 	importedRuns uint64
-	importName   string // That of the unfinished import.
+	importName   string   // That of the unfinished import.
+	importBegan  Position // The table's last before that import.
 	// Another cluster may still use some imported objects. Nothing says which, so none becomes unneeded.
 	borrowed bool
 	// Garbage records that were collected, cut down to their imported objects.
@@ -38,7 +39,7 @@ func init() {
 	register[*wire.Command_Import]((*wire.Command).GetImport, command[*tampv1.ImportRequest]{
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true,
-		needs: (*Catalog).needsOfImport, apply: (*Catalog).importRuns,
+		needs: (*Catalog).needsOfJudgedImport, apply: (*Catalog).importRuns,
 	})
 }
 
@@ -95,7 +96,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				`table %q is published, and engines may misread imported files: import into one that is not, and then run "tamp table alter --iceberg"`, req.GetTable())
 		}
-		if reason := t.uncorrectable(rules.CellOf(run), nil); reason != "" && !outcome.Present[i] && t.mergedBytes > 0 {
+		if reason := c.overwritesFolded(t, rules.CellOf(run), req.GetDryRun()); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.exported {
@@ -110,6 +111,40 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		return refusal
 	}
 	return outcome
+}
+
+// overwritesFolded says why an imported run could hide a folded row of its cell, or returns "". Folded rows come by imports,
+// restores and clones too, and nothing marks them then, so any run from before this import may have some.
+func (c *Catalog) overwritesFolded(t *Table, cell Cell, dryRun bool) string {
+	if reason := t.uncorrectable(cell, nil); reason != "" && t.mergedBytes > 0 {
+		return reason
+	}
+	// A door makes a dry run of each import, which changes nothing and so needs no level.
+	if !dryRun && c.Level() < wire.Level4 || t.spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.lastFoldedWindow() {
+		return ""
+	}
+	if !slices.ContainsFunc(t.Around(t.beforeImport(cell), 1, nil), func(run Run) bool { return run.Position <= t.beforeImport(cell).Last }) {
+		return ""
+	}
+	return fmt.Sprintf("%s, and has rows of window %d that may be folded, which an imported row could not overwrite", t.describeFolded(), cell.Window)
+}
+
+// beforeImport returns the last place in a window's cell that is older than the import which is under way, or about to begin.
+func (t *Table) beforeImport(cell Cell) Span {
+	if t.importing {
+		return Place{Cell: t.home(cell), Position: t.importBegan}.Span()
+	}
+	return endOf(t.home(cell))
+}
+
+// needsOfJudgedImport adds what overwritesFolded reads.
+func (c *Catalog) needsOfJudgedImport(req *tampv1.ImportRequest) {
+	c.needsOfImport(req)
+	if t := c.Table(req.GetTable()); t != nil && t.spec.GetDownsampling() != nil && t.NewestWins() {
+		for _, run := range req.GetRuns() {
+			c.pager.Try(func() { t.runs.Touch(t.beforeImport(rules.CellOf(run))) })
+		}
+	}
 }
 
 // mayEndImport reports whether a request is part of the table's unfinished import, if there is one.
@@ -186,12 +221,14 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		c.tableChanged(t)
 	}
 	raised := c.raiseSequences(t, req.GetSequences())
-	t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised)
-	if t.importing {
-		c.epoch++
+	if !t.importing && c.Level() >= wire.Level4 {
+		t.importBegan = t.lastPosition
 	}
-	if t.importName = ""; t.importing {
+	if t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised); t.importing {
+		c.epoch++
 		t.importName = req.GetName()
+	} else {
+		t.importName, t.importBegan = "", 0
 	}
 	t.importedRuns += uint64(len(fresh))
 	t.borrowed = t.borrowed || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))

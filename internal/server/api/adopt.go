@@ -32,13 +32,14 @@ func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv
 	if req.DryRun {
 		return s.judgeImport(ctx, req, call.Shard)
 	}
+	// A reservation is for ever, so none is made for an import that is sure to be refused. A dry run also has the rules
+	// of a level that is not yet in force.
+	dryRun := proto.CloneOf(req)
+	dryRun.DryRun = true
+	if _, err := s.judgeImportIn(ctx, dryRun, call.Shard, call.Shard); err != nil {
+		return nil, err
+	}
 	if call.Shard != catalog.LedgerShard {
-		// A reservation is for ever, so none is made for an import that is sure to be refused.
-		dryRun := proto.CloneOf(req)
-		dryRun.DryRun = true
-		if _, err := s.judgeImportIn(ctx, dryRun, call.Shard, call.Shard); err != nil {
-			return nil, err
-		}
 		if _, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}}); err != nil {
 			return nil, err
 		}

@@ -336,7 +336,11 @@ type ListDeletionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// If set, it is this table of that name. One that was dropped is remembered for as long as any of its files.
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The rest are for the members' own use. This asks a shard only for the tables that were restored from others.
+	Copies bool `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	// This asks only for what is left of the table with this id.
+	RemainsOf     uint64 `protobuf:"varint,4,opt,name=remains_of,json=remainsOf,proto3" json:"remains_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,12 +389,30 @@ func (x *ListDeletionsRequest) GetId() uint64 {
 	return 0
 }
 
+func (x *ListDeletionsRequest) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
+}
+
+func (x *ListDeletionsRequest) GetRemainsOf() uint64 {
+	if x != nil {
+		return x.RemainsOf
+	}
+	return 0
+}
+
 type DeletionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The open ones, and the last 256 that have ended, by number.
 	Deletions []*Deletion `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	// For a dropped table: those of the later tables of its name, which may have been restored from it.
-	OfSuccessors  []*Deletion `protobuf:"bytes,2,rep,name=of_successors,json=ofSuccessors,proto3" json:"of_successors,omitempty"`
+	// For a dropped table: those of the later tables of its name, and of the tables that were restored from it.
+	OfSuccessors []*Deletion `protobuf:"bytes,2,rep,name=of_successors,json=ofSuccessors,proto3" json:"of_successors,omitempty"`
+	// How many more of those there were.
+	Unlisted uint64 `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// For the members' own use.
+	Copies        []*TableCopy `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +461,115 @@ func (x *DeletionList) GetOfSuccessors() []*Deletion {
 	return nil
 }
 
+func (x *DeletionList) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
+}
+
+func (x *DeletionList) GetCopies() []*TableCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+// A table in a line of restores.
+type TableCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The id of the table that it was restored from, or 0.
+	Source    uint64      `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
+	Deletions []*Deletion `protobuf:"bytes,4,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Unlisted  uint64      `protobuf:"varint,5,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// If it was dropped: as in a Deletion, for all its files.
+	KeptBy        string `protobuf:"bytes,6,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
+	ErasedUnixMs  int64  `protobuf:"varint,7,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableCopy) Reset() {
+	*x = TableCopy{}
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableCopy) ProtoMessage() {}
+
+func (x *TableCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
+func (*TableCopy) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TableCopy) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TableCopy) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *TableCopy) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *TableCopy) GetDeletions() []*Deletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *TableCopy) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
+}
+
+func (x *TableCopy) GetKeptBy() string {
+	if x != nil {
+		return x.KeptBy
+	}
+	return ""
+}
+
+func (x *TableCopy) GetErasedUnixMs() int64 {
+	if x != nil {
+		return x.ErasedUnixMs
+	}
+	return 0
+}
+
 type CancelDeletionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -450,7 +581,7 @@ type CancelDeletionRequest struct {
 
 func (x *CancelDeletionRequest) Reset() {
 	*x = CancelDeletionRequest{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +593,7 @@ func (x *CancelDeletionRequest) String() string {
 func (*CancelDeletionRequest) ProtoMessage() {}
 
 func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +606,7 @@ func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDeletionRequest.ProtoReflect.Descriptor instead.
 func (*CancelDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CancelDeletionRequest) GetTable() string {
@@ -505,7 +636,7 @@ type UndoneDeletions struct {
 
 func (x *UndoneDeletions) Reset() {
 	*x = UndoneDeletions{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +648,7 @@ func (x *UndoneDeletions) String() string {
 func (*UndoneDeletions) ProtoMessage() {}
 
 func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +661,7 @@ func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
 func (*UndoneDeletions) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UndoneDeletions) GetTable() string {
@@ -586,13 +717,26 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\fdeleted_rows\x18\v \x01(\x04R\vdeletedRows\x12\x17\n" +
 	"\akept_by\x18\f \x01(\tR\x06keptBy\x12$\n" +
 	"\x0eerased_unix_ms\x18\r \x01(\x03R\ferasedUnixMsB\r\n" +
-	"\v_files_left\"<\n" +
+	"\v_files_left\"s\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"w\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06copies\x18\x03 \x01(\bR\x06copies\x12\x1d\n" +
+	"\n" +
+	"remains_of\x18\x04 \x01(\x04R\tremainsOf\"\xbf\x01\n" +
 	"\fDeletionList\x12/\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x126\n" +
-	"\rof_successors\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\fofSuccessors\"G\n" +
+	"\rof_successors\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\fofSuccessors\x12\x1a\n" +
+	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12*\n" +
+	"\x06copies\x18\x04 \x03(\v2\x12.tamp.v1.TableCopyR\x06copies\"\xd5\x01\n" +
+	"\tTableCopy\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\x04R\x06source\x12/\n" +
+	"\tdeletions\x18\x04 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x12\x1a\n" +
+	"\bunlisted\x18\x05 \x01(\x04R\bunlisted\x12\x17\n" +
+	"\akept_by\x18\x06 \x01(\tR\x06keptBy\x12$\n" +
+	"\x0eerased_unix_ms\x18\a \x01(\x03R\ferasedUnixMs\"G\n" +
 	"\x15CancelDeletionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\"t\n" +
@@ -620,33 +764,36 @@ func file_proto_tamp_v1_deletion_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_deletion_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_proto_tamp_v1_deletion_proto_goTypes = []any{
 	(DeletionState)(0),            // 0: tamp.v1.DeletionState
 	(*DeleteRowsRequest)(nil),     // 1: tamp.v1.DeleteRowsRequest
 	(*Deletion)(nil),              // 2: tamp.v1.Deletion
 	(*ListDeletionsRequest)(nil),  // 3: tamp.v1.ListDeletionsRequest
 	(*DeletionList)(nil),          // 4: tamp.v1.DeletionList
-	(*CancelDeletionRequest)(nil), // 5: tamp.v1.CancelDeletionRequest
-	(*UndoneDeletions)(nil),       // 6: tamp.v1.UndoneDeletions
-	(*Cells)(nil),                 // 7: tamp.v1.Cells
-	(*KeyRange)(nil),              // 8: tamp.v1.KeyRange
-	(*Predicate)(nil),             // 9: tamp.v1.Predicate
+	(*TableCopy)(nil),             // 5: tamp.v1.TableCopy
+	(*CancelDeletionRequest)(nil), // 6: tamp.v1.CancelDeletionRequest
+	(*UndoneDeletions)(nil),       // 7: tamp.v1.UndoneDeletions
+	(*Cells)(nil),                 // 8: tamp.v1.Cells
+	(*KeyRange)(nil),              // 9: tamp.v1.KeyRange
+	(*Predicate)(nil),             // 10: tamp.v1.Predicate
 }
 var file_proto_tamp_v1_deletion_proto_depIdxs = []int32{
-	7, // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
-	8, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
-	9, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
-	0, // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
-	7, // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
-	2, // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
-	2, // 6: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
-	2, // 7: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
+	9,  // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
+	10, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
+	0,  // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
+	8,  // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
+	2,  // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
+	2,  // 6: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
+	5,  // 7: tamp.v1.DeletionList.copies:type_name -> tamp.v1.TableCopy
+	2,  // 8: tamp.v1.TableCopy.deletions:type_name -> tamp.v1.Deletion
+	2,  // 9: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_deletion_proto_init() }
@@ -664,7 +811,7 @@ func file_proto_tamp_v1_deletion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_deletion_proto_rawDesc), len(file_proto_tamp_v1_deletion_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

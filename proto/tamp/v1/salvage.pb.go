@@ -31,9 +31,12 @@ type SalvageRequest struct {
 	// Go on in a newest-wins table that has had other writes since, although these rows then hide those.
 	AsNewest bool `protobuf:"varint,3,opt,name=as_newest,json=asNewest,proto3" json:"as_newest,omitempty"`
 	// Forget each ingest that cannot be committed, and go on with the next. Its uploads stay.
+	// One that as_newest or undo_deletions would let in is forgotten only if the table's first obstacle is of that kind too.
 	GiveUp bool `protobuf:"varint,4,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	// Go on in a table from which rows have been deleted since, although these may be among them.
 	UndoDeletions bool `protobuf:"varint,5,opt,name=undo_deletions,json=undoDeletions,proto3" json:"undo_deletions,omitempty"`
+	// An earlier try of this request may have been carried out, so the first obstacle may not be the one that its caller saw.
+	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +102,13 @@ func (x *SalvageRequest) GetGiveUp() bool {
 func (x *SalvageRequest) GetUndoDeletions() bool {
 	if x != nil {
 		return x.UndoDeletions
+	}
+	return false
+}
+
+func (x *SalvageRequest) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
 	}
 	return false
 }
@@ -169,7 +179,9 @@ type TableSalvage struct {
 	GivenUp  uint64 `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Left     uint64 `protobuf:"varint,6,opt,name=left,proto3" json:"left,omitempty"`
 	// Why the first of those that are left cannot be committed, or else why the last was given up.
-	Obstacle      string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The upload and the obstacle of each that was given up, as far as there is room.
+	Forgotten     []string `protobuf:"bytes,8,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +263,13 @@ func (x *TableSalvage) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *TableSalvage) GetForgotten() []string {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // Counts the objects of earlier epochs that no table or backup has. Rows that were acknowledged and then lost may be in them.
@@ -355,17 +374,18 @@ var File_proto_tamp_v1_salvage_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\xa7\x01\n" +
+	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\xc3\x01\n" +
 	"\x0eSalvageRequest\x12\x1f\n" +
 	"\vtable_names\x18\x01 \x03(\tR\n" +
 	"tableNames\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
 	"\tas_newest\x18\x03 \x01(\bR\basNewest\x12\x17\n" +
 	"\agive_up\x18\x04 \x01(\bR\x06giveUp\x12%\n" +
-	"\x0eundo_deletions\x18\x05 \x01(\bR\rundoDeletions\"Z\n" +
+	"\x0eundo_deletions\x18\x05 \x01(\bR\rundoDeletions\x12\x1a\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\"Z\n" +
 	"\rSalvageReport\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.tamp.v1.TableSalvageR\x06tables\x12\x1a\n" +
-	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\"\xbd\x01\n" +
+	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\"\xdb\x01\n" +
 	"\fTableSalvage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x12\n" +
@@ -373,7 +393,8 @@ const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\breplayed\x18\x04 \x01(\x04R\breplayed\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\x04R\agivenUp\x12\x12\n" +
 	"\x04left\x18\x06 \x01(\x04R\x04left\x12\x1a\n" +
-	"\bobstacle\x18\a \x01(\tR\bobstacle\"/\n" +
+	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1c\n" +
+	"\tforgotten\x18\b \x03(\tR\tforgotten\"/\n" +
 	"\x15EarlierUploadsRequest\x12\x16\n" +
 	"\x06remove\x18\x01 \x01(\bR\x06remove\"@\n" +
 	"\x0eEarlierUploads\x12\x18\n" +

@@ -1434,7 +1434,9 @@ type DropTableRequest struct {
 	// Required, so that a delayed retry cannot drop a new table of the same name.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Makes the call a conflict if the table has any file.
-	IfEmpty       bool `protobuf:"varint,90,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	IfEmpty bool `protobuf:"varint,90,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	// If set, makes the call a conflict unless the table's spec still has this "restoring".
+	IfRestoring   string `protobuf:"bytes,120,opt,name=if_restoring,json=ifRestoring,proto3" json:"if_restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1488,6 +1490,13 @@ func (x *DropTableRequest) GetIfEmpty() bool {
 		return x.IfEmpty
 	}
 	return false
+}
+
+func (x *DropTableRequest) GetIfRestoring() string {
+	if x != nil {
+		return x.IfRestoring
+	}
+	return ""
 }
 
 type ListTablesRequest struct {
@@ -2610,11 +2619,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x1e\n" +
-	"\x02in\x18\x04 \x01(\v2\x0e.tamp.v1.CellsR\x02in\"S\n" +
+	"\x02in\x18\x04 \x01(\v2\x0e.tamp.v1.CellsR\x02in\"v\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
-	"\bif_empty\x18Z \x01(\bR\aifEmpty\"C\n" +
+	"\bif_empty\x18Z \x01(\bR\aifEmpty\x12!\n" +
+	"\fif_restoring\x18x \x01(\tR\vifRestoring\"C\n" +
 	"\x11ListTablesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06search\x18x \x01(\tR\x06search\"<\n" +

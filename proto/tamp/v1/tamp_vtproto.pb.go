@@ -1404,6 +1404,15 @@ func (m *DropTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IfRestoring) > 0 {
+		i -= len(m.IfRestoring)
+		copy(dAtA[i:], m.IfRestoring)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IfRestoring)))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IfEmpty {
 		i--
 		if m.IfEmpty {
@@ -2927,6 +2936,10 @@ func (m *DropTableRequest) SizeVT() (n int) {
 	}
 	if m.IfEmpty {
 		n += 3
+	}
+	l = len(m.IfRestoring)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6639,6 +6652,38 @@ func (m *DropTableRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEmpty = bool(v != 0)
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfRestoring", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IfRestoring = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

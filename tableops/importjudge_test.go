@@ -1,0 +1,42 @@
+package tableops_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarrystone/tamp/format/sstable"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
+)
+
+func TestAFolderIsComparedWithTheJoinedCellThatHasItsWindow(t *testing.T) {
+	const day, hour = 19_000 * 86400, 19_000*86400 + 3600
+	ctx, cluster, table := t.Context(), startCluster(), newName()
+	id := must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{Name: table, Format: sstable.Name})).Id
+	joined := &tampv1.Joining{KeysDecideWindows: true, Joined: []*tampv1.Joined{{Seconds: 86400, Before: day + 86400}}}
+	must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table, Id: id, Joining: joined}))
+	for i, want := range []error{nil, tableops.ErrMayHideRows} {
+		folder := tableops.Folder{Prefix: fmt.Sprint("joined/", table, "/", i, "/"), Table: table, Window: new(int64(hour))}
+		putSSTables(folder.Prefix, "a")
+		_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &folder})
+		requireKind(t, err, want)
+	}
+}
+
+func TestAnExportIsRefusedByATableThatHasNotDroppedItsColumns(t *testing.T) {
+	ctx, cluster, table, other := t.Context(), startCluster(), newName(), newName()
+	for name, columns := range map[string]string{table: `"k":"INT64","user":"INT64"`, other: `"k":"INT64"`} {
+		must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{
+			Name: name, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{` + columns + `}}`,
+		}))
+	}
+	must(cluster.Client.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: table, Drop: []string{"user"}}))
+	var lines bytes.Buffer
+	must(cluster.Export(ctx, &lines, tableops.ExportOptions{Tables: []string{table}, Unpaused: true}))
+	renamed := strings.ReplaceAll(lines.String(), `"`+table+`"`, `"`+other+`"`)
+	if _, err := cluster.Import(ctx, tableops.ImportOptions{Manifest: strings.NewReader(renamed), Edited: true}); !strings.Contains(fmt.Sprint(err), `dropped column "user"`) {
+		t.Errorf("the import gives %v", err)
+	}
+}
