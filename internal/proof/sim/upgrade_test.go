@@ -2,7 +2,12 @@
 
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // TestSeeds, with -seeds and this tag, runs any number of them.
 func TestRollingUpgrades(t *testing.T) {
@@ -11,7 +16,7 @@ func TestRollingUpgrades(t *testing.T) {
 		t.Error(failure.Err, " -tags nextlevel")
 	}
 	for _, state := range []string{
-		"fault: restart at the release of level 3", "upgrade cut short", "upgrade finished among faults",
+		fmt.Sprint("fault: restart at the release of level ", wire.ReleaseLevel), "upgrade cut short", "upgrade finished among faults",
 		"new command refused at the old level", "new command applied",
 	} {
 		if summary.Reached[state] == 0 {
