@@ -188,7 +188,9 @@ func (c *testCluster) submitCommands(n *testNode, commands ...*wire.Command) (<-
 	must(c.t, err)
 	for i, command := range commands {
 		call, refusal := door.Route(uint64(i+1), command, c.genesis.Shards)
-		if refusal != nil {
+		if result := command.GetResult(); result != "" {
+			call = door.Call{ID: uint64(i + 1), Shard: catalog.ShardOfToken(wire.TokenOfResult(result), c.genesis.Shards), Result: result}
+		} else if refusal != nil {
 			c.t.Fatal(refusal)
 		}
 		session.Submit([]door.Call{call})

@@ -73,7 +73,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 			request := &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}
 			moved, err = h.copyFrom(ctx, from, request, func(donated *wire.Snapshot, r io.Reader) (err error) {
 				if state, donated.Bytes, err = h.storeCopy(file, r); err == nil {
-					snapshot, donated.SegmentBytes = donated, state.(*shard.State).Segments().Bytes()
+					snapshot, donated.SegmentBytes = donated, state.(*shard.State).Named().Bytes()
 				}
 				return err
 			})
@@ -96,7 +96,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 // storeCopy makes a snapshot file of a checkpoint whose segments have arrived.
 func (h *shardHost) storeCopy(file uint64, from io.Reader) (state any, bytes uint64, err error) {
 	if state, bytes, err = h.snapshots.Receive(file, from, h.decode); err == nil {
-		err = h.holdSegments(file, state.(*shard.State).Segments())
+		err = h.holdSegments(file, state.(*shard.State).Named())
 	}
 	if err != nil && !errors.Is(err, logstore.ErrBadSource) && h.ctx.Err() == nil {
 		h.node.fail(h.node.diskFault("store a snapshot", err))

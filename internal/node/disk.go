@@ -55,7 +55,7 @@ func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
 		if boot.Snapshot, err = h.snapshots.Load(file, h.decode); err != nil {
 			return err
 		}
-		h.segments.Hold(file, boot.Snapshot.(*shard.State).Segments())
+		h.segments.Hold(file, boot.Snapshot.(*shard.State).Named())
 	}
 	return h.snapshots.KeepOnly(file)
 }

@@ -64,7 +64,7 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 	if err != nil {
 		return nil, nil, err
 	}
-	snapshot.SegmentBytes = state.(*shard.State).Segments().Bytes()
+	snapshot.SegmentBytes = state.(*shard.State).Named().Bytes()
 	return snapshot, state, nil
 }
 

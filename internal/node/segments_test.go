@@ -211,12 +211,20 @@ func TestADiskThatTakesNoSegmentStopsTheNodeAndLosesNothing(t *testing.T) {
 
 func (c *testCluster) saveImports(n *testNode) {
 	h := n.Node.member.Load().shard(0)
-	for range 2 { // The first snapshot to end may have begun before the imports.
-		saved := n.Status().Shards[0].Snapshots
-		c.write(n, 1)
-		must(c.t, h.call(c.t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
-		c.eventually("a snapshot is saved", func() bool { return n.Status().Shards[0].Snapshots > saved })
+	askUntil := func(want uint64) (saved uint64) {
+		must(c.t, h.call(c.t.Context(), func(time.Duration) {
+			if saved = h.shard.Replica().Status().Snapshots; saved < want {
+				h.shard.Replica().SaveSnapshotSoon()
+			}
+		}))
+		return saved
 	}
+	want := askUntil(0) + 2 // The first to end may have begun before the imports.
+	c.eventually("a snapshot is saved", func() bool {
+		c.write(n, 1)
+		return askUntil(want) >= want
+	})
+	c.write(n, 1) // The log names it from its next write.
 }
 
 // No segment is a dropped table's alone, so the live runs must be moved out. Up to a segment's worth may stay wasted.

@@ -82,15 +82,24 @@ func (c *Catalog) Checkpoint() io.WriterTo {
 
 // Read takes a checkpoint whose segments are in the store, or a whole snapshot, which it puts there.
 func Read(from io.Reader, store segment.Store) (*Catalog, error) {
+	c, _, err := ReadNamed(from, store)
+	return c, err
+}
+
+// ReadNamed is Read for whoever keeps the checkpoint, and so must keep the segments that its manifest names.
+// The catalog may have fewer from the start, since opening it moves the slabs' runs into the tree.
+func ReadNamed(from io.Reader, store segment.Store) (c *Catalog, named *segment.Set, err error) {
 	r := bufio.NewReader(from)
-	disk, err := segment.Open(r, store)
-	switch {
-	case err != nil:
-		return nil, err
+	switch disk, failure := segment.Open(r, store); {
+	case failure != nil:
+		err = failure
 	case disk == nil:
-		return LoadOnto(r, segment.NewWriter(store))
+		c, err = LoadOnto(r, segment.NewWriter(store))
+	default:
+		named = disk.Set()
+		c, err = Open(r, disk)
 	}
-	return Open(r, disk)
+	return c, named, err
 }
 
 // Open reads a checkpoint's root, and the items that it takes to index every table and to hold every job's runs.

@@ -279,7 +279,7 @@ func (m machine) Restore(decoded any) {
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)
 	m.outbox.Resume(m.now, m.unshipped)
-	m.unshipped = nil
+	m.unshipped, m.named = nil, nil
 	m.agreement = agreement{appliedAt: m.now}
 }
 

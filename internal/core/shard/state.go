@@ -32,8 +32,9 @@ type State struct {
 	copied, current bool
 	// The level has risen since the last snapshot, so a restart would convert all of it again.
 	risen bool
-	// From the snapshot's preface, until Restore.
+	// From the snapshot's preface and manifest, until Restore.
 	unshipped *wire.Unshipped
+	named     *segment.Set
 }
 
 // NewState returns the state before a shard's first entry.
@@ -74,14 +75,14 @@ func Decode(from io.Reader, store segment.Store) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := catalog.Read(r, store)
+	c, named, err := catalog.ReadNamed(r, store)
 	if unreadable, is := errors.AsType[catalog.UnreadableError](err); is {
 		return nil, unreadableError{unreadable, unshipped}
 	} else if err != nil {
 		return nil, err
 	}
 	s := stateOf(c, store)
-	s.unshipped = unshipped
+	s.unshipped, s.named = unshipped, named
 	return s, nil
 }
 
@@ -143,7 +144,10 @@ func (s *State) freeze() io.WriterTo {
 	return s.catalog.Checkpoint()
 }
 
-// Segments returns those that the state has now.
+// Named returns the segments that a decoded snapshot needs for as long as it is kept. It is nil once a replica has the state.
+func (s *State) Named() *segment.Set { return s.named }
+
+// Segments returns those that the state has now. They are no guide to what a snapshot needs, even just after Decode.
 func (s *State) Segments() *segment.Set {
 	if s.old != nil {
 		return nil

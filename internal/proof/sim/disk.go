@@ -140,7 +140,7 @@ func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.after(h.diskTime()+h.between(0, 100*ms), func() {
 		h.syncSegments(segment.SetOf(state).Segments(), func() {
 			h.reach("snapshot saved")
-			h.storeSnapshot(file, h.bytesOf(state))
+			h.storeSnapshot(file, state)
 			h.shard.Replica().SnapshotSaved(h.clock(), file, uint64(len(h.disk.files[file].data)))
 			h.wake(&h.loop)
 		})
@@ -204,9 +204,8 @@ func (h *host) FetchSnapshot(from, ticket, file uint64) {
 // storeCopy makes a snapshot file of a state whose segments have been copied.
 func (h *host) storeCopy(file uint64, snapshot *wire.Snapshot, frozen io.WriterTo, then func(*wire.Snapshot, any)) {
 	h.syncSegments(segment.SetOf(frozen).Segments(), func() {
-		data := h.bytesOf(frozen)
-		if state := h.storeSnapshot(file, data); state != nil {
-			snapshot.Bytes, snapshot.SegmentBytes = uint64(len(data)), state.Segments().Bytes()
+		if state := h.storeSnapshot(file, frozen); state != nil {
+			snapshot.Bytes, snapshot.SegmentBytes = uint64(len(h.disk.files[file].data)), state.Named().Bytes()
 			then(snapshot, state)
 		}
 	})

@@ -234,6 +234,8 @@ func (h *host) load() replica.Boot {
 			h.reach("a boot finds no state")
 		} else if err != nil {
 			h.fail("%v names a snapshot file that does not load: %w", h, err)
+		} else {
+			h.segments.named = boot.Snapshot.(*shard.State).Named()
 		}
 	}
 	d.files = kept

@@ -140,7 +140,8 @@ func (h *host) Load(work func() func()) {
 }
 
 // storeSnapshot puts a snapshot file on the disk, with its segments. It returns the state that a boot would find.
-func (h *host) storeSnapshot(file uint64, data []byte) *shard.State {
+func (h *host) storeSnapshot(file uint64, frozen io.WriterTo) *shard.State {
+	data := h.bytesOf(frozen)
 	decoded, err := shard.Decode(bytes.NewReader(data), h.segments)
 	if err != nil {
 		h.fail("%v has a snapshot that does not load: %w", h, err)
@@ -148,7 +149,10 @@ func (h *host) storeSnapshot(file uint64, data []byte) *shard.State {
 	}
 	state := decoded.(*shard.State)
 	h.disk.files[file] = snapshotFile{data, h.bytesOf(state.Whole())}
-	h.segments.named = state.Segments()
+	h.segments.named = state.Named()
+	if kept, needed := state.Named().Segments(), segment.SetOf(frozen).Segments(); !slices.Equal(kept, needed) {
+		h.fail("%v would keep the segments %v for a snapshot that needs %v", h, kept, needed)
+	}
 	h.noteSync()
 	return state
 }
