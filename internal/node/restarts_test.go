@@ -11,15 +11,15 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// ingestFiles adds a run to each of so many cells.
-func (c *testCluster) ingestFiles(n *testNode, cells int) {
+// ingestFiles adds so many runs, to the same few cells in turn.
+func (c *testCluster) ingestFiles(n *testNode, runs int) {
 	c.t.Helper()
 	begun := c.log(n, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: c.acknowledged[0]}}})
 	req := &tampv1.CommitRequest{Token: begun.GetLease().GetToken()}
 	prefix := rules.Prefix(begun.GetRoot(), wire.TableID(begun.GetTableId()), req.Token)
-	for i := range cells {
-		file := &tampv1.File{Path: fmt.Sprint(prefix, i), Bytes: 1, Rows: 1, MinKey: []byte("k"), MaxKey: []byte("k"), Blob: make([]byte, 200)}
-		req.Runs = append(req.Runs, &tampv1.Run{Window: int64(i), Files: []*tampv1.File{file}})
+	for i := range runs {
+		file := &tampv1.File{Path: fmt.Sprint(prefix, i), Bytes: 1, Rows: 1, MinKey: []byte("k"), MaxKey: []byte("k"), Blob: make([]byte, 80)}
+		req.Runs = append(req.Runs, &tampv1.Run{Window: int64(i % filesPerImport), Files: []*tampv1.File{file}})
 	}
 	o := c.log(n, &wire.Command{Op: &wire.Command_Result{Result: new(rules.Packer).Pack(req)}})
 	if o.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
@@ -39,7 +39,7 @@ func (c *testCluster) sweep(n *testNode) {
 func TestASnapshotKeepsThePiecesThatOpeningItFrees(t *testing.T) {
 	for opener, members := range map[string]uint32{"a start": 1, "a copy": 3} {
 		t.Run(opener, func(t *testing.T) {
-			c := pagingCluster(t, members, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.CatalogMemoryBytes = 256<<10, 0 })
+			c := pagingCluster(t, members, func(n *testNode) { n.cfg.SnapshotFloor, n.cfg.CatalogMemoryBytes = 128<<10, 0 })
 			n := c.nodes[0]
 			c.ingestFiles(n, 6*filesPerImport) // So many go straight to the tree.
 			for _, each := range c.nodes {
