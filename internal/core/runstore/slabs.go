@@ -124,7 +124,7 @@ func (s *Slab) addBytes(bytes uint64) { s.mostBytes += min(bytes, math.MaxUint64
 // grow makes room for a record, and for as many more as are likely.
 func (s *Slab) grow(recordBytes int) {
 	const usualRunsOfAJob = 10
-	want := s.list.slabs.usualBytes
+	want := min(s.list.slabs.usualBytes, maxSlabBytes+MaxPageBytes) // One huge run is no guide to other cells.
 	if s.packed.Len() > 0 {
 		// Many cells get only one run, so without a better guide room for a whole job's is made at the second.
 		want = max(want, min(maxSlabBytes, (recordBytes+2)*usualRunsOfAJob))
