@@ -6,6 +6,7 @@ import pyarrow.compute as pc
 from ._columns import holds, items_of, plain, retyped
 from ._describing import categories_of
 from ._errors import BadDataError
+from ._kernels import without_nulls
 
 
 def converted(rows: pa.Table, schema: pa.Schema) -> pa.Table:
@@ -22,6 +23,33 @@ def column_as(column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
     for chunk in chunks:
         _check_required(field.name, field, chunk)
     return pa.chunked_array(chunks, field.type)
+
+
+def cast(rows: pa.Table, schema: pa.Schema) -> pa.Table:
+    """Stands for Table.cast, which is wrong where is_miscast says."""
+    pairs = zip(rows.columns, schema, strict=True)
+    columns = [
+        column if column.type == f.type else pa.chunked_array([_as(c, f, f.name) for c in column.chunks], f.type)
+        for column, f in pairs
+    ]
+    return pa.Table.from_arrays(columns, schema=schema)
+
+
+def is_miscast(own: pa.DataType, wanted: pa.DataType) -> bool:
+    """Where pyarrow's cast leaves a nested part as it is, it gives any array of the type null in there a wrong length."""
+    if own == wanted or not own.num_fields or not wanted.num_fields:
+        return False
+    if pa.types.is_struct(own) and pa.types.is_struct(wanted):
+        pairs = [(m.type, wanted.field(m.name).type) for m in own if wanted.get_field_index(m.name) >= 0]
+    elif pa.types.is_map(own) and pa.types.is_map(wanted):
+        pairs = [(own.key_type, wanted.key_type), (own.item_type, wanted.item_type)]
+    else:
+        pairs = [(own.field(0).type, wanted.field(0).type)]
+    return any(has_nested_nulls(a) if a == b else is_miscast(a, b) for a, b in pairs)
+
+
+def has_nested_nulls(kind: pa.DataType) -> bool:
+    return bool(kind.num_fields) and holds(kind, pa.types.is_null)
 
 
 def _as(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
@@ -84,9 +112,11 @@ def _lists(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
     if pa.types.is_null(values.type):
         values = pa.nulls(len(values), kind if pa.types.is_map(kind) else pa.list_(pa.null()))
     values = _flattenable(values)
-    items = items_of(values)
+    items, mask = items_of(values), values.is_null() if values.null_count else None
     if pa.types.is_fixed_size_list(kind):
-        return pa.FixedSizeListArray.from_arrays(_as(items, kind.value_field, path), type=kind)
+        if pa.types.is_fixed_size_list(values.type):  # A null has its items too.
+            items = values.values.slice(values.offset * kind.list_size, len(values) * kind.list_size)
+        return pa.FixedSizeListArray.from_arrays(_as(items, kind.value_field, path), type=kind, mask=mask)
     lengths = pa.concat_arrays([pa.array([0]), values.value_lengths().fill_null(0).cast(pa.int64())])
     offsets = pc.cumulative_sum(lengths).cast(pa.int64() if pa.types.is_large_list(kind) else pa.int32())
     if pa.types.is_map(kind):
@@ -94,7 +124,7 @@ def _lists(values: pa.Array, kind: pa.DataType, path: str) -> pa.Array:
     else:
         parts = [_as(items, kind.value_field, path)]
     made = {pa.MapType: pa.MapArray, pa.LargeListType: pa.LargeListArray}.get(type(kind), pa.ListArray)
-    return made.from_arrays(offsets, *parts, type=kind, mask=values.is_null() if values.null_count else None)
+    return made.from_arrays(offsets, *parts, type=kind, mask=mask)
 
 
 def _flattenable(values: pa.Array) -> pa.Array:
@@ -118,7 +148,7 @@ def _check_required(column: str, field: pa.Field, values: pa.Array) -> None:
         raise BadDataError(f"column {column!r} has a null in a {kind} that is not nullable")
     if not holds(kind, _has_required_group):
         return
-    parts = values.filter(values.is_valid()).flatten() if pa.types.is_struct(kind) else [items_of(_flattenable(values))]
+    parts = without_nulls(values).flatten() if pa.types.is_struct(kind) else [items_of(_flattenable(values))]
     for i, part in enumerate(parts):
         _check_required(column, kind.field(i), part)
 

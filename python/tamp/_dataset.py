@@ -15,11 +15,14 @@ import pyarrow.fs
 
 from ._checked import Checked
 from ._columns import RESERVED_NAMES, holds, plain
+from ._converting import cast, has_nested_nulls
+from ._copies import in_memory, readable_as
 from ._duckdb import has_far_times
 from ._errors import Error
 from ._forks import Refusal, is_refused, refuse_a_fork
+from ._kernels import WHOLE_BATCHES, chosen, has_matrices, unsliced
 from ._mending import mended_footer
-from ._newest import in_memory, without_overwritten
+from ._newest import without_overwritten
 from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import REQUESTS_AT_ONCE, Pool
@@ -94,8 +97,8 @@ def files_dataset(
         return dataset
     if compared == stored == schema:
         return dataset.filter(keys)
-    rows = dataset.to_table(filter=keys) if compared == stored else dataset.to_table().cast(compared).filter(keys)
-    return dataset.in_memory(rows.cast(schema))
+    rows = dataset.to_table(filter=keys) if compared == stored else chosen(cast(dataset.to_table(), compared), keys)
+    return dataset.in_memory(cast(rows, schema))
 
 
 def _smallest(files: Sequence[File], opened: Mapping[File, ds.ParquetFileFragment]) -> set[str]:
@@ -108,7 +111,7 @@ def _smallest(files: Sequence[File], opened: Mapping[File, ds.ParquetFileFragmen
 def filtered(dataset: ds.Dataset, where: ds.Expression, stored: pa.Schema) -> ds.Dataset:
     """Takes what files_dataset returned. pyarrow cannot compare the bounds of an extension."""
     if isinstance(dataset, _Files) and any(f.type != plain(f.type) for f in _fields_in(stored, where)):
-        return dataset.in_memory(dataset.to_table().filter(where))
+        return dataset.in_memory(chosen(dataset.to_table(), where))
     return dataset.filter(where)
 
 
@@ -131,16 +134,59 @@ def _parquet() -> ds.ParquetFileFormat:
     )
 
 
-class _Files(ds.FileSystemDataset):  # type: ignore[misc]
+class _Unsliced:
+    """Has pyarrow filter no slice of a matrix, and hands out none that the caller did not ask for. See _kernels.py."""
+
+    def scanner(
+        self: ds.Dataset, columns: _Columns = None, filter: ds.Expression | None = None, **options: Any
+    ) -> ds.Scanner:
+        if _reads_matrices(self) and (filter is not None or self._scan_options or "batch_size" not in options):
+            options["batch_size"] = WHOLE_BATCHES
+        return ds.Dataset.scanner(self, columns=columns, filter=filter, **options)
+
+    def to_table(self: ds.Dataset, *arguments: Any, **options: Any) -> pa.Table:
+        return self.scanner(*arguments, **options).to_table()
+
+    def to_batches(self: ds.Dataset, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
+        batches: Iterator[pa.RecordBatch] = self.scanner(*arguments, **options).to_batches()
+        if not (size := options.get("batch_size")) or not _reads_matrices(self):
+            return batches
+        return (pa.concat_batches([b[at : at + size]]) for b in batches for at in range(0, len(b), size))
+
+    def sort_by(self: ds.Dataset, *arguments: Any, **options: Any) -> ds.Dataset:
+        """pyarrow's own would apply the dataset's filter, with no call of scanner."""
+        source = ds.InMemoryDataset(self.to_table()) if _reads_matrices(self) else self
+        return ds.Dataset.sort_by(source, *arguments, **options)
+
+
+def _reads_matrices(dataset: ds.Dataset) -> bool:
+    return any(map(has_matrices, dataset.schema.types))
+
+
+class _Rows(_Unsliced, ds.InMemoryDataset):  # type: ignore[misc]
+    def __init__(self, rows: pa.Table) -> None:
+        super().__init__(unsliced(rows))
+
+    def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
+        return _Rows(_Unsliced.scanner(super().replace_schema(schema)).to_table())
+
+
+class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
     """Applies a filter on floats to the rows themselves.
 
     pyarrow skips row groups by their minimum and maximum, which most writers compute without the NaNs.
     Every method of a dataset that takes a filter comes through these two.
     """
 
-    in_memory: type[ds.InMemoryDataset] = ds.InMemoryDataset
+    in_memory: type[ds.InMemoryDataset] = _Rows
     # The dataset and the filter that this one was made from, if any.
     _origin: tuple[ds.Dataset, ds.Expression] | None = None
+
+    def __init__(self, fragments: Sequence[ds.Fragment], schema: pa.Schema, *others: Any) -> None:
+        if any(map(has_nested_nulls, schema.types)):
+            with Pool(REQUESTS_AT_ONCE) as pool:
+                fragments = list(pool.map(lambda fragment: readable_as(fragment, schema), fragments))
+        super().__init__(fragments, schema, *others)
 
     def scanner(
         self,
@@ -263,7 +309,7 @@ def _guarded(method: Callable[..., ds.Dataset]) -> Callable[..., ds.Dataset]:
 
 
 class _Guarded:
-    sort_by = _guarded(ds.Dataset.sort_by)
+    sort_by = _guarded(_Unsliced.sort_by)
     join = _guarded(ds.Dataset.join)
     join_asof = _guarded(ds.Dataset.join_asof)
 
@@ -280,8 +326,7 @@ class _Guarded:
                     "a null. For polars' meaning query the snapshot's polars(lazy=True), or give scan_pyarrow_dataset "
                     "allow_pyarrow_filter=False. For pyarrow's call scanner(...).to_batches()"
                 )
-        batches: Iterator[pa.RecordBatch] = self.scanner(*arguments, **options).to_batches()
-        return batches
+        return _Unsliced.to_batches(self, *arguments, **options)
 
 
 # Any use of a test's outcome other than "and" and "or".
@@ -297,9 +342,9 @@ def _polars_differs(dataset: ds.Dataset, field: pa.Field, filter: str) -> bool:
     return bool(has_list and _TELLS_FALSE_FROM_NULL.search(filter) and dataset.count_rows(filter=column.is_null()))
 
 
-class _GuardedRows(_Guarded, ds.InMemoryDataset):  # type: ignore[misc]
-    scanner = _RefusingDuckDB(ds.InMemoryDataset.scanner)
-    replace_schema = _guarded(ds.InMemoryDataset.replace_schema)
+class _GuardedRows(_Guarded, _Rows):
+    scanner = _RefusingDuckDB(_Rows.scanner)
+    replace_schema = _guarded(_Rows.replace_schema)
 
 
 class _GuardedFiles(_Guarded, _Files):

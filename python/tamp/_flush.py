@@ -16,7 +16,7 @@ from ._lease import Grant
 from ._nodes import Message, Nodes
 from ._pool import REQUESTS_AT_ONCE, Pool
 from ._replacing import Replacement
-from ._rows import as_table
+from ._rows import as_table, detached
 
 # A table takes no rows from a writer that lacks what it needs.
 _CAPABILITIES = ["parquet+cells"]
@@ -85,7 +85,8 @@ class _Part:
 def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Appended | Error]:
     """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
     # Each is read before the next is made, which may end its stream.
-    parts = list(map(_checked, appends))
+    checked = map(_checked, appends)
+    parts = list(checked if isinstance(appends, list | tuple) else map(_detached, checked))
     numbered = [(p.append.table, p.append.producer) for p in parts if p.outcome is None and p.append.producer]
     if len(set(numbered)) < len(numbered):
         raise ValueError("a flush commits in any order, so give each producer one append for each table")
@@ -122,6 +123,17 @@ def _checked(append: Append) -> _Part:
         return _Part(append, error)
     except (TypeError, ValueError) as error:
         return _Part(append, BadDataError(error))
+
+
+def _detached(part: _Part) -> _Part:
+    """Whatever makes the next part may refill this one's memory."""
+    if part.outcome:
+        return part
+    try:
+        rows, partition, window = map(detached, (part.append.rows, part.append.partition, part.append.window))
+    except BadDataError as error:
+        return _Part(part.append, error)
+    return _Part(replace(part.append, rows=rows, partition=partition, window=window))
 
 
 def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:

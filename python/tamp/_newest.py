@@ -6,9 +6,10 @@ from collections.abc import Iterator, Sequence
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
-import pyarrow.parquet as pq
 
-from ._columns import holds, schema_of
+from ._columns import schema_of
+from ._copies import in_memory
+from ._kernels import chosen
 from ._opening import some_groups
 from ._options import Options
 from ._run import sort_keys, winners
@@ -36,15 +37,6 @@ def without_overwritten(
             if mask.false_count == 0:
                 whole.append(group.id)
             elif mask.true_count:
-                yield in_memory(file.subset(row_group_ids=[group.id]).to_table().filter(mask), file.format)
+                yield in_memory(chosen(file.subset(row_group_ids=[group.id]).to_table(), mask), file.format)
         if whole:
             yield file if len(whole) == file.num_row_groups else some_groups(file, whole)
-
-
-def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
-    """A dataset of files can hold rows only as another file."""
-    sink = pa.BufferOutputStream()
-    # Dictionaries are most of the cost of writing, and are needed only to keep the order of categories.
-    coded = any(holds(field.type, pa.types.is_dictionary) for field in rows.schema)
-    pq.write_table(rows, sink, compression="lz4", write_statistics=False, use_dictionary=coded)
-    return parquet.make_fragment(sink.getvalue())

@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from ._columns import is_view, stores
 from ._errors import BadDataError
+from ._kernels import copied, without_unused_categories
 from ._run import without_views
 
 
@@ -18,6 +19,17 @@ def as_table(rows: Any) -> pa.Table:
         raise
     except Exception as error:
         raise BadDataError(f"the rows cannot be made an Arrow table: {error}") from error
+
+
+def detached(values: Any) -> Any:
+    """Copies a table or a column, since Arrow's may be a view of memory that the caller goes on to change."""
+    try:
+        if isinstance(values, pa.Table):
+            columns = [copied(without_unused_categories(column)) for column in values.columns]
+            return pa.Table.from_arrays(columns, schema=values.schema) if columns else values
+        return copied(values) if isinstance(values, pa.ChunkedArray) else values
+    except pa.ArrowException as error:
+        raise BadDataError(f"the rows cannot be copied: {error}") from error
 
 
 def _with_index(rows: Any) -> pa.Table:

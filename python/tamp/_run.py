@@ -12,9 +12,10 @@ import pyarrow.parquet as pq
 
 from ._bounds import float_form, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
-from ._converting import converted
+from ._converting import cast, converted
 from ._describing import notes_of
 from ._errors import BadDataError
+from ._kernels import taken, without_unused_categories
 from ._schemas import Fit
 from ._seal import sealed
 
@@ -85,7 +86,7 @@ class SortedRows:
             raise BadDataError(f"the sort columns of a row take {longest} bytes, and the limit is {_MAX_KEY_BYTES}")
         versions = deciding[options.version] if options.version else None
         self._order = winners(self.keys, versions) if options.newest_wins else _order(self.keys)
-        self._rows, self._settings = rows.take(self._order), fit.settings
+        self._rows, self._settings = taken(rows, self._order), fit.settings
         # A column with no type is left out, and so reads as null whatever type it gets later.
         typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
         self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
@@ -101,6 +102,11 @@ class SortedRows:
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()
         return b"".join(map(_encode_stored, (column[at] for column in self.keys), self._declared))
+
+    def _written(self, start: int, end: int) -> pa.Table:
+        """A file must not have the categories of another's rows, where no deletion of those would find them."""
+        columns = converted(self._rows[start:end], self._schema).columns
+        return pa.Table.from_arrays(list(map(without_unused_categories, columns)), schema=self._schema)
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
@@ -123,7 +129,7 @@ class SortedRows:
                     # The files of a run must not share a key.
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
-                    writer.write_table(converted(self._rows[group:end], self._schema), min(2 * step, _ROW_GROUP_ROWS))
+                    writer.write_table(self._written(group, end), min(2 * step, _ROW_GROUP_ROWS))
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data := sink.getvalue()))
             _check_chunks(footer)
@@ -138,7 +144,7 @@ def without_views(rows: pa.Table) -> pa.Table:
             texts = rows[i].cast(field.type.storage_type).cast(pa.string())
             rows = rows.set_column(i, field.with_type(pa.json_()), texts.cast(pa.json_()))
     fields = [retyped(field, _without_view) if stores(field.type, is_view) else field for field in rows.schema]
-    return rows if fields == list(rows.schema) else rows.cast(pa.schema(fields, rows.schema.metadata))
+    return rows if fields == list(rows.schema) else cast(rows, pa.schema(fields, rows.schema.metadata))
 
 
 def _decoded_bytes(rows: pa.Table) -> int:
@@ -176,6 +182,8 @@ def _has_nan(column: pa.ChunkedArray) -> bool:
 
 
 def _without_view(kind: pa.DataType) -> pa.DataType:
+    if pa.types.is_list_view(kind) or pa.types.is_large_list_view(kind):
+        return pa.large_list(kind.value_field)
     return _WITHOUT_VIEWS[kind] if is_view(kind) else kind
 
 

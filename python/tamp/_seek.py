@@ -14,8 +14,8 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from . import _thrift
+from ._copies import in_memory
 from ._errors import Error
-from ._newest import in_memory
 from ._pool import REQUESTS_AT_ONCE, Pool
 from ._ranges import read_range
 from ._thrift import BINARY, I64, LIST, MAGIC, STRUCT, TRUE, Struct

@@ -1,0 +1,39 @@
+"""Fragments that stand for a stored file, or for some of its rows, where pyarrow cannot be left to read that itself."""
+
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+
+from ._columns import holds
+from ._converting import cast, is_miscast
+from ._mending import local_file
+
+
+def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
+    """A dataset of files can hold rows only as another file."""
+    sink = pa.BufferOutputStream()
+    with _writer(sink, rows.schema) as writer:
+        writer.write_table(rows)
+    return parquet.make_fragment(sink.getvalue())
+
+
+def readable_as(file: ds.ParquetFileFragment, schema: pa.Schema) -> ds.ParquetFileFragment:
+    """Returns the file, or a local copy in which the columns that a scan would miscast have the schema's types."""
+    kinds = dict(zip(schema.names, schema.types, strict=True))
+    own = [field for field in file.physical_schema if field.name in kinds]
+    fields = [f.with_type(kinds[f.name]) if is_miscast(f.type, kinds[f.name]) else f for f in own]
+    if fields == own:
+        return file
+
+    def write(path: str) -> None:
+        with _writer(path, pa.schema(fields)) as writer:
+            for batch in file.to_batches(schema=pa.schema(own)):
+                writer.write_table(cast(pa.table(batch), writer.schema))
+
+    return file.format.make_fragment(local_file(write))
+
+
+def _writer(sink: str | pa.NativeFile, schema: pa.Schema) -> pq.ParquetWriter:
+    # Dictionaries are most of the cost of writing, and are needed only to keep the order of categories.
+    coded = any(holds(field.type, pa.types.is_dictionary) for field in schema)
+    return pq.ParquetWriter(sink, schema, compression="lz4", write_statistics=False, use_dictionary=coded)
