@@ -26,13 +26,14 @@ type openRound struct {
 	read    map[string]bool
 	unsound map[string]error
 	// soundHeirs is the chore's, and outlasts its forgetting them.
-	soundHeirs map[string]bool
+	soundHeirs  map[string]reading
+	heirsToRead map[string]reading
 }
 
 // begin hands a round's large outputs and heirs to the workers, if any offer to read them.
 func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openRound, error) {
 	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
-		r.soundHeirs = map[string]bool{}
+		r.soundHeirs = map[string]reading{}
 	}
 	o := &openRound{Round: round, began: r.env.Now(), store: store, soundHeirs: r.soundHeirs, read: map[string]bool{}, unsound: map[string]error{}}
 	if store == nil {
@@ -42,6 +43,7 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 	if err := r.guard.Look(ctx, store.chain); err != nil {
 		return nil, err
 	}
+	o.heirsToRead = round.unreadHeirs(r.soundHeirs)
 	var outputs []checks.Output
 	posted := map[string]bool{}
 	post := func(rm *removal, f *tampv1.File) {
@@ -55,7 +57,7 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 				post(rm, f)
 			}
 			for _, f := range rm.Heirs() {
-				if !r.soundHeirs[f.Path] {
+				if _, toRead := o.heirsToRead[f.Path]; toRead {
 					post(rm, f)
 				}
 			}

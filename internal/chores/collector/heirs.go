@@ -2,39 +2,76 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // The collector remembers about this many heirs that it has found sound.
 const maxSoundHeirs = 20_000
 
-// checkHeirs notes why each heir that is not known to be sound is not. One file may be an heir in many rounds, so
-// its bytes are compared only the first time, and then its size. They are compared again before its own inputs go.
+// A reading says when an heir was found sound: its table had so many removals by then.
+type reading struct {
+	incarnation uint32
+	removals    uint64
+}
+
+// unreadHeirs returns, by path, those of a round's heirs whose bytes must be compared. One file may be an heir in many
+// rounds. An earlier reading counts for a removal that was waiting by then, unless that may be the last copy of its rows.
+func (r *Round) unreadHeirs(sound map[string]reading) map[string]reading {
+	unread := map[string]reading{}
+	for i := range r.removals {
+		rm := &r.removals[i]
+		now := reading{rm.table.Incarnation(), rm.table.Last()}
+		for _, f := range rm.Heirs() {
+			if last := sound[f.Path]; rm.LastCopy || last.incarnation != now.incarnation || last.removals < rm.Number {
+				unread[f.Path] = now
+			}
+		}
+	}
+	return unread
+}
+
+// compareHeir goes by its size if nobody has a checksum of it, since a writer need declare none.
+func compareHeir(ctx context.Context, store Store, f *tampv1.File) error {
+	if err := compare(ctx, store, f); !errors.Is(err, s3store.ErrNoChecksum) {
+		return err
+	}
+	return compareSize(ctx, store, f)
+}
+
+// checkHeirs notes why each heir or tagged file that is not known to be sound is not.
 func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
-	store, unsound := o.store, o.unsound
-	var unread, sized []*tampv1.File
+	store, unsound, sized := o.store, o.unsound, o.each((*catalog.Removal).Tagged)
+	var unread []*tampv1.File
+	isOutput := map[string]bool{}
+	for _, f := range o.Outputs() {
+		isOutput[f.Path] = true
+	}
 	for _, f := range o.Heirs() {
-		switch {
-		case o.read[f.Path]:
-			o.soundHeirs[f.Path] = unsound[f.Path] == nil
-		case f.Checksum != nil && !o.soundHeirs[f.Path]:
+		switch _, toRead := o.heirsToRead[f.Path]; {
+		case o.read[f.Path] || isOutput[f.Path] && f.Checksum != nil:
+		case toRead:
 			unread = append(unread, f)
 		default:
 			sized = append(sized, f)
 		}
 	}
-	faults, err := r.checkFiles(ctx, store, unread, func(ctx context.Context, f *tampv1.File) error { return compare(ctx, store, f) })
+	faults, err := r.checkFiles(ctx, store, unread, func(ctx context.Context, f *tampv1.File) error { return compareHeir(ctx, store, f) })
 	if err != nil {
 		return err
 	}
-	for _, f := range unread {
-		o.soundHeirs[f.Path] = faults[f.Path] == nil
-	}
 	maps.Copy(unsound, faults)
+	for heir, now := range o.heirsToRead {
+		if o.soundHeirs[heir] = now; unsound[heir] != nil {
+			delete(o.soundHeirs, heir)
+		}
+	}
 
 	// A listing finds the many files of a large run sooner. Those that it does not find are asked for, which gives the cause.
 	byFolder, crowded := map[string]int{}, []string(nil)

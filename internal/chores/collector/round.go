@@ -98,7 +98,7 @@ func (r *Round) add(table *catalog.Garbage, rm catalog.Removal, desk *checks.Des
 	}
 	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed, offered: slots > 0})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
-	r.files += len(rm.Heirs()) / heirsPerFile
+	r.files += (len(rm.Heirs()) + len(rm.Tagged())) / heirsPerFile
 }
 
 // tables returns the round's tables.
@@ -116,7 +116,7 @@ func (r *Round) mergedPerSecond() (files float64) {
 	for rest := r.removals; len(rest) > 0; {
 		merged, end := 0, 1
 		for ; end < len(rest) && rest[end].table == rest[0].table; end++ {
-			if rm := &rest[end]; len(rm.Outputs)+len(rm.Heirs()) > 0 && !rm.Overwritten() {
+			if rm := &rest[end]; len(rm.Outputs)+len(rm.Heirs())+len(rm.Tagged()) > 0 && !rm.Overwritten() {
 				merged += len(rm.Paths)
 			}
 		}
@@ -144,16 +144,27 @@ func (r *Round) Outputs() []*tampv1.File {
 }
 
 // Heirs returns, once each, the live files that stand in for outputs that were merged in turn.
-func (r *Round) Heirs() (heirs []*tampv1.File) {
+func (r *Round) Heirs() []*tampv1.File { return r.each((*catalog.Removal).Heirs) }
+
+func (r *Round) each(of func(*catalog.Removal) []*tampv1.File) (files []*tampv1.File) {
 	seen := map[*tampv1.File]bool{}
 	for i := range r.removals {
-		for _, f := range r.removals[i].Heirs() {
+		for _, f := range of(&r.removals[i].Removal) {
 			if !seen[f] {
-				seen[f], heirs = true, append(heirs, f)
+				seen[f], files = true, append(files, f)
 			}
 		}
 	}
-	return heirs
+	return files
+}
+
+// work measures the round in deletions, if all its heirs are read.
+func (r *Round) work() int {
+	work := r.files
+	for _, f := range r.Heirs() {
+		work += 1 + int(f.Bytes/outputBytesPerFile)
+	}
+	return work
 }
 
 // overwriting returns the outputs that replaced cells.
@@ -185,7 +196,7 @@ func (r *Round) Deletable(unsound map[string]error) []string {
 func (r *Round) keepInputsOf(unsound map[string]error) {
 	for i := range r.removals {
 		rm := &r.removals[i]
-		for _, files := range [][]*tampv1.File{rm.Heirs(), rm.Outputs} {
+		for _, files := range [][]*tampv1.File{rm.Tagged(), rm.Heirs(), rm.Outputs} {
 			for _, f := range files {
 				if err := unsound[f.Path]; err != nil {
 					rm.kept = err

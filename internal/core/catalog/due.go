@@ -25,6 +25,10 @@ type Garbage struct {
 	outputs     []*tampv1.File
 	outputsFrom Origin
 	lineages    map[Cell]*lineage
+	cells       map[string]*descent
+	// The last record, up to the one that was searched last, that has a file of each token.
+	lastWaiting map[Origin]uint64
+	searched    uint64
 	// The kept files, from a token on.
 	tagged     *descent
 	taggedFrom uint64
@@ -48,13 +52,18 @@ type Removal struct {
 	Mended bool
 	// Some outputs may have left the table, by an entry that may not be settled. A history that lacks it still needs those.
 	OutputsLeft bool
+	// The files between these and their heirs may be gone, so only a new reading shows that an heir is sound.
+	LastCopy bool
 
-	imported    []string
-	heirs       []*tampv1.File
-	overwritten bool
+	imported      []string
+	heirs, tagged []*tampv1.File
+	overwritten   bool
 }
 
-// Heirs returns the live or tagged files that may have the rows of outputs that have left the table. Paths may go only if these exist too.
+// Tagged returns the files that backups keep, and that may have rows which have left the table. Paths may go only if these have their sizes.
+func (r *Removal) Tagged() []*tampv1.File { return r.tagged }
+
+// Heirs returns the live files that may have the rows of outputs that have left the table. Paths may go only if these exist too.
 func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
 
 // Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
@@ -191,6 +200,9 @@ func (g *Garbage) Table() TableID { return g.image.table }
 // Incarnation returns the one in which the removals have these numbers.
 func (g *Garbage) Incarnation() uint32 { return g.incarnation }
 
+// Last returns the number of the table's latest removal, due or not.
+func (g *Garbage) Last() uint64 { return g.image.garbage.Last() }
+
 // Name returns the table's name.
 func (g *Garbage) Name() string { return g.image.spec.GetName() }
 
@@ -241,12 +253,15 @@ func (g *Garbage) removal(number uint64, r garbage.Record) Removal {
 		g.image.runs.LiveFiles(g.image.searchFor(r.By), func(f *File) { g.outputs = append(g.outputs, g.describe(f)) })
 	}
 	removal.Outputs, removal.overwritten = g.outputs, r.By.In != nil
-	if removal.OutputsLeft = r.By.At.Position != 0 && !g.image.runs.Untouched(r.By); removal.OutputsLeft {
-		removal.heirs = g.heirsOf(r.By)
+	if r.By.At.Position != 0 && !g.image.runs.Untouched(r.By) {
+		removal.OutputsLeft, removal.heirs = true, g.nearHeirsOf(r.By)
 	}
 	removal.OutputsLeft = removal.OutputsLeft || removal.overwritten
 	if len(removal.Outputs)+len(removal.heirs) == 0 {
-		removal.heirs = g.taggedHeirsOf(r.By)
+		removal.tagged = g.taggedHeirsOf(r.By)
+	}
+	if removal.OutputsLeft && (len(removal.heirs) == 0 || !g.waitsAfter(number, r.By.From)) {
+		removal.LastCopy, removal.heirs = true, g.allHeirsOf(r.By)
 	}
 	return removal
 }

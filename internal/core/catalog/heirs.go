@@ -6,13 +6,18 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A job's outputs may be merged in turn before its inputs are due. The inputs' rows are then in files that nothing records,
-// their heirs. But an heir is in the same cell and has a later token, and its run is no newer than the outputs' was, unless
-// a merge in parts put it there. That finds every heir, and a few other files.
+// their heirs. But an heir is in the same cell and has a later token, unless a writer has replaced the cell. That finds every
+// heir, and some other files.
+//
+// Files mostly go in the order in which they left, so an input goes while its outputs are still there as garbage, and it is
+// enough to look at its near heirs. Backups and holds reverse that order. An input may then be the last copy of rows that
+// have been through any number of merges, and all its heirs count.
 
 // A descent is a run, as the search for heirs sees it.
 type descent struct {
@@ -28,8 +33,70 @@ type descent struct {
 // A lineage is the runs of a cell by position, and again those of them that were made in parts.
 type lineage struct{ runs, inParts []*descent }
 
-// heirsOf returns the live files that may have the rows of a job's outputs, some of which may have left the table.
-func (g *Garbage) heirsOf(by Successor) (heirs []*tampv1.File) {
+// A view searches so many records of garbage for outputs. Those that it does not find count as deleted.
+const maxRecordsSearched = 1 << 16
+
+// waitsAfter reports whether a file of a token is in a record of garbage after this one, and so is still in the store.
+func (g *Garbage) waitsAfter(number uint64, token Origin) bool {
+	if g.lastWaiting == nil {
+		g.lastWaiting, g.searched = map[Origin]uint64{}, g.image.garbage.Collected()
+	}
+	if end := number + maxRecordsSearched; g.lastWaiting[token] <= number && g.searched < end {
+		for later, body := range g.image.garbage.PackedAfter(max(g.searched, number)) {
+			for from := range garbage.Parse(body).Files {
+				g.lastWaiting[from] = later
+			}
+			if g.searched = later; g.lastWaiting[token] > number || later == end {
+				break
+			}
+		}
+	}
+	return g.lastWaiting[token] > number
+}
+
+// heirsSince returns the cells in which live files may have the rows of a successor's, and the least token that those can have.
+// It returns nil if only the successor's own files do.
+func (t *tableState) heirsSince(by Successor) (in *tampv1.Cells, counter uint64) {
+	if by.At.Position == 0 || t.runs.Untouched(by) {
+		return by.In, 0
+	}
+	cell := by.At.Cell
+	in = &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
+	for oldest := range t.RunsIn(cell) {
+		// Otherwise a writer may have replaced the window, under a token of any age.
+		if oldest.Position <= by.At.Position && !t.IsJoined(cell) {
+			counter = by.From.Counter + 1
+		}
+		break
+	}
+	return in, counter
+}
+
+// allHeirsOf returns every live file that may have the rows of a successor's.
+func (g *Garbage) allHeirsOf(by Successor) []*tampv1.File {
+	in, counter := g.image.heirsSince(by)
+	if in == nil {
+		return nil
+	}
+	// Removals share their heirs, so that each is checked once.
+	key := string(runstore.AppendSuccessor(nil, Successor{In: in}))
+	if g.cells[key] == nil {
+		var records strings.Builder
+		g.image.runs.PackedIn(in, func(packed string) bool {
+			records.WriteString(packed)
+			return true
+		})
+		if g.cells == nil {
+			g.cells = map[string]*descent{}
+		}
+		g.cells[key] = &descent{record: records.String()}
+		g.unpack(g.cells[key])
+	}
+	return g.cells[key].files[:g.cells[key].since(counter)]
+}
+
+// nearHeirsOf returns those heirs of a job's outputs whose run is no newer than theirs was, or was made in parts.
+func (g *Garbage) nearHeirsOf(by Successor) (heirs []*tampv1.File) {
 	add := func(run *descent) {
 		if run.latest > by.From.Counter {
 			g.unpack(run)

@@ -76,7 +76,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	var hazards []string
 	if !req.GetForce() {
 		if inputs == nil {
-			inputs = t.survey(&run, &kept[i])
+			inputs = t.survey(&run, &kept[i], c.Level() >= wire.Level4)
 		}
 		hazards = hazardsOfRemoving(inputs, hasVersionColumn(t.spec))
 	}
@@ -167,7 +167,7 @@ func (im *Image) Locate(req *tampv1.FileRemoval) (in *tampv1.Cells, found *wire.
 	if run.Record != "" && !req.GetForce() {
 		for f := range run.EachFile() {
 			if im.path(f.Origin, f.Name) == req.GetPath() {
-				found = im.survey(&run, f)
+				found = im.survey(&run, f, true)
 			}
 		}
 	}
@@ -183,8 +183,10 @@ func hasVersionColumn(spec *tampv1.TableSpec) bool {
 }
 
 // survey finds a file's inputs, and the files whose rows it may hide. With a version column, later runs too may hold older values.
-func (t *tableState) survey(run *Run, f *File) *wire.FoundInputs {
-	found := t.inputsOf(f.Origin)
+// The inputs of earlier merges count too, except in a log of level 3.
+func (t *tableState) survey(run *Run, f *File, earlierToo bool) *wire.FoundInputs {
+	cell, token := run.Detached(), f.Origin
+	found := t.inputsOf(func(by Successor) bool { return by.From == token || earlierToo && t.mayInherit(cell, token, by) })
 	if !t.NewestWins() {
 		return found
 	}
@@ -225,11 +227,20 @@ func (t *Table) needsOfInputs() {
 	}
 }
 
-// inputsOf returns the files that a token's outputs replaced and that stay for as long as one of those is missing.
-func (t *tableState) inputsOf(token Origin) *wire.FoundInputs {
+// mayInherit reports whether a token's live file in a cell may have the rows of a successor's.
+func (t *tableState) mayInherit(cell Cell, token Origin, by Successor) bool {
+	if by = t.successorNow(by); by.In == nil && by.At.Cell != cell {
+		return false
+	}
+	in, counter := t.heirsSince(by)
+	return in != nil && cell.In(in) && token.Counter >= counter
+}
+
+// inputsOf returns the files that some successors replaced, and that are still in the store.
+func (t *tableState) inputsOf(counts func(Successor) bool) *wire.FoundInputs {
 	found := &wire.FoundInputs{}
 	add := func(by Successor, files iter.Seq2[Origin, string]) {
-		if by.Exists() && by.From == token {
+		if by.Exists() && counts(by) {
 			for from, name := range files {
 				if found.Files++; found.Files <= namedPaths {
 					found.Paths = append(found.Paths, t.path(from, name))

@@ -137,7 +137,7 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		var images []*catalog.Image
 		seen = 0
-		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
 			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
 					images = append(images, t.Image())
@@ -149,7 +149,7 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 			}
 		})
 		if err != nil {
-			return statusOfFault(err)
+			return err
 		}
 		for _, image := range images {
 			for part := range image.Unneeded(partBytes) {

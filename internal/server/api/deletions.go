@@ -134,13 +134,13 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 			if req.Id == 0 {
 				return s.withTable(ctx, shard, req.Table, describe)
 			}
-			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+			err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
 				if t := c.TableByID(catalog.TableID(req.Id)); t != nil && t.Spec().GetName() == req.Table {
 					describe(c, t)
 				}
 			})
 			if err != nil {
-				return statusOfFault(err)
+				return err
 			} else if list == nil {
 				return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q with id %d", req.Table, req.Id))
 			}

@@ -1,0 +1,27 @@
+package disaster
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	r.awaitShipped()
+	inputs, earlier := r.liveFiles("t"), r.store.contents("tamp/")
+	r.merge("t")
+	r.await("the inputs to be deleted", func() bool {
+		table, err := r.client().GetTable(r.ctx, "t")
+		return err == nil && table.GarbageFiles == 0
+	})
+	r.awaitShipped()
+	disks := r.takeDisks()
+	r.store.rollBack(earlier)
+	r.returnTo(disks)
+	r.awaitTrouble("lacks files")
+	r.tamp(takeover("--allow-missing")...)
+	lost := r.liveFiles("t")[0]
+	r.wantFailure(slices.Min(inputs), "table", "remove-file", "t", lost, "--yes")
+	r.tamp("table", "remove-file", "t", lost, "--yes", "--force")
+}
