@@ -130,6 +130,10 @@ func (c *Client) planRestore(ctx context.Context, options InitOptions, genesis *
 		return err
 	}
 	genesis.RestoredFrom, genesis.Shards = plan.GetRestoredFrom(), uint32(len(plan.GetShards()))
+	if plan.GetStore() != nil {
+		genesis.Settings = proto.CloneOf(genesis.Settings)
+		genesis.Settings.Store = plan.GetStore()
+	}
 	if options.Shards != 0 && options.Shards != genesis.Shards {
 		return conflict("the old cluster has %d shards, so the new one cannot have %d", genesis.Shards, options.Shards)
 	}

@@ -24,8 +24,9 @@ func copySettings(ctx context.Context, shard hosted, log *slog.Logger) {
 	var fence, rounds uint64
 	step := func(ctx context.Context) (time.Duration, error) {
 		var record *wire.ClusterRecord
-		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { record = c.Cluster() }); err != nil {
-			return 0, err
+		var unborn bool
+		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { record, unborn = c.Cluster(), catalog.IsUnborn(c.Recovery()) }); err != nil || unborn {
+			return copySettingsEvery, err
 		}
 		if now := record.GetSettings().GetStoreFence(); now != fence {
 			fence, rounds = now, 0

@@ -68,7 +68,7 @@ func (x Takeover_Credentials) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Takeover_Credentials.Descriptor instead.
 func (Takeover_Credentials) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // What a shard knows of a restore, a takeover or a move that is under way.
@@ -89,7 +89,9 @@ type Recovery struct {
 	// The number of the epoch that the last takeover began.
 	TakenEpoch uint64 `protobuf:"varint,6,opt,name=taken_epoch,json=takenEpoch,proto3" json:"taken_epoch,omitempty"`
 	// The last link that was named before a takeover went on in another store, as in a copy of the bucket.
-	ForkedAt      string `protobuf:"bytes,8,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
+	ForkedAt string `protobuf:"bytes,8,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
+	// From level 4.
+	Rewound       *Rewound `protobuf:"bytes,9,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,86 @@ func (x *Recovery) GetForkedAt() string {
 	return ""
 }
 
+func (x *Recovery) GetRewound() *Rewound {
+	if x != nil {
+		return x.Rewound
+	}
+	return nil
+}
+
+// The last restore that took a shard back to a backup or a time. Shards that differ in it are not of one state.
+type Rewound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts such restores, and is the same in every shard that one of them takes back.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// What that restore was given. It is empty once an operator has gone on though some shard had not gone back.
+	Point string `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
+	// When the history ended that it went back from, in Unix ms.
+	FromMs int64 `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// The id of the cluster that it made.
+	Cluster       uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewound) Reset() {
+	*x = Rewound{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewound) ProtoMessage() {}
+
+func (x *Rewound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
+func (*Rewound) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rewound) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Rewound) GetPoint() string {
+	if x != nil {
+		return x.Point
+	}
+	return ""
+}
+
+func (x *Rewound) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Rewound) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 type LeftStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *v1.Store              `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -198,7 +280,7 @@ type LeftStore struct {
 
 func (x *LeftStore) Reset() {
 	*x = LeftStore{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +292,7 @@ func (x *LeftStore) String() string {
 func (*LeftStore) ProtoMessage() {}
 
 func (x *LeftStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +305,7 @@ func (x *LeftStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftStore.ProtoReflect.Descriptor instead.
 func (*LeftStore) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LeftStore) GetStore() *v1.Store {
@@ -260,7 +342,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +354,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +367,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryStep) GetTenure() uint64 {
@@ -388,7 +470,7 @@ type AdoptedPiece struct {
 
 func (x *AdoptedPiece) Reset() {
 	*x = AdoptedPiece{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +482,7 @@ func (x *AdoptedPiece) String() string {
 func (*AdoptedPiece) ProtoMessage() {}
 
 func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +495,7 @@ func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPiece.ProtoReflect.Descriptor instead.
 func (*AdoptedPiece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AdoptedPiece) GetIndex() uint32 {
@@ -466,7 +548,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +560,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +573,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Takeover) GetPieces() uint32 {
@@ -554,7 +636,7 @@ var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xba\x02\n" +
+	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xe8\x02\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\trestoring\x18\x01 \x01(\bR\trestoring\x12'\n" +
 	"\x0fmissing_allowed\x18\x02 \x01(\bR\x0emissingAllowed\x12(\n" +
@@ -566,7 +648,13 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"pieces_sum\x18\a \x01(\x06R\tpiecesSum\x12\x1f\n" +
 	"\vtaken_epoch\x18\x06 \x01(\x04R\n" +
 	"takenEpoch\x12\x1b\n" +
-	"\tforked_at\x18\b \x01(\tR\bforkedAt\"E\n" +
+	"\tforked_at\x18\b \x01(\tR\bforkedAt\x12,\n" +
+	"\arewound\x18\t \x01(\v2\x12.tamp.wire.RewoundR\arewound\"j\n" +
+	"\aRewound\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05point\x18\x02 \x01(\tR\x05point\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\x06R\acluster\"E\n" +
 	"\tLeftStore\x12$\n" +
 	"\x05store\x18\x01 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\"\xd2\x01\n" +
@@ -611,32 +699,34 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_recovery_proto_goTypes = []any{
 	(Takeover_Credentials)(0), // 0: tamp.wire.Takeover.Credentials
 	(*Recovery)(nil),          // 1: tamp.wire.Recovery
-	(*LeftStore)(nil),         // 2: tamp.wire.LeftStore
-	(*RecoveryStep)(nil),      // 3: tamp.wire.RecoveryStep
-	(*AdoptedPiece)(nil),      // 4: tamp.wire.AdoptedPiece
-	(*Takeover)(nil),          // 5: tamp.wire.Takeover
-	(*v1.Store)(nil),          // 6: tamp.v1.Store
-	(*ClusterRecord)(nil),     // 7: tamp.wire.ClusterRecord
-	(*v1.Settings)(nil),       // 8: tamp.v1.Settings
+	(*Rewound)(nil),           // 2: tamp.wire.Rewound
+	(*LeftStore)(nil),         // 3: tamp.wire.LeftStore
+	(*RecoveryStep)(nil),      // 4: tamp.wire.RecoveryStep
+	(*AdoptedPiece)(nil),      // 5: tamp.wire.AdoptedPiece
+	(*Takeover)(nil),          // 6: tamp.wire.Takeover
+	(*v1.Store)(nil),          // 7: tamp.v1.Store
+	(*ClusterRecord)(nil),     // 8: tamp.wire.ClusterRecord
+	(*v1.Settings)(nil),       // 9: tamp.v1.Settings
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	2, // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
-	6, // 1: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
-	4, // 2: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
-	5, // 3: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
-	7, // 4: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
-	8, // 5: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
-	0, // 6: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
-	2, // 7: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
+	2, // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
+	7, // 2: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
+	5, // 3: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
+	6, // 4: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
+	8, // 5: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
+	9, // 6: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
+	0, // 7: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
+	3, // 8: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -645,7 +735,7 @@ func file_internal_wire_recovery_proto_init() {
 		return
 	}
 	file_internal_wire_record_proto_init()
-	file_internal_wire_recovery_proto_msgTypes[2].OneofWrappers = []any{
+	file_internal_wire_recovery_proto_msgTypes[3].OneofWrappers = []any{
 		(*RecoveryStep_Ask)(nil),
 		(*RecoveryStep_Piece)(nil),
 		(*RecoveryStep_Take)(nil),
@@ -657,7 +747,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -140,12 +140,14 @@ func (w *pieceWriter) flush() error {
 
 // Manifest reads that of a link's checkpoint.
 func (f Folder) Manifest(ctx context.Context, name Name) (Checkpoint, error) {
-	object, err := f.get(ctx, name.checkpoint(), math.MaxInt64)
-	if err != nil {
-		return Checkpoint{}, err
-	}
-	m, err := decodeManifest(object, name)
-	return Checkpoint{m, int64(len(object))}, f.damaged(name.checkpoint(), err)
+	return confirmed(func() (Checkpoint, error) {
+		object, err := f.get(ctx, name.checkpoint(), math.MaxInt64)
+		if err != nil {
+			return Checkpoint{}, err
+		}
+		m, err := decodeManifest(object, name)
+		return Checkpoint{m, int64(len(object))}, f.damaged(name.checkpoint(), err)
+	})
 }
 
 func decodeManifest(object []byte, name Name) (*wire.Manifest, error) {
@@ -204,14 +206,16 @@ func (f Folder) plainPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
 
 // readPiece leaves the piece compressed.
 func (f Folder) readPiece(ctx context.Context, p *wire.Piece) ([]byte, error) {
-	data, err := f.getWhole(ctx, p.Object, p.Bytes)
-	if err != nil {
-		return nil, err
-	}
-	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], p.Hash) {
-		return nil, f.damaged(p.Object, errChecksum)
-	}
-	return data, nil
+	return confirmed(func() ([]byte, error) {
+		data, err := f.getWhole(ctx, p.Object, p.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		if sum := sha256.Sum256(data); !bytes.Equal(sum[:], p.Hash) {
+			return nil, f.damaged(p.Object, errChecksum)
+		}
+		return data, nil
+	})
 }
 
 func (r *pieceReader) Read(p []byte) (int, error) {

@@ -22,6 +22,6 @@
 //
 // # Faults
 //
-// An object with any other name is a stray, and one that fails its checksums is damaged. Both are reported, and
+// An object with any other name is a stray, and one that fails its checksums twice is damaged. Both are reported, and
 // count as absent. One that a later release wrote is neither: it stops the reader.
 package chain

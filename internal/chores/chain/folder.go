@@ -129,6 +129,15 @@ func (f Folder) damaged(object string, cause error) error {
 	return &Fault{f.Prefix() + object, fmt.Errorf("it is damaged: %w", cause)}
 }
 
+// confirmed reads an object again before it calls that damaged, since the damage may have been done on the way.
+func confirmed[T any](read func() (T, error)) (T, error) {
+	got, err := read()
+	if _, damaged := errors.AsType[*Fault](err); damaged {
+		return read()
+	}
+	return got, err
+}
+
 // Delete removes objects, and returns the first failure.
 func Delete(ctx context.Context, store Store, paths []string) error {
 	failed := store.Delete(ctx, paths)

@@ -17,16 +17,20 @@ type Head struct {
 	*Listing
 	Link Link
 	Path Path
-	// Gap is an absent or damaged link above the head, or "". The history went on at least to Beyond, which needs it.
+	// Gap is an absent or damaged link above the head, or "". The history went on at least to Beyond, which is that link or needs it.
 	Gap, Beyond Name
 }
 
 // DescribeGap says what the store "lacks" or "has", of a head with a gap.
 func (f Folder) DescribeGap(head *Head) string {
-	if _, listed := slices.BinarySearch(head.links, head.Gap); listed {
-		return fmt.Sprintf("has damage in %s%s or its checkpoint, and has later links that need it", f.Prefix(), head.Gap)
+	later := ", and has later links that need it"
+	if head.Beyond == head.Gap {
+		later = ", which is a later link than any that it can give"
 	}
-	return fmt.Sprintf("lacks %s%s, and has later links that need it", f.Prefix(), head.Gap)
+	if head.lists(head.Gap) {
+		return fmt.Sprintf("has damage in %s%s or its checkpoint%s", f.Prefix(), head.Gap, later)
+	}
+	return fmt.Sprintf("lacks %s%s%s", f.Prefix(), head.Gap, later)
 }
 
 // A search finds paths in one listing. It takes damaged objects out of that as it comes upon them.
@@ -154,6 +158,7 @@ func (s *search) readPath(ctx context.Context, g goal, read func(Path) error) (P
 
 // head passes over the links on whose every path read finds damage. That returns the path's last link.
 func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head, error) {
+	head := &Head{Listing: s.Listing}
 	for _, name := range slices.Backward(s.links) {
 		var link Link
 		p, err := s.readPath(ctx, goal{end: name}, func(p Path) (err error) {
@@ -164,14 +169,15 @@ func (s *search) head(ctx context.Context, read func(Path) (Link, error)) (*Head
 			return nil, err
 		}
 		if p.End() != "" {
-			lost, beyond, err := s.gapAbove(ctx, name)
-			if err != nil {
-				return nil, err
-			}
-			return &Head{Listing: s.Listing, Link: link, Path: p, Gap: lost, Beyond: beyond}, nil
+			head.Link, head.Path = link, p
+			break
 		}
 	}
-	return &Head{Listing: s.Listing}, nil
+	var err error
+	if head.Gap, head.Beyond, err = s.gapAbove(ctx, head.Link.Name); err != nil {
+		return nil, err
+	}
+	return head, nil
 }
 
 // gapAbove returns the gap below the highest link that needs one above the head, and that link. A stray object with a link's name is no sign of one.
@@ -188,7 +194,23 @@ func (s *search) gapAbove(ctx context.Context, head Name) (lost, beyond Name, er
 			}
 		}
 	}
-	return "", "", nil
+	last := s.lastLostAbove(head)
+	return last, last, nil
+}
+
+// lastLostAbove returns the highest link above the head that is damaged, or of which only a checkpoint is left, or "".
+// No later link vouches for it, so the claim or link just before it must, which a stray lacks.
+func (s *search) lastLostAbove(head Name) Name {
+	for _, object := range slices.Backward(s.objects) {
+		link, _ := ownerOf(object)
+		if link <= head {
+			break
+		}
+		if link.Number() > 0 && s.lists(link.previous()) && (!s.has(object) || !s.lists(link)) {
+			return link
+		}
+	}
+	return ""
 }
 
 func (s *search) listedHead(ctx context.Context) (*Head, error) {

@@ -66,7 +66,11 @@ func (f Folder) decodeHeader(header []byte, name Name) (*wire.LinkHeader, error)
 }
 
 // Header reads no more of a link than its header.
-func (f Folder) Header(ctx context.Context, name Name) (h *wire.LinkHeader, err error) {
+func (f Folder) Header(ctx context.Context, name Name) (*wire.LinkHeader, error) {
+	return confirmed(func() (*wire.LinkHeader, error) { return f.readHeader(ctx, name) })
+}
+
+func (f Folder) readHeader(ctx context.Context, name Name) (h *wire.LinkHeader, err error) {
 	start, err := f.get(ctx, string(name), maxLinkHeaderBytes)
 	if err != nil {
 		return nil, err
@@ -95,6 +99,14 @@ func (f Folder) Entries(ctx context.Context, name Name) (Link, [][]byte, error) 
 }
 
 func (f Folder) readLink(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
+	link, err = confirmed(func() (link Link, err error) {
+		link, body, err = f.readLinkOnce(ctx, name, expectedBytes)
+		return link, err
+	})
+	return link, body, err
+}
+
+func (f Folder) readLinkOnce(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
 	object, err := f.getWhole(ctx, string(name), expectedBytes)
 	if err != nil {
 		return Link{}, nil, err

@@ -44,6 +44,12 @@ func (l *Listing) HasTraceOf(link Name) bool {
 	return slices.ContainsFunc(l.objects, func(object string) bool { owner, _ := ownerOf(object); return owner == link })
 }
 
+// lists reports whether a claim or a link is there, be it sound or not.
+func (l *Listing) lists(name Name) bool {
+	_, listed := slices.BinarySearch(l.objects, string(name))
+	return listed
+}
+
 func (l *Listing) has(object string) bool {
 	_, found := l.sizes[object]
 	return found

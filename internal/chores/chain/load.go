@@ -99,7 +99,10 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64, known Name) (c *catalo
 		if head.Link.Name < known {
 			return fmt.Errorf("%w: %s lacks the later links, as a copy does until a move ends", ErrOutOfReach, f.Prefix())
 		}
-		g, err := s.goalAt(ctx, head.Link.Name, timeMs)
+		g, resumed, err := s.goalAt(ctx, head.Link.Name, timeMs)
+		if err == nil && resumed != nil {
+			err = s.checkGap(ctx, resumed, timeMs)
+		}
 		if err == nil {
 			c, _, err = s.load(ctx, g, func(link readLink) int { return link.entriesUntil(timeMs) })
 		}
@@ -129,40 +132,32 @@ func (l readLink) entriesUntil(timeMs int64) int {
 }
 
 // goalAt goes back from a whole link, a checkpoint at a time, to a path that starts no later than a time and ends no earlier.
-func (s *search) goalAt(ctx context.Context, head Name, timeMs int64) (goal, error) {
+// If the log may stop short of that time, it also returns the link with no parent that comes next.
+func (s *search) goalAt(ctx context.Context, head Name, timeMs int64) (goal, *wire.LinkHeader, error) {
 	// The link of the earliest checkpoint that has been found so far.
 	var earliest *wire.LinkHeader
 	for g := (goal{end: head}); ; {
 		p, err := s.pathTo(ctx, g)
 		if err != nil {
-			return g, err
+			return g, nil, err
 		}
 		if p.End() == "" {
-			return g, fmt.Errorf("%w: the earliest is of %s", ErrOutOfReach, showTime(earliest.GetTimeMs()))
+			return g, nil, fmt.Errorf("%w: the earliest is of %s", ErrOutOfReach, showTime(earliest.GetTimeMs()))
 		}
 		from, err := s.Header(ctx, p.Checkpoint.Name())
 		if err != nil {
-			return g, err
+			return g, nil, err
 		}
 		if from.GetTimeMs() <= timeMs {
 			if earliest.GetPrevious() == string(g.end) && earliest.GetParent() == "" {
-				return g, s.checkGap(ctx, earliest, timeMs)
+				return g, earliest, nil
 			}
-			return g, nil
+			return g, nil, nil
 		}
 		if earliest, g = from, (goal{Name(from.GetName()), Name(from.GetName())}); from.GetParent() == "" {
 			g = goal{end: Name(from.GetPrevious())}
 		}
 	}
-}
-
-// checkGap refuses a time between a link with no parent and the head before it.
-func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int64) error {
-	previous, err := s.Header(ctx, Name(link.GetPrevious()))
-	if err == nil && previous.GetTimeMs() < timeMs {
-		err = fmt.Errorf("%w: it has none between %s and %s", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))
-	}
-	return err
 }
 
 func showTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }

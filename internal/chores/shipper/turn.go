@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -66,6 +65,8 @@ func (s *Shipper) dropDraft() {
 type start struct {
 	tenure uint64
 	at     time.Time
+	// The head of shard 0 when another shard began to watch it.
+	first *chain.Head
 }
 
 var errNewTenure = waiting{"the shard has just begun an epoch or changed its phase", poll}
@@ -77,7 +78,7 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 		if _, err := chores.AskChain(ctx, s.shard, s.id); err != nil {
 			return err
 		}
-		s.start = start{tenure, s.env.Now()}
+		s.start = start{tenure: tenure, at: s.env.Now()}
 	}
 	v, at, head, err := s.readOwnHead(ctx, tenure)
 	if err != nil {
@@ -172,32 +173,6 @@ func (s *Shipper) mayLackFiles(v view, head *chain.Head) bool {
 	// A rival whose links are no longer whole may have deleted files all the same.
 	strangeLink := head.LastLink() > head.Link.Name && !v.Owns(string(head.LastLink()))
 	return v.Phase() == chainstate.Arriving || string(head.Link.Name) < v.GetSettledName() || strangeLink
-}
-
-// heedHints favours an original over its copy. A copy has had a cold start, and waits for the original to write a link.
-func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error {
-	if s.cfg.MayClaim != nil {
-		if err := s.cfg.MayClaim(ctx); err != nil {
-			return waiting{err.Error(), askEvery}
-		}
-	}
-	if v.IsSettled(v.GetEpoch().GetLink()) || v.Phase() == chainstate.Arriving || head.Last == "" {
-		return nil
-	}
-	waited := s.since(s.start.at)
-	if s.id == catalog.ClusterShard {
-		if left := min(s.cfg.Watch, max(2*v.shipEvery(), leastWatch)) - waited; left > 0 {
-			return waiting{"after a cold start, it first watches the store for another copy of the cluster", min(left, 4*askEvery)}
-		}
-		return nil
-	}
-	if waited < s.cfg.WaitForFirst {
-		first, err := chores.AskChain(ctx, s.shard, catalog.ClusterShard)
-		if err != nil || !first.MayClaim() || !first.IsSettled(first.GetEpoch().GetLink()) {
-			return waiting{"after a cold start, it first waits for shard 0 to find the store its own", askEvery}
-		}
-	}
-	return nil
 }
 
 // lose logs that the head is another history's, and stops the other shards.

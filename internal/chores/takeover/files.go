@@ -103,7 +103,7 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 			noteMissing(check, path)
 		}
 	}
-	if !h.store.SameObjects(at.location) && len(req.GetChecked()) == 0 {
+	if !h.store().SameObjects(at.location) && len(req.GetChecked()) == 0 {
 		missing, err := o.missingOfFoundBackups(ctx, &h, at)
 		if err != nil {
 			return nil, at.cannotRead(err)
@@ -202,10 +202,10 @@ func (p place) absentBackups(ctx context.Context, shard uint32, holds []*wire.Ba
 
 // withoutLost leaves out the backups that the shard's present store lacks too, if that is another and answers.
 func (o Operator) withoutLost(ctx context.Context, h *here, target place, absent []*wire.BackupHold) []*wire.BackupHold {
-	if len(absent) == 0 || h.store.SameObjects(target.location) {
+	if len(absent) == 0 || h.store().SameObjects(target.location) {
 		return absent
 	}
-	present, err := o.open(h.store, target.Root, target.ID)
+	present, err := o.open(h.store(), target.Root, target.ID)
 	if err != nil {
 		return absent
 	}
@@ -225,11 +225,11 @@ func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
 	if err := shard.Read(ctx, h.take); err != nil || h.recovery.GetMissingAllowed() {
 		return err
 	}
-	at, err := o.open(h.store, h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+	at, err := o.open(h.store(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
 	if err != nil {
 		return err
 	}
-	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: h.store})
+	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: h.store()})
 	advice := `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
 	if h.chain.GetStage() == chainstate.Sealed {
 		advice = `%s, so it cannot be sealed. Bring back what it lacks, or repeat the move with --old-store-gone`
@@ -247,5 +247,5 @@ func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
 	if head, err := at.OfShard(h.shard).Head(ctx); err != nil || head.Link.Name != "" || head.HasTraceOf(chain.Name(h.chain.GetSettledName())) {
 		return err
 	}
-	return fmt.Errorf(advice, h.store.GetEndpoint()+" lacks the cluster's history and its backups")
+	return fmt.Errorf(advice, h.store().GetEndpoint()+" lacks the cluster's history and its backups")
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A store that was down at a move has no seal. If it comes back it gets a note instead: see chain.Folder.PutNote.
@@ -20,12 +19,11 @@ const noteEvery, lookForNotesEvery = 10 * time.Second, time.Minute
 // here is a shard as its own leader sees it.
 type here struct {
 	view
-	store *tampv1.Store
-	tags  *wire.Backups
+	tags *wire.Backups
 }
 
 func (h *here) take(c *catalog.Catalog) {
-	*h = here{view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()}, c.ChainStore(), c.Backups()}
+	*h = here{viewOf(c), c.Backups()}
 }
 
 // NoteLeftStore returns the chore that gives such a store its note.
@@ -35,7 +33,7 @@ func (o Operator) NoteLeftStore(shard chores.Shard) chores.Chore {
 		if err := shard.Inspect(ctx, h.take); err != nil || h.recovery.GetLeft() == nil || h.chain.Phase() != chainstate.Open {
 			return time.Second, err
 		}
-		left, endpoint := h.recovery.GetLeft(), h.store.GetEndpoint()
+		left, endpoint := h.recovery.GetLeft(), h.store().GetEndpoint()
 		old, err := o.open(left.GetStore(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
 		if err != nil {
 			return noteEvery, err
@@ -60,7 +58,7 @@ func (o Operator) OutdateNotes(shard chores.Shard) chores.Chore {
 		if err := shard.Inspect(ctx, h.take); err != nil || h.shard != catalog.ClusterShard || h.chain.Phase() != chainstate.Open || h.chain.GetSettled() == 0 {
 			return lookForNotesEvery, err
 		}
-		at, err := o.open(h.store, h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+		at, err := o.open(h.store(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
 		if err != nil {
 			return lookForNotesEvery, err
 		}
@@ -79,7 +77,7 @@ func (o Operator) StoreIsNotLeft(ctx context.Context, shard chores.Shard) error 
 	if err := shard.Inspect(ctx, h.take); err != nil || h.chain.GetStage() != chainstate.Open || h.chain.LastNamed() == "" {
 		return err
 	}
-	at, err := o.open(h.store, h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+	at, err := o.open(h.store(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
 	if err != nil {
 		return err
 	}

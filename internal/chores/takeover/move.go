@@ -131,7 +131,7 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 		return 0, refusef("%s cannot hold the cluster's history: %v", to.GetEndpoint(), err)
 	}
 	if m.req.GetAllowMissing() {
-		return 0, nil
+		return 0, m.announce(ctx)
 	}
 	if err := m.vetFiles(ctx); err != nil {
 		return 0, err
@@ -140,10 +140,21 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
 		err = m.vetFiles(ctx)
 	}
+	if err == nil {
+		err = m.announce(ctx)
+	}
 	if err != nil {
 		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
 	}
 	return fence, err
+}
+
+// announce is the last step before the decision. From then on, no recovery takes the new store's copy of the chain for all of it.
+func (m *move) announce(ctx context.Context) error {
+	if err := m.to.AnnounceMove(ctx, m.settings.GetRevision()+1); err != nil {
+		return refusef("cannot write to %s: %v", m.to.location.GetEndpoint(), err)
+	}
+	return nil
 }
 
 func (m *move) vetPhase(_ context.Context, v *view) error {

@@ -9,6 +9,7 @@
 package takeover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -64,6 +66,13 @@ type view struct {
 	chain    chainstate.State
 	record   *wire.ClusterRecord
 	recovery *wire.Recovery
+}
+
+func viewOf(c *catalog.Catalog) view { return view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()} }
+
+// store returns the one that has the shard's chain.
+func (v *view) store() *tampv1.Store {
+	return cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore())
 }
 
 func (o Operator) step(ctx context.Context, shard uint32, step *wire.RecoveryStep) (*view, error) {

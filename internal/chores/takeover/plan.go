@@ -13,7 +13,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/chain"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -40,6 +39,11 @@ type plan struct {
 	// Those that need the takeover.
 	shards    []*shardPlan
 	unreached []uint32
+	// By shard: what each has said, and the state from which it goes on, as far as those are known.
+	views     []*view
+	summaries []*summary
+	// The revision of the last move that the target has heard of.
+	announced uint64
 }
 
 type shardPlan struct {
@@ -49,16 +53,14 @@ type shardPlan struct {
 	// The store that the shard is leaving, if that is another.
 	old    *tampv1.Store
 	report *tampv1.ShardTakeover
-	// As in wire.Takeover. It is set by load.
-	passedOver string
-	// What keeps the state from the target's later links, if anything. It is set by load.
-	gap string
+	// That of the past state to which a restore takes the shard. It is set by goBack.
+	rewoundThen *wire.Rewound
 	// The store lacks a link that the shard has settled there.
 	rolledBack bool
 }
 
 func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views []*view) (p *plan, err error) {
-	p = &plan{Operator: o, req: req, record: proto.CloneOf(newestRecord(views))}
+	p = &plan{Operator: o, req: req, views: views, record: proto.CloneOf(newestRecord(views))}
 	first := slices.IndexFunc(views, func(v *view) bool { return v != nil })
 	if first < 0 {
 		return nil, errors.New(`no shard has a leader: see "tamp status"`)
@@ -85,13 +87,18 @@ func (o Operator) plan(ctx context.Context, req *tampv1.TakeoverRequest, views [
 			p.shards = append(p.shards, s)
 		}
 	}
-	if err == nil && slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return s.recovery.GetRestoring() }) {
+	if err == nil && p.restores() {
 		err = p.findBackup(ctx)
 	}
 	if err == nil && len(p.shards) > 0 && !slices.ContainsFunc(p.shards, (*shardPlan).isInTrouble) && p.shards[0].old != nil {
 		err = Refusal(`the cluster has its store, so it needs no takeover. To move it, run "tamp config set --store-endpoint"`)
 	}
 	return p, err
+}
+
+// restores reports whether some shard is to get its first state.
+func (p *plan) restores() bool {
+	return slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return s.recovery.GetRestoring() })
 }
 
 func (s *shardPlan) isInTrouble() bool { return s.chain.Phase() != chainstate.Open }
@@ -101,7 +108,7 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 	if p.req.GetOnlyUnborn() && !v.recovery.GetRestoring() {
 		return nil, nil
 	}
-	present := cmp.Or(v.chain.GetStore(), v.record.GetSettings().GetStore())
+	present := v.store()
 	stays := present.SameObjects(p.target.location)
 	// A shard that is migrating has yet to begin its chain, and one that is moving must first seal its store.
 	if phase := v.chain.Phase(); phase == chainstate.Migrating && v.chain.GetHeldUp() == "" && stays || phase == chainstate.Sealed && p.req.GetMovedTo() == "" {
@@ -114,6 +121,8 @@ func (p *plan) planShard(ctx context.Context, v *view) (*shardPlan, error) {
 	s := &shardPlan{view: v, head: head, report: &tampv1.ShardTakeover{Shard: v.shard}}
 	if !stays {
 		s.old = present
+	} else if left := v.recovery.GetLeft().GetStore(); left != nil && !s.owns(head) && v.hasYetToArrive() && !left.SameObjects(present) {
+		s.old = left // The head may be a copy, of a history that goes on there.
 	}
 	s.rolledBack = s.old == nil && v.chain.GetStage() != chainstate.Arriving && s.owns(head) && string(head.Link.Name) < v.chain.GetSettledName()
 	if stage := v.chain.GetStage(); s.old == nil && v.chain.GetRival() == nil && (stage == chainstate.Open || stage == chainstate.Arriving) {
@@ -169,6 +178,10 @@ func (p *plan) wouldGiveUpFiles(ctx context.Context, v *view) (bool, error) {
 	}
 	check, err := p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: v.shard, Store: p.target.location})
 	return check.GetMissingFiles() > 0, err
+}
+
+func (v *view) hasYetToArrive() bool {
+	return v.chain.GetStage() == chainstate.Arriving || v.chain.GetStage() == chainstate.AwaitingTakeover && !v.chain.IsSettled(v.chain.GetEpoch().GetLink())
 }
 
 func (v *view) owns(head *chain.Head) bool {
@@ -234,89 +247,6 @@ func cannotReadIf(p place, err error) error {
 		return p.cannotRead(err)
 	}
 	return nil
-}
-
-// load returns the state that a shard is to adopt, or nil if it keeps its own.
-func (p *plan) load(ctx context.Context, s *shardPlan) (*catalog.Catalog, error) {
-	from, state, head := p.target, (*catalog.Catalog)(nil), s.head
-	var err error
-	if !s.owns(head) {
-		if state, head, err = from.OfShard(s.shard).LoadHead(ctx); err != nil {
-			return nil, from.cannotRead(err)
-		}
-		// The other cluster may have moved since the plan was made.
-		if err := p.refuseLeftStore(ctx, s.shard, head); err != nil {
-			return nil, err
-		}
-		if head.Link.Name < s.head.Link.Name {
-			s.passedOver = string(s.head.Link.Name)
-		}
-	}
-	if head.Gap != "" && (state != nil || !s.chain.Owns(string(head.Beyond))) {
-		s.gap = from.OfShard(s.shard).DescribeGap(head)
-	}
-	if state != nil {
-		state.TagHead(string(head.Link.Name))
-	}
-	// The cluster may have stopped between its seal and its arrival. The new store then has at most a copy of earlier links.
-	sealed, seal, old, unread := p.loadSeal(ctx, s)
-	hasAll := head.Link.Seal() || state != nil && state.ChainStore().SameObjects(p.target.location)
-	if unread != nil && !hasAll && !p.givesUpOldStore() {
-		return nil, refusef("%s may have later commits and revocations of shard %d than %s has, and cannot be read: %v. Bring it back. "+
-			"If it is gone for good, add --old-store-gone. For a rehearsal, which must leave no note there, add --give-up-commits",
-			s.old.GetEndpoint(), s.shard, p.target.location.GetEndpoint(), unread)
-	}
-	if sealed != nil && (head.Link.Name == "" || sealed.Chain().Owns(string(head.Link.Name))) {
-		state, head, from = sealed, seal, old
-	}
-	if s.owns(head) {
-		state = nil
-	}
-	if err := p.refuseEarlierBranch(s, state); err != nil {
-		return nil, err
-	}
-	s.report.Head, s.report.Writer, s.report.HeadUnixMs = string(head.Link.Name), head.Link.Header.GetWriter(), head.Link.Header.GetTimeMs()
-	s.report.Faults = nil
-	for _, fault := range head.Faults {
-		s.report.Faults = append(s.report.Faults, fault.Error())
-	}
-	if s.recovery.GetRestoring() && (state != nil || s.chain.LastNamed() == "") {
-		state, err = p.goBack(ctx, s, from, state)
-	}
-	s.report.Adopts = state != nil
-	return state, err
-}
-
-// refuseEarlierBranch keeps a shard from adopting a state that lacks a link which it has settled. It remembers only its
-// unsettled ingests, so a salvage would miss the others. Such a history began in a copy of the bucket, or after a rollback.
-func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Catalog) error {
-	settled := s.chain.GetSettledName()
-	if state == nil || settled == "" || s.recovery.GetRestoring() || state.Chain().Owns(settled) || p.req.GetGiveUpCommits() {
-		return nil
-	}
-	return refusef("the history in %s lacks links that shard %d has saved, and no salvage would bring back their commits. To keep them, bring back the store that has them. "+
-		"If that has another address, as after a move, give it with --moved-to, and add --old-store-gone. To give them up, add --give-up-commits",
-		p.target.location.GetEndpoint(), s.shard)
-}
-
-func (p *plan) givesUpOldStore() bool {
-	return p.req.GetOldStoreGone() || p.req.GetGiveUpCommits() || p.req.GetMovedTo() == "" && p.record.GetSettings().GetStoreMove().GetOldStoreGone()
-}
-
-// loadSeal returns the last state of the store that a shard is leaving, if that ends with a seal which the shard lacks.
-func (p *plan) loadSeal(ctx context.Context, s *shardPlan) (state *catalog.Catalog, head *chain.Head, old place, err error) {
-	if s.old == nil {
-		return nil, nil, old, nil
-	}
-	if old, err = p.open(s.old, p.target.Root, p.target.ID); err != nil {
-		return nil, nil, old, err
-	}
-	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
-	defer cancel()
-	if head, err = old.OfShard(s.shard).Head(brief); err == nil && head.Link.Seal() && !s.owns(head) {
-		state, head, err = old.OfShard(s.shard).LoadHead(ctx)
-	}
-	return state, head, old, err
 }
 
 // reasonOf leaves out what gRPC puts before the reason of a refusal.

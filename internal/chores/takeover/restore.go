@@ -29,6 +29,8 @@ type point struct {
 	atMs   int64
 }
 
+func (p point) isPast() bool { return p.backup != nil || p.atMs != 0 }
+
 func (p point) String() string {
 	switch {
 	case p.backup != nil && p.backup.Cluster == p.chain:
@@ -91,7 +93,7 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 	o.Genesis, o.Cluster = &tampv1.Genesis{Shards: shards, Settings: settings, RestoredFrom: from.String()}, nil
 	views := make([]*view, shards)
 	for i := range views {
-		views[i] = &view{uint32(i), chainstate.State{}.Enter(chainstate.AwaitingTakeover), &wire.ClusterRecord{Settings: settings}, &wire.Recovery{Restoring: true}}
+		views[i] = o.unborn(uint32(i))
 	}
 	p, err := o.plan(ctx, req.GetTakeover(), views)
 	if err == nil && req.GetTakeover().GetAcceptDataLoss() {
@@ -102,7 +104,7 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 	}
 	found := &tampv1.RestorePlan{RestoredFrom: from.String()}
 	var adding sync.Mutex
-	err = p.check(ctx, func(c *catalog.Catalog) {
+	err = p.survey(ctx, func(c *catalog.Catalog) {
 		adding.Lock()
 		defer adding.Unlock()
 		for t := range c.TablesAfter(0) {
@@ -119,7 +121,15 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 	for _, s := range p.shards {
 		found.Shards = append(found.Shards, s.report)
 	}
+	if err == nil {
+		found.Store = withEncryptionOf(settings.GetStore(), p.decidedRecord().GetSettings().GetStore())
+	}
 	return found, err
+}
+
+// unborn returns what a shard of a restore says before it has a state.
+func (o Operator) unborn(shard uint32) *view {
+	return &view{shard, chainstate.State{}.Enter(chainstate.AwaitingTakeover), &wire.ClusterRecord{Settings: o.Genesis.GetSettings()}, &wire.Recovery{Restoring: true}}
 }
 
 // findPoint says which chain a request means, and how many shards that has.
@@ -226,7 +236,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 		return p.clone(ctx, s, head)
 	case head == nil && !p.backup.OldLayout:
 		return nil, p.outOfReach(p.target.noHistory(s.shard))
-	case p.point.backup == nil && p.point.atMs == 0:
+	case !p.point.isPast():
 		return head, nil
 	}
 	past, err := p.loadPoint(ctx, s.shard, from, head)
@@ -237,6 +247,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 		err = p.unreserve(ctx, from, head, head.ReservedSince(past))
 	}
 	if err == nil {
+		s.rewoundThen = past.Recovery().GetRewound()
 		s.report.Undone = past.UndoneByGoingBack(head.AllDeletions())
 		err = head.Rewind(past)
 	}

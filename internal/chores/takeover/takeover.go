@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -41,7 +39,9 @@ func (o Operator) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*t
 			return nil, err
 		}
 		report.Unreached = p.unreached
-		if err := p.run(ctx, report); err != nil || !req.GetAcceptDataLoss() {
+		if err := p.run(ctx, report); errors.Is(err, errNewHead) {
+			continue
+		} else if err != nil || !req.GetAcceptDataLoss() {
 			return report, err
 		}
 		var lost bool
@@ -81,20 +81,22 @@ func SurvivorOf(c *catalog.Catalog) Survivor {
 }
 
 func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
+	// An override goes member by member, so its shards cannot wait for the others.
+	leaves := func(s *shardPlan) bool { return s.old != nil && s.chain.GetStage() != chainstate.AwaitingTakeover }
+	if p.req.GetMovedTo() != "" && len(p.unreached) > 0 && slices.ContainsFunc(p.shards, leaves) {
+		return refusef(`shards %v have no leader, and would go on in the present store without the others: see "tamp status", and repeat this once they have`, p.unreached)
+	}
 	if err := p.refuseRival(ctx); err != nil {
 		return err
 	}
-	// A restore has been checked before init, but only in the store that it had then.
-	if !p.req.GetAcceptDataLoss() || p.req.GetMovedTo() != "" || slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return !s.recovery.GetRestoring() }) {
-		if err := p.check(ctx, nil); err != nil {
-			return err
-		}
+	if err := p.survey(ctx, nil); err != nil {
+		return err
 	}
 	if p.req.GetAcceptDataLoss() {
 		// All stop first, so that no two of a cluster's shards serve from different sides of one takeover.
 		err := chores.Each(p.Env, len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
 		if err == nil {
-			err = p.eachLoad(func(s *shardPlan) error { return p.take(ctx, s) })
+			err = p.eachLoad(p.shards, func(s *shardPlan) error { return p.take(ctx, s) })
 		}
 		if err != nil {
 			return err
@@ -108,43 +110,10 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 }
 
 // eachLoad takes the largest shards first, since the whole takes no less than they do.
-func (p *plan) eachLoad(do func(*shardPlan) error) error {
+func (p *plan) eachLoad(shards []*shardPlan, do func(*shardPlan) error) error {
 	bytes := func(s *shardPlan) int64 { return s.head.Path.Checkpoint.Bytes() + s.head.Path.LogBytes() }
-	shards := slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shardPlan) int { return cmp.Compare(bytes(b), bytes(a)) })
+	shards = slices.SortedStableFunc(slices.Values(shards), func(a, b *shardPlan) int { return cmp.Compare(bytes(b), bytes(a)) })
 	return chores.Each(p.Env, len(shards), parallelLoads, func(i int) error { return do(shards[i]) })
-}
-
-// check refuses a store that lacks files of the states from which the shards would go on. It shows visit those that it loads.
-func (p *plan) check(ctx context.Context, visit func(*catalog.Catalog)) error {
-	return p.eachLoad(func(s *shardPlan) error {
-		state, err := p.load(ctx, s)
-		switch {
-		case err != nil:
-			return err
-		case state == nil:
-			s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location})
-		default:
-			if s.report.Files, err = p.target.checkFiles(ctx, state.Images()); visit != nil {
-				visit(state)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		s.report.Files.Checked, s.report.Files.Missing = nil, firstFew(s.report.Files.Missing)
-		switch files := s.report.Files; {
-		case s.gap != "" && !p.req.GetGiveUpCommits():
-			return refusef("%s %s, so shard %d would go back to %s. Put it back, or to give up what followed add --give-up-commits",
-				p.target.location.GetEndpoint(), s.gap, s.shard, backup.ShowTime(time.UnixMilli(s.report.HeadUnixMs)))
-		case p.req.GetAllowMissing():
-		case files.MissingFiles > 0:
-			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
-		case s.rolledBack:
-			return refusef("%s lacks links that shard %d has saved there, so it is empty, rolled back or the wrong store, and may lack later revocations and exports too. "+
-				"Bring the right one back, or to give those up add --allow-missing", p.target.location.GetEndpoint(), s.shard)
-		}
-		return nil
-	})
 }
 
 func (p *plan) halt(ctx context.Context, s *shardPlan) (err error) {
@@ -155,13 +124,23 @@ func (p *plan) halt(ctx context.Context, s *shardPlan) (err error) {
 	return err
 }
 
+var errNewHead = errors.New("a shard's head is no longer the one that was surveyed")
+
+// take gives a shard the state that the survey has judged, and no other.
 func (p *plan) take(ctx context.Context, s *shardPlan) error {
-	state, err := p.load(ctx, s)
+	from, err := p.sourceOf(ctx, s)
+	if err != nil {
+		return err
+	}
+	if surveyed := p.summaries[s.shard]; from.head.Link.Name != surveyed.head.Name || from.gap != surveyed.gap {
+		return errNewHead
+	}
+	state, err := p.decidedState(ctx, s, from)
 	if err != nil {
 		return err
 	}
 	pieces := &pieceLogger{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
-	take := &wire.Takeover{Chain: p.target.ID, Record: p.record, AllowMissing: p.req.GetAllowMissing(), PassedOver: s.passedOver}
+	take := &wire.Takeover{Chain: p.target.ID, Record: p.decidedRecord(), AllowMissing: p.req.GetAllowMissing(), PassedOver: from.passedOver}
 	if state != nil {
 		if err := pieces.logState(state.Checkpoint()); err != nil {
 			return err

@@ -360,7 +360,7 @@ func TestAnImageFromTheMiddleOfAMoveDoesNotTakeItBack(t *testing.T) {
 			return err
 		}
 		other.Before(func(r onebox.Request) error {
-			if r.Verb == "PUT" && strings.Contains(r.Path, tampv1.FormatClusterID(c.Genesis.ClusterId)) {
+			if r.Verb == "PUT" && strings.Contains(r.Path, tampv1.FormatClusterID(c.Genesis.ClusterId)+"/0/") {
 				return onebox.ErrDown
 			}
 			return nil

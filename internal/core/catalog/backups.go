@@ -164,8 +164,7 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 			b.ScheduleMs, b.Failure = b.AttemptMs, ""
 		}
 	case kind == wire.BackupStep_KIND_FAIL && running:
-		b.Failure, b.FailedRequest = step.Reason, h.Request
-		c.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
+		c.failBackup(h, step.Reason)
 	case kind == wire.BackupStep_KIND_DISOWN && complete && h.Request == step.Request:
 		for i := range h.Parts {
 			h.Parts[i] = &wire.TagLink{}
@@ -190,6 +189,12 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 		c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
 	}
 	return &wire.Outcome{Backup: WithoutCounters(h)}
+}
+
+// failBackup follows a change.
+func (c *Catalog) failBackup(h *wire.BackupHold, reason string) {
+	c.backups.Failure, c.backups.FailedRequest = reason, h.Request
+	c.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
 }
 
 // endBackup ends a backup's hold, unless it has objects of its own, which must go first.
@@ -231,8 +236,7 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 			return !found && h.Id != 0 && h.Id <= step.Id
 		})
 		for _, h := range step.Holds {
-			same := func(own *wire.BackupHold) bool { return own.Id == h.Id && own.Request == h.Request }
-			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && (h.Id > b.LastId || step.Again && !slices.ContainsFunc(b.Holds, same)) {
+			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && (h.Id > b.LastId || step.Again && !hasTag(b, h)) {
 				c.tagBackup(h)
 			}
 		}

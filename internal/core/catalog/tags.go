@@ -108,21 +108,58 @@ func (c *Catalog) tagsAtEpoch() {
 	case c.backups.HeadTagged:
 		c.backups.change().HeadTagged = false
 	case c.HasStore() && c.HasFiles():
-		b := c.backups.change()
-		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
-		c.takeHolds(b.Last)
-		undoing.of(c).begin(b.Last, c.tableID(c.lastTable))
+		c.tagEpoch()
 	}
 }
 
-// TagHead is for a takeover that has loaded the head of a chain. It makes this state the tag of the epoch that it is about to begin.
-func (c *Catalog) TagHead(head string) {
+// tagEpoch takes a tag of the present state, which no link has.
+func (c *Catalog) tagEpoch() {
+	b := c.backups.change()
+	c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
+	c.takeHolds(b.Last)
+	undoing.of(c).begin(b.Last, c.tableID(c.lastTable))
+}
+
+// TagHead is for a takeover that has loaded the head of a chain. It makes this state the shard's part of its next so many
+// backups of epochs. The head is "" if the store in which the shard goes on lacks it.
+//
+// Any other backup that is running fails, since a shard that took its part now could lack what that was asked to include.
+func (c *Catalog) TagHead(head string, parts int) {
 	c.tagsAtSettle(head)
 	b := c.backups.change()
-	if b.HeadTagged = true; c.HasFiles() {
+	b.HeadTagged = true
+	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
+		if c.shard == BackupShard && !h.Epoch {
+			c.failBackup(h, "a restore or a takeover interrupted it")
+		}
+	}
+	for range parts {
+		if head == "" {
+			c.tagEpoch()
+			continue
+		}
 		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Link: head}, Settled: true})
 		c.takeHolds(b.Last)
 	}
+}
+
+// EpochParts counts the coming backups of epochs of which a shard has its part already. It is -1 if it lacks that of the one that is running.
+func EpochParts(shard, register *wire.Backups) (parts int) {
+	for _, h := range shard.GetHolds() {
+		if h.Id == 0 {
+			parts++
+		}
+	}
+	for _, h := range BackupsIn(register, wire.BackupState_BACKUP_STATE_RUNNING) {
+		if h.Epoch && !hasTag(shard, h) {
+			parts--
+		}
+	}
+	return parts
+}
+
+func hasTag(shard *wire.Backups, of *wire.BackupHold) bool {
+	return slices.ContainsFunc(shard.GetHolds(), func(own *wire.BackupHold) bool { return own.Id == of.Id && own.Request == of.Request })
 }
 
 // tagsAtCut ends the entry that names a link.

@@ -27,6 +27,22 @@ func (c *Catalog) AwaitRestore() {
 	c.enterPhase(chainstate.AwaitingTakeover)
 }
 
+// IsUnborn reports whether a shard with this record has yet to get its first state. Nothing that it has until then is the cluster's.
+func IsUnborn(r *wire.Recovery) bool { return r.GetRestoring() && r.GetTakenEpoch() == 0 }
+
+// RefuseSettings returns why the shard can neither tell nor change the settings, or nil.
+func (c *Catalog) RefuseSettings() *wire.Outcome {
+	if !IsUnborn(c.Recovery()) {
+		return nil
+	}
+	return c.refusalOfPhase()
+}
+
+// SetRewound is for a state that a takeover has loaded, and is about to log.
+func (c *Catalog) SetRewound(rewound *wire.Rewound) {
+	c.changeRecovery(func(r *wire.Recovery) { r.Rewound = rewound })
+}
+
 // Recovery returns what the shard knows of a restore, a takeover or a move that is under way. It may be nil, and never changes.
 func (c *Catalog) Recovery() *wire.Recovery { return recovery.get(c) }
 
@@ -92,7 +108,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{
 		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
-		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()),
+		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()), Rewound: c.Recovery().GetRewound(),
 	})
 	if migrating {
 		c.enterPhase(chainstate.Migrating)
@@ -123,9 +139,9 @@ func (c *Catalog) inherit(local *Catalog) {
 
 // recovered follows each link that is settled.
 func (c *Catalog) recovered() {
-	if c.Recovery().GetRestoring() || c.Recovery().GetMissingAllowed() || c.Recovery().GetTakeover() != 0 {
+	if r := c.Recovery(); r.GetRestoring() || r.GetMissingAllowed() || r.GetTakeover() != 0 {
 		c.dropPieces()
-		recovery.set(c, &wire.Recovery{Left: c.Recovery().GetLeft(), TakenEpoch: c.Recovery().GetTakenEpoch(), ForkedAt: c.Recovery().GetForkedAt()})
+		recovery.set(c, &wire.Recovery{Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch(), ForkedAt: r.GetForkedAt(), Rewound: r.GetRewound()})
 	}
 	if c.chain.GetStage() == chainstate.Sealed {
 		c.arrive()

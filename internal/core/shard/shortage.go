@@ -49,6 +49,11 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 	if refusal := l.catalog.RefuseInPhase(cmd); refusal != nil {
 		return refusal
 	}
+	if cmd.GetConfigure() != nil {
+		if refusal := l.catalog.RefuseSettings(); refusal != nil {
+			return refusal
+		}
+	}
 	if catalog.Grows(cmd) {
 		if refusal := l.refuseGrowth(catalog.TableNameOf(cmd)); refusal != nil {
 			return refusal

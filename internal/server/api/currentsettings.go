@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -22,7 +23,11 @@ func (s *Service) currentSettings(ctx context.Context) (*tampv1.Settings, error)
 	r := read[tampv1.NodeStatus]{
 		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{CurrentSettings: true},
 		local: func(shard uint32) error {
-			return statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { settings = c.Settings() }))
+			var refusal *wire.Outcome
+			if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { settings, refusal = c.Settings(), c.RefuseSettings() }); err != nil || refusal == nil {
+				return statusOfFault(err)
+			}
+			return statusOfRefusal(refusal.GetRefusal())
 		},
 		send: func(theirs *tampv1.NodeStatus) error { settings = theirs.GetSettings(); return nil },
 	}

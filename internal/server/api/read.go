@@ -127,7 +127,7 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)
 			} else {
-				err = statusOfFault(s.readShard(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) }))
+				err = s.withTables(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) })
 			}
 			if err == nil {
 				list.add(jobs, more)

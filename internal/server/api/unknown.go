@@ -24,8 +24,8 @@ func (s *Service) FindUnknown(ctx context.Context, req *tampv1.FindUnknownReques
 		method: tampv1.Tamp_FindUnknown_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			var judge func() []string
-			if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(catalog.TableID(req.TableId), req.Paths) }); err != nil {
-				return statusOfFault(err)
+			if err := s.withTables(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(catalog.TableID(req.TableId), req.Paths) }); err != nil {
+				return err
 			}
 			resp = &tampv1.FindUnknownResponse{Paths: judge()}
 			return nil

@@ -359,7 +359,9 @@ type RestorePlan struct {
 	Shards       []*ShardTakeover `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	Tables       uint64           `protobuf:"varint,3,opt,name=tables,proto3" json:"tables,omitempty"`
 	// The names of the credentials that are not revoked.
-	Credentials   []string `protobuf:"bytes,4,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	Credentials []string `protobuf:"bytes,4,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// For the genesis: the request's store, with the old cluster's encryption unless the request has its own.
+	Store         *Store `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *RestorePlan) GetTables() uint64 {
 func (x *RestorePlan) GetCredentials() []string {
 	if x != nil {
 		return x.Credentials
+	}
+	return nil
+}
+
+func (x *RestorePlan) GetStore() *Store {
+	if x != nil {
+		return x.Store
 	}
 	return nil
 }
@@ -595,12 +604,13 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1c\n" +
 	"\n" +
 	"at_unix_ms\x18\x03 \x01(\x03R\batUnixMs\x124\n" +
-	"\btakeover\x18\x04 \x01(\v2\x18.tamp.v1.TakeoverRequestR\btakeover\"\x9c\x01\n" +
+	"\btakeover\x18\x04 \x01(\v2\x18.tamp.v1.TakeoverRequestR\btakeover\"\xc2\x01\n" +
 	"\vRestorePlan\x12#\n" +
 	"\rrestored_from\x18\x01 \x01(\tR\frestoredFrom\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\x04R\x06tables\x12 \n" +
-	"\vcredentials\x18\x04 \x03(\tR\vcredentials\"\xce\x01\n" +
+	"\vcredentials\x18\x04 \x03(\tR\vcredentials\x12$\n" +
+	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xce\x01\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12A\n" +
@@ -653,14 +663,15 @@ var file_proto_tamp_v1_recovery_proto_depIdxs = []int32{
 	10, // 3: tamp.v1.CheckRestoreRequest.settings:type_name -> tamp.v1.Settings
 	0,  // 4: tamp.v1.CheckRestoreRequest.takeover:type_name -> tamp.v1.TakeoverRequest
 	2,  // 5: tamp.v1.RestorePlan.shards:type_name -> tamp.v1.ShardTakeover
-	11, // 6: tamp.v1.CheckStoreRequest.store:type_name -> tamp.v1.Store
-	7,  // 7: tamp.v1.CheckStoreRequest.checked:type_name -> tamp.v1.CheckStoreRequest.CheckedEntry
-	8,  // 8: tamp.v1.StoreCheck.checked:type_name -> tamp.v1.StoreCheck.CheckedEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 6: tamp.v1.RestorePlan.store:type_name -> tamp.v1.Store
+	11, // 7: tamp.v1.CheckStoreRequest.store:type_name -> tamp.v1.Store
+	7,  // 8: tamp.v1.CheckStoreRequest.checked:type_name -> tamp.v1.CheckStoreRequest.CheckedEntry
+	8,  // 9: tamp.v1.StoreCheck.checked:type_name -> tamp.v1.StoreCheck.CheckedEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_recovery_proto_init() }

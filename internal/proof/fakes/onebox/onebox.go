@@ -48,6 +48,8 @@ type Options struct {
 	Stores map[string]*Store
 
 	restoredFrom string
+	// The genesis has only Settings, and the root.
+	bare bool
 }
 
 // A Cluster is one history of a cluster.
@@ -87,6 +89,9 @@ func New(t *testing.T, o Options) *Cluster {
 	}
 	const hourMs = 3_600_000
 	settings := &tampv1.Settings{Root: "tamp", DeleteDelayMs: 3000, LeaseMs: hourMs, BackupEveryMs: 24 * hourMs, Store: &tampv1.Store{Endpoint: Endpoint}}
+	if o.bare {
+		settings = &tampv1.Settings{Root: "tamp"}
+	}
 	proto.Merge(settings, o.Settings)
 	im := Image{options: o, genesis: &tampv1.Genesis{
 		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: wire.ReleaseLevel, Settings: settings,
@@ -183,6 +188,15 @@ func (c *Cluster) Crash(member uint64) {
 	c.turn(func() {
 		for _, group := range c.hosts {
 			group[member-1].down = true
+		}
+	})
+}
+
+// CrashShard stops all of one shard's replicas.
+func (c *Cluster) CrashShard(id uint32) {
+	c.turn(func() {
+		for _, h := range c.hosts[id] {
+			h.down = true
 		}
 	})
 }

@@ -42,3 +42,11 @@ func (c *Cluster) BeginRestore(from string) *Cluster {
 	o.restoredFrom = from
 	return New(c.T, o)
 }
+
+// BeginRestoreIn is BeginRestore by an operator who names a store, and repeats none of the first settings.
+func (c *Cluster) BeginRestoreIn(endpoint, from string) *Cluster {
+	c.T.Helper()
+	o := c.options
+	o.restoredFrom, o.bare, o.Settings = from, true, &tampv1.Settings{Store: &tampv1.Store{Endpoint: endpoint}}
+	return New(c.T, o)
+}

@@ -34,6 +34,7 @@ type Store struct {
 	disk          Disk
 	quota         int
 	before, after Hook
+	spoils        func(Request) bool
 	requests      []Request
 }
 
@@ -91,6 +92,9 @@ func (s *Store) Before(h Hook) { s.Edit(func(Disk) { s.before = h }) }
 // After sets the hook that follows each request's effect.
 func (s *Store) After(h Hook) { s.Edit(func(Disk) { s.after = h }) }
 
+// Spoil flips a bit in the answer to each GET that it chooses. The object stays sound.
+func (s *Store) Spoil(chooses func(Request) bool) { s.Edit(func(Disk) { s.spoils = chooses }) }
+
 // Requests returns those since the last call.
 func (s *Store) Requests() (requests []Request) {
 	s.Edit(func(Disk) { requests, s.requests = s.requests, nil })
@@ -130,6 +134,11 @@ func (s *Store) Get(ctx context.Context, path string, offset, length int64) (io.
 	data, err := s.read(ctx, "GET", path)
 	if err != nil {
 		return nil, err
+	}
+	var spoils func(Request) bool
+	if s.Edit(func(Disk) { spoils = s.spoils }); spoils != nil && len(data) > 0 && spoils(Request{"GET", path}) {
+		data = slices.Clone(data)
+		data[len(data)/2] ^= 1
 	}
 	return io.NopCloser(io.NewSectionReader(bytes.NewReader(data), offset, length)), nil
 }

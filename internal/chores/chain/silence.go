@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// A shard writes no link while it is idle, and none while the store is out of its reach. Only the other shards tell the two
+// apart: shard 0 is never idle, so the cluster's history ends where the last shard's does.
+
+// checkTime refuses a time of which no shard of the chain has log.
+func (f Folder) checkTime(ctx context.Context, shards uint32, timeMs int64) error {
+	var lastMs int64
+	for shard := range shards {
+		untilMs, err := f.OfShard(shard).loggedUntil(ctx, timeMs)
+		if err != nil || untilMs >= timeMs {
+			return err
+		}
+		lastMs = max(lastMs, untilMs)
+	}
+	return fmt.Errorf("%w: the last before it is of %s", ErrOutOfReach, showTime(lastMs))
+}
+
+// loggedUntil returns the end of the shard's last stretch of log that begins no later than a time.
+func (f Folder) loggedUntil(ctx context.Context, timeMs int64) (untilMs int64, err error) {
+	err = f.search(ctx, func(s *search) error {
+		head, err := s.listedHead(ctx)
+		if err != nil {
+			return err
+		}
+		g, _, err := s.goalAt(ctx, head.Link.Name, timeMs)
+		if err != nil {
+			return err
+		}
+		end, err := s.Header(ctx, g.end)
+		untilMs = end.GetTimeMs()
+		return err
+	})
+	if errors.Is(err, ErrOutOfReach) {
+		return 0, nil
+	}
+	return untilMs, err
+}
+
+// checkGap refuses a time between a link with no parent and the head before it, unless the shard was only idle then.
+func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int64) error {
+	previous, err := s.Header(ctx, Name(link.GetPrevious()))
+	if err != nil || previous.GetTimeMs() >= timeMs {
+		return err
+	}
+	restored, err := s.restores(ctx, link)
+	if err == nil && restored {
+		err = s.checkTime(ctx, link.GetShards(), timeMs)
+	}
+	if err == nil && !restored || errors.Is(err, ErrOutOfReach) {
+		return fmt.Errorf("%w: it has none between %s and %s", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))
+	}
+	return err
+}
+
+// restores reports whether a link with no parent is that of a restore from just the head before it. Any other skips some log.
+func (s *search) restores(ctx context.Context, link *wire.LinkHeader) (bool, error) {
+	after, _, err := s.load(ctx, goal{end: Name(link.GetName())}, nil)
+	if err != nil || !after.Recovery().GetRestoring() || !after.Chain().Owns(link.GetPrevious()) {
+		return false, err
+	}
+	first := after.Chain().GetEpoch().GetLink()
+	before, _, err := s.load(ctx, goal{end: Name(link.GetPrevious())}, nil)
+	return err == nil && before.Chain().Next() == first, err
+}

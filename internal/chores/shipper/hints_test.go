@@ -1,0 +1,35 @@
+package shipper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+)
+
+func TestAfterAColdStartAShardSavesItsLogThoughShardZeroIsDown(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 3}, func(c onebox.Table) {
+		c = c.Create("events")
+		time.Sleep(aWhile)
+		image := c.Image()
+		c.Stop()
+		c = image.Start(c.T).Table(c.Name)
+		c.CrashShard(0)
+		files := c.Ingest(1)
+		time.Sleep(10 * time.Second)
+		wantRestorable(c, files...)
+	})
+}
+
+func TestACopyWithoutItsShardZeroStillSeesThatItsOriginalRuns(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 3}, func(c onebox.Table) {
+		c = c.Create("events")
+		time.Sleep(aWhile)
+		c.Image().Start(c.T).CrashShard(0)
+		time.Sleep(30 * time.Second)
+		c.Ingest(1)
+		time.Sleep(10 * time.Second)
+		wantPhase(c, chainstate.Open)
+	})
+}

@@ -1,0 +1,119 @@
+package takeover
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// What must be the same in all shards is worked out here, from the survey's summaries alone.
+
+// decidedRecord returns the newest settings of the cluster or of the states that it adopts, with the store in which it goes on.
+// Those that an unborn shard has are only defaults, and never count.
+func (p *plan) decidedRecord() *wire.ClusterRecord {
+	var views []*view
+	for _, s := range p.known() {
+		views = append(views, &s.view)
+	}
+	for _, v := range p.views {
+		if v != nil && !catalog.IsUnborn(v.recovery) {
+			views = append(views, v)
+		}
+	}
+	newest := newestRecord(views)
+	record, had := proto.CloneOf(newest), newest.GetSettings().GetStore()
+	store := withEncryptionOf(p.target.location, had)
+	if given := p.Genesis.GetSettings().GetStore(); p.restores() && given.GetEncryption() != "" {
+		store = withEncryptionOf(store, given)
+	}
+	store.Region = cmp.Or(store.Region, had.GetRegion())
+	// This ends any move that the store has heard of.
+	record.Settings.Store, record.Settings.Revision = store, max(record.Settings.Revision, p.announced)
+	if !proto.Equal(record, newest) {
+		record.Version++
+	}
+	record.Version, record.Level = max(record.Version, p.record.GetVersion()), p.record.GetLevel()
+	return record
+}
+
+func withEncryptionOf(store, other *tampv1.Store) *tampv1.Store {
+	store = proto.CloneOf(store)
+	store.Encryption, store.EncryptionKey = other.GetEncryption(), other.GetEncryptionKey()
+	return store
+}
+
+// decidedState returns the state that a shard is to adopt, or nil if it keeps its own.
+func (p *plan) decidedState(ctx context.Context, s *shardPlan, from source) (*catalog.Catalog, error) {
+	parts, rewound := 0, (*wire.Rewound)(nil)
+	if last := unfinished(p.rewinds()); last != nil {
+		rewound = &wire.Rewound{Number: last.GetNumber()}
+	}
+	switch {
+	case from.state == nil:
+		return p.stateFrom(ctx, s, from, 0)
+	case s.recovery.GetRestoring() && p.point.isPast():
+		parts, rewound = p.decideRewind(s.shard)
+	case from.state.HasFiles():
+		parts = 1
+	}
+	if rewound != nil && s.record.GetLevel() >= wire.Level4 {
+		from.state.SetRewound(rewound)
+	}
+	from.state.HoldLent(p.decideLent(s.shard), len(p.summaries))
+	return p.stateFrom(ctx, s, from, parts)
+}
+
+// decideLent returns the backups whose files a shard must hold for other clusters, though it or the register gives up commits.
+func (p *plan) decideLent(shard uint32) []*wire.BackupHold {
+	tags := make([]*wire.Backups, len(p.summaries))
+	for _, s := range p.known() {
+		tags[s.shard] = s.tags
+	}
+	switch register := p.summaries[catalog.BackupShard]; {
+	case register != nil && register.loaded && register.gap != "":
+		return catalog.MayBeLent(p.target.ID, tags, register.head.Header.GetTimeMs())
+	case p.summaries[shard].gap != "":
+		return catalog.Lent(tags[catalog.BackupShard])
+	}
+	return nil
+}
+
+// decideRewind returns the record of a restore that goes back, and how many tags a shard first takes of its head.
+// Backups of epochs use up each shard's tags in order, and a shard with none left gives its present state. So all must
+// have equally many, for the last of those backups to be of the heads alone, which undoes the restore.
+func (p *plan) decideRewind(shard uint32) (parts int, rewound *wire.Rewound) {
+	var register *wire.Backups
+	if first := p.summaries[catalog.BackupShard]; first != nil {
+		register = first.tags
+	}
+	rewound = &wire.Rewound{Point: p.point.String(), Cluster: p.Genesis.GetClusterId()}
+	for _, s := range p.known() {
+		has, last := catalog.EpochParts(s.tags, register), s.recovery.GetRewound()
+		number, fromMs := last.GetNumber(), last.GetFromMs()
+		if last.GetCluster() != rewound.Cluster { // Otherwise an earlier try has taken it back.
+			has, number, fromMs = max(has, 0)+1, number+1, s.head.Header.GetTimeMs()
+		}
+		parts, rewound.Number, rewound.FromMs = max(parts, has), max(rewound.Number, number), max(rewound.FromMs, fromMs)
+	}
+	return parts - catalog.EpochParts(p.summaries[shard].tags, register), rewound
+}
+
+// stateFrom is decidedState, given how many tags the shard takes of its head. It uses up the source's state.
+func (p *plan) stateFrom(ctx context.Context, s *shardPlan, from source, parts int) (*catalog.Catalog, error) {
+	if from.state != nil {
+		var link string
+		if from.location.SameObjects(p.target.location) {
+			link = string(from.head.Link.Name)
+		}
+		from.state.TagHead(link, parts)
+	}
+	if s.recovery.GetRestoring() && (from.state != nil || s.chain.LastNamed() == "") {
+		return p.goBack(ctx, s, from.place, from.state)
+	}
+	return from.state, nil
+}

@@ -1,0 +1,131 @@
+package takeover
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+)
+
+// A source is the history from which one shard goes on.
+type source struct {
+	place
+	head *chain.Head
+	// The head's, or nil if the shard's own log includes that.
+	state *catalog.Catalog
+	// What keeps the state from the store's later links, if anything.
+	gap string
+	// As in wire.Takeover.
+	passedOver string
+}
+
+// sourceOf reads a shard's last state, in the store in which it goes on or in the one that it is leaving.
+func (p *plan) sourceOf(ctx context.Context, s *shardPlan) (source, error) {
+	from, err := s.read(ctx, p.target, s.head)
+	if err != nil {
+		return from, p.target.cannotRead(err)
+	}
+	if !s.owns(s.head) {
+		// The other cluster may have moved since the plan was made.
+		if err := p.refuseLeftStore(ctx, s.shard, from.head); err != nil {
+			return from, err
+		}
+	}
+	// The cluster may have stopped in the middle of a move. The new store then has at most a copy of earlier links.
+	old, unread := p.oldSource(ctx, s, from)
+	hasAll := from.head.Link.Seal() || from.state != nil && from.state.ChainStore().SameObjects(p.target.location)
+	if unread != nil && !hasAll && !p.givesUpOldStore() {
+		return from, refusef("%s may have later commits and revocations of shard %d than %s has, and cannot be read: %v. Bring it back. "+
+			"If it is gone for good, add --old-store-gone. For a rehearsal, which must leave no note there, add --give-up-commits",
+			s.old.GetEndpoint(), s.shard, p.target.location.GetEndpoint(), unread)
+	}
+	if copied := from.head.Link.Name; old.state != nil && (copied == "" || old.state.Chain().Owns(string(copied))) {
+		old.passedOver = from.passedOver
+		from = old
+	}
+	if s.owns(from.head) {
+		from.state = nil
+	}
+	return from, p.refuseEarlierBranch(s, from.state)
+}
+
+// read loads the head of a store, unless the one that was listed there is the shard's own.
+func (v *view) read(ctx context.Context, at place, listed *chain.Head) (from source, err error) {
+	folder := at.OfShard(v.shard)
+	from = source{place: at, head: listed}
+	if !v.owns(listed) {
+		if from.state, from.head, err = folder.LoadHead(ctx); err != nil {
+			return source{}, err
+		}
+	}
+	if from.head.Link.Name < listed.Link.Name {
+		from.passedOver = string(listed.Link.Name)
+		from.gap = fmt.Sprintf("%s no longer gives %s%s", at.location.GetEndpoint(), folder.Prefix(), listed.Link.Name)
+	}
+	if from.head.Gap != "" && (from.state != nil || !v.chain.Owns(string(from.head.Beyond))) {
+		from.gap = at.location.GetEndpoint() + " " + folder.DescribeGap(from.head)
+	}
+	return from, nil
+}
+
+// oldSource has the last state of the store that a shard is leaving, if the cluster had begun to move from there.
+// Otherwise the operator has chosen a copy of the bucket, as for a rehearsal.
+func (p *plan) oldSource(ctx context.Context, s *shardPlan, copied source) (source, error) {
+	if s.old == nil {
+		return source{}, nil
+	}
+	old, err := p.open(s.old, p.target.Root, p.target.ID)
+	if err != nil {
+		return source{}, err
+	}
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	head, err := old.OfShard(s.shard).Head(brief)
+	if err != nil || s.owns(head) {
+		return source{}, err
+	}
+	if !head.Link.Seal() {
+		settings := s.record.GetSettings()
+		if copied.state != nil {
+			settings = copied.state.Settings()
+		}
+		if begun, err := p.moveHasBegun(ctx, old, settings.GetRevision()); err != nil || !begun {
+			return source{}, err
+		}
+	}
+	return s.read(ctx, old, head)
+}
+
+// moveHasBegun reports whether the new store has heard of a move since some revision of the settings, or any shard has left the old one.
+func (p *plan) moveHasBegun(ctx context.Context, old place, since uint64) (bool, error) {
+	if p.announced > since {
+		return true, nil
+	}
+	for shard := range p.Genesis.GetShards() {
+		head, err := old.OfShard(shard).Head(ctx)
+		if err != nil {
+			return false, err
+		}
+		if to, err := old.OfShard(shard).LeftFor(ctx, head); err != nil || to != "" {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// refuseEarlierBranch keeps a shard from adopting a state that lacks a link which it has settled. It remembers only its
+// unsettled ingests, so a salvage would miss the others. Such a history began in a copy of the bucket, or after a rollback.
+func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Catalog) error {
+	settled := s.chain.GetSettledName()
+	if state == nil || settled == "" || s.recovery.GetRestoring() || state.Chain().Owns(settled) || p.req.GetGiveUpCommits() {
+		return nil
+	}
+	return refusef("the history in %s lacks links that shard %d has saved, and no salvage would bring back their commits. To keep them, bring back the store that has them. "+
+		"If that has another address, as after a move, give it with --moved-to, and add --old-store-gone. To give them up, add --give-up-commits",
+		p.target.location.GetEndpoint(), s.shard)
+}
+
+func (p *plan) givesUpOldStore() bool {
+	return p.req.GetOldStoreGone() || p.req.GetGiveUpCommits() || p.req.GetMovedTo() == "" && p.record.GetSettings().GetStoreMove().GetOldStoreGone()
+}

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// Commits that a recovery gives up may have promised files to an export or a clone. Those are other clusters' rows,
+// which the operator has not given up. So whatever such a promise could have named is held, until an operator deletes its backup.
+
+// MayBeLent returns the backups that a register may have promised in commits which it has lost, given each shard's tags.
+// The last stands for those of which no shard has a trace, and is named after the time of the register's head.
+func MayBeLent(chain uint64, shards []*wire.Backups, headMs int64) (lent []*wire.BackupHold) {
+	register, last := shards[BackupShard], uint64(headMs)
+	for shard, tags := range shards {
+		last = max(last, tags.GetLastId())
+		for _, h := range Register(tags) {
+			// A running backup of an epoch goes on by itself.
+			known := shard == BackupShard && (h.State == wire.BackupState_BACKUP_STATE_COMPLETE || h.State == wire.BackupState_BACKUP_STATE_RUNNING && !h.Epoch)
+			if (known || h.Id > register.GetLastId()) && !hasTag(&wire.Backups{Holds: lent}, h) {
+				lent = append(lent, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, Request: h.Request, Epoch: h.Epoch})
+			}
+		}
+	}
+	slices.SortFunc(lent, func(a, b *wire.BackupHold) int { return cmp.Compare(a.Id, b.Id) })
+	return append(lent, &wire.BackupHold{Cluster: chain, Id: last + 1, Epoch: true})
+}
+
+// Lent returns the backups of a register that something uses.
+func Lent(register *wire.Backups) []*wire.BackupHold {
+	return slices.DeleteFunc(Register(register), func(h *wire.BackupHold) bool { return h.Uses.SizeVT() == 0 })
+}
+
+// HoldLent is for a state that a takeover has loaded. It holds its live files for each of these backups of which it has no tag.
+// The register marks them all as exported, and lists as missing those that it had not completed.
+func (c *Catalog) HoldLent(lent []*wire.BackupHold, shards int) {
+	b := c.backups.change()
+	for _, of := range lent {
+		if !hasTag(b, of) {
+			c.addHold(&wire.BackupHold{Cluster: of.Cluster, Id: of.Id, Request: of.Request, Epoch: of.Epoch, At: &wire.TagLink{}, Settled: true})
+			c.takeHolds(b.Last)
+		}
+		b.LastId = max(b.LastId, of.Id)
+	}
+	for _, h := range b.Holds {
+		if c.shard != BackupShard || !hasTag(&wire.Backups{Holds: lent}, h) {
+			continue
+		}
+		for h.State == wire.BackupState_BACKUP_STATE_RUNNING && len(h.Parts) < shards {
+			h.Parts = append(h.Parts, &wire.TagLink{})
+		}
+		h.State, h.Uses = wire.BackupState_BACKUP_STATE_COMPLETE, withUses(h.Uses, &tampv1.BackupUses{Exported: true})
+	}
+}
