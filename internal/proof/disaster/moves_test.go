@@ -255,7 +255,7 @@ func TestARestoreFinishesAMoveThatEndedAtItsSeal(t *testing.T) {
 	other := r.store.copy()
 	r.tamp("credential", "revoke", "leaked")
 	other.watch(func(req *http.Request) bool {
-		return req.Method == http.MethodPut && strings.Contains(req.URL.Path, tampv1.FormatClusterID(r.Genesis.ClusterId))
+		return req.Method == http.MethodPut && strings.Contains(req.URL.Path, tampv1.FormatClusterID(r.Genesis.ClusterId)+"/0/")
 	})
 	r.inBackground(other.move()...) // It ends with the test.
 	r.awaitPhase(chainstate.Arriving)
