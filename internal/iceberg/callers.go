@@ -43,7 +43,7 @@ func (all *callers) admit(r *http.Request) (*caller, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if _, err := client.NewCredential(token, nil); err != nil || !strings.EqualFold(scheme, "Bearer") {
 		if all.config.Secured {
-			return nil, unauthorized(`give the text of a credential from "tamp credential create" as the catalog's token`)
+			return nil, errNoToken
 		}
 		token = "" // Some engines cannot do without one.
 	}

@@ -50,3 +50,14 @@ func failureOf(err error) *failure {
 		return badRequest("%s", refused.Reason)
 	}
 }
+
+var errNoToken = unauthorized(`give the text of a credential from "tamp credential create" as the catalog's token`)
+
+// ofCommit returns what an engine is told of a commit that met the failure. Another copy of the request may have found
+// the cluster within reach, or the credential not yet revoked.
+func (f *failure) ofCommit() *failure {
+	if f.Code == http.StatusServiceUnavailable || f.Code == http.StatusUnauthorized && f != errNoToken {
+		return outcomeUnknown(f)
+	}
+	return f
+}

@@ -47,6 +47,9 @@ func (s *Server) plan(r *request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), MaxRequestTime)
 	defer cancel()
 	tasks := &taskWriter{r: r, shape: shape, text: fmt.Appendf(nil, `{"status":"completed","plan-id":"%s","file-scan-tasks":[`, rand.Text())}
+	if body.Filter != nil {
+		tasks.residual = `,"residual-filter":` + string(metadata.JSON(body.Filter))
+	}
 	if err := s.planSnapshot(ctx, r.caller, scan, tasks.add); err != nil {
 		return err
 	}
@@ -72,13 +75,15 @@ type taskWriter struct {
 	shape *metadata.Shape
 	text  []byte
 	comma string
+	// residual repeats the scan's filter. Without one, pyiceberg takes every row of a file to match.
+	residual string
 }
 
 func (w *taskWriter) add(f manifests.File) (err error) {
 	const sendBytes = 1 << 20
 	spec := w.shape.SpecOf(f.Cell)
-	w.text = fmt.Appendf(w.text, `%s{"data-file":{"content":"data","file-format":"parquet","file-path":%s,"spec-id":%d,"partition":%s,"file-size-in-bytes":%d,"record-count":%d}}`,
-		w.comma, metadata.JSON(f.Address), spec, metadata.JSON(w.shape.PartitionValues(spec, f.Cell)), f.Bytes, f.Rows)
+	w.text = fmt.Appendf(w.text, `%s{"data-file":{"content":"data","file-format":"parquet","file-path":%s,"spec-id":%d,"partition":%s,"file-size-in-bytes":%d,"record-count":%d}%s}`,
+		w.comma, metadata.JSON(f.Address), spec, metadata.JSON(w.shape.PartitionValues(spec, f.Cell)), f.Bytes, f.Rows, w.residual)
 	if w.comma = ","; len(w.text) >= sendBytes {
 		err, w.text = w.r.send(http.StatusOK, w.text), w.text[:0]
 	}

@@ -121,6 +121,9 @@ func (s *Server) route(pattern string, handle func(*request) error) {
 			return
 		}
 		failure := failureOf(err)
+		if raw.Method == http.MethodPost && strings.HasSuffix(pattern, "/{table}") {
+			failure = failure.ofCommit()
+		}
 		if failure.Code >= http.StatusInternalServerError && raw.Context().Err() == nil {
 			s.config.Log.Warn("a request failed", "method", raw.Method, "path", raw.URL.Path, "error", err)
 		}
