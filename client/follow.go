@@ -41,7 +41,7 @@ func (c *Client) Follow(request *tampv1.ListFilesRequest) *Follower {
 // Current returns a whole listing that includes everything acknowledged before the call.
 func (f *Follower) Current(ctx context.Context) (*tampv1.Listing, error) { return f.update(ctx, 0) }
 
-// Next returns a whole listing of a later version than the last, waiting for one if need be. It skips
+// Next returns a whole listing of a later version than the last, or with other columns, waiting for one if need be. It skips
 // the versions that passed meanwhile. The first call does not wait.
 //
 // It waits for as long as the table is idle. But if the cluster does not answer for half the delete delay, or 5 s if

@@ -102,7 +102,7 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 	var whole *tampv1.Listing
 	err := c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		whole = nil
-		return receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+		return receiveListing(ctx, n, request, heard, func(part *tampv1.Listing) error {
 			if whole == nil {
 				whole = part
 			} else {
@@ -126,7 +126,7 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 	visited := prefix{seed: maphash.MakeSeed()}
 	return c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		skipped := prefix{seed: visited.seed}
-		err := receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+		err := receiveListing(ctx, n, request, heard, func(part *tampv1.Listing) error {
 			if first == nil {
 				first = new(identityOf(part))
 			} else {
@@ -157,13 +157,13 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 
 // An identity is what two listings must share for one to go on where the other broke off.
 type identity struct {
-	table, version uint64
-	backup         string
-	changesOnly    bool
+	table, version  uint64
+	backup, options string // A filter chooses files by the types of the table's columns.
+	changesOnly     bool
 }
 
 func identityOf(head *tampv1.Listing) identity {
-	return identity{head.GetTable().GetId(), head.GetTable().GetVersion(), head.GetBackup(), head.GetChangesOnly()}
+	return identity{head.GetTable().GetId(), head.GetTable().GetVersion(), head.GetBackup(), head.GetTable().GetSpec().GetFormatOptions(), head.GetChangesOnly()}
 }
 
 // A prefix identifies the runs and spans at the start of a listing. After an operator's override, one version can name two listings.
@@ -190,6 +190,24 @@ func (p *prefix) skip(part *tampv1.Listing, upTo prefix) *tampv1.Listing {
 	runs, spans := min(upTo.runs-p.runs, len(part.GetRuns())), min(upTo.spans-p.spans, len(part.GetReplaced()))
 	p.add(part.GetRuns()[:runs], part.GetReplaced()[:spans])
 	return &tampv1.Listing{Runs: part.GetRuns()[runs:], Replaced: part.GetReplaced()[spans:]}
+}
+
+var errHeadless = errors.New("the listing ended before it named its table")
+
+// receiveListing passes on a listing's parts, from the one that has its table. Any before that are signs of life, which
+// a node of an earlier release lets through.
+func receiveListing(ctx context.Context, n *node, request *tampv1.ListFilesRequest, heard func(), each func(*tampv1.Listing) error) error {
+	begun := false
+	err := receiveAll(ctx, n.ListFiles, request, heard, func(part *tampv1.Listing) error {
+		if begun = begun || part.GetTable() != nil; !begun {
+			return nil
+		}
+		return each(part)
+	})
+	if err == nil && !begun {
+		return errHeadless
+	}
+	return err
 }
 
 // receiveAll makes a streaming call and passes on each response.

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -27,6 +31,9 @@ type history struct {
 	// Whether a reader asked since the last sweep.
 	asked  bool
 	signal Signal
+	// columns is the hash for cursors, as of this spec.
+	hashed  *tampv1.TableSpec
+	columns uint64
 }
 
 type change struct {
@@ -95,21 +102,36 @@ type Cursor struct {
 	incarnation uint32
 	table       TableID
 	version     Version
+	// columns is a hash of the table's, which change without a new version. It is 0 while a member may not know of it.
+	columns uint64
 }
 
-const cursorFormat = "%08x-%d-%d"
+const cursorFormat = "%08x-%d-%d-%x"
 
-func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, c.incarnation, c.table, c.version) }
+func (c Cursor) String() string {
+	return strings.TrimSuffix(fmt.Sprintf(cursorFormat, c.incarnation, c.table, c.version, c.columns), "-0")
+}
 
 // ParseCursor reads what String wrote. The empty string is the zero Cursor.
 func ParseCursor(text string) (c Cursor, err error) {
 	if text == "" {
 		return c, nil
 	}
-	if _, err := fmt.Sscanf(text, cursorFormat, &c.incarnation, &c.table, &c.version); err != nil || c.String() != text {
+	if _, err := fmt.Sscanf(text+"-0", cursorFormat, &c.incarnation, &c.table, &c.version, &c.columns); err != nil || c.String() != text {
 		return c, fmt.Errorf("%.80q is not a cursor: give one from a listing, or set follow to get the first", text)
 	}
 	return c, nil
+}
+
+func (c *Catalog) cursorOf(t *Table) Cursor {
+	cursor, h := Cursor{incarnation: c.Incarnation(), table: t.table, version: t.version}, t.history
+	if h.hashed != t.spec {
+		h.hashed, h.columns = t.spec, mix(xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()))
+	}
+	if c.Level() >= wire.Level4 && t.spec.GetFormatOptions() != "" {
+		cursor.columns = h.columns
+	}
+	return cursor
 }
 
 // An Update takes a follower from one version of a table to another. It may be used on any goroutine.
@@ -136,8 +158,10 @@ func (c *Catalog) FollowFor(t *Table, since Cursor, filter *tampv1.ListFilesRequ
 	}
 	h := t.history
 	h.asked = true
-	u := Update{Image: t.ImageFor(filter), Cursor: Cursor{c.Incarnation(), t.table, t.version}}
-	u.ChangesOnly = since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
+	u := Update{Image: t.ImageFor(filter), Cursor: c.cursorOf(t)}
+	// With other columns, a filter may choose other files of those that stayed.
+	choosesAlike := since.columns == u.Cursor.columns || filter.GetFilter() == nil && filter.GetWhere() == ""
+	u.ChangesOnly = choosesAlike && since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
 	if u.ChangesOnly {
 		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version Version) int { return cmp.Compare(c.version, version) })
 		u.changes = h.changes[first:]

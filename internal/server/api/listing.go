@@ -29,10 +29,11 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 	if req.Backup != "" || req.At != "" {
 		return s.listPast(req, stream)
 	}
+	begun := false
 	return read[tampv1.Listing]{
 		method: tampv1.Tamp_ListFiles_FullMethodName, request: req,
 		send: func(part *tampv1.Listing) error {
-			if part.Table == nil && len(part.Runs)+len(part.Replaced) == 0 && req.Filter == nil && req.Where == "" {
+			if begun = begun || part.Table != nil; !begun {
 				return nil // A sign of life from a replica that waits.
 			}
 			return stream.Send(part)

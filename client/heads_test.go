@@ -1,0 +1,25 @@
+package client_test
+
+import (
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestASignOfLifeIsNotTheHeadOfAListing(t *testing.T) {
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		for i, parts := range [][]string{nil, {"ab"}} {
+			cluster.Nodes[i].List = func(stream grpc.ServerStreamingServer[tampv1.Listing]) error {
+				_ = stream.Send(&tampv1.Listing{})
+				return listing(7, nil, parts...)(stream)
+			}
+		}
+		if whole, err := c.List(t.Context(), &tampv1.ListFilesRequest{}); whole.GetTable().GetVersion() != 7 || letters(whole) != "ab" {
+			t.Fatal(whole, err)
+		}
+	})
+}
