@@ -36,7 +36,7 @@ func (c *Client) ListDeletions(ctx context.Context, request *tampv1.ListDeletion
 
 // CancelDeletion ends a deletion, unless it is done already. The rows that it has deleted stay deleted.
 func (c *Client) CancelDeletion(ctx context.Context, table string, deletion *tampv1.Deletion) (*tampv1.Deletion, error) {
-	return unary(ctx, c, tampv1.TampClient.CancelDeletion, &tampv1.CancelDeletionRequest{Table: table, Request: deletion.GetRequest()})
+	return change(ctx, c, tampv1.TampClient.CancelDeletion, &tampv1.CancelDeletionRequest{Table: table, Request: deletion.GetRequest()})
 }
 
 // ErrDeletionEnded says that a deletion was cancelled, or that its table no longer remembers it.

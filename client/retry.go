@@ -61,6 +61,8 @@ func (t *tries) judge(err error) error {
 	refusal := refusalOf(err)
 	if refusal == nil {
 		t.unanswered = t.unanswered || t.reached.Addr != nil
+	} else if statedRefusal(err) == nil && t.reached.Addr != nil {
+		return finalError{unknownError(err, nil)}
 	} else if unknown := doubtful(refusal); unknown != nil && t.unanswered {
 		return finalError{unknown}
 	}
@@ -170,28 +172,4 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 		err = context.Cause(ctx)
 	}
 	return responses.Load()+statuses.Load() > 0, err
-}
-
-// transient reports whether another node, or a later try, may do better.
-func transient(err error) bool {
-	code := status.Code(err)
-	return errors.Is(err, errSilent) || errors.Is(err, errElsewhere) || errors.Is(err, errLoading) ||
-		code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Aborted || code == codes.Canceled
-}
-
-// refusalOf returns the refusal in a gRPC error, or nil.
-func refusalOf(err error) *tampv1.Refusal {
-	if err == nil {
-		return nil
-	}
-	state := status.Convert(err)
-	for _, detail := range state.Details() {
-		if refusal, ok := detail.(*tampv1.Refusal); ok {
-			return refusal
-		}
-	}
-	if state.Code() == codes.Unauthenticated || state.Code() == codes.PermissionDenied {
-		return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_DENIED, Reason: state.Message()}
-	}
-	return nil
 }

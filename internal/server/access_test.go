@@ -152,7 +152,8 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 	parameter := regexp.MustCompile(`\{[^}]*\}`)
 	for path, operations := range openAPI.Paths {
 		for method, operation := range operations {
-			walk(t, mayCall, operation.OperationID, everyone, overHTTP(strings.ToUpper(method), parameter.ReplaceAllString(path, "7")))
+			// A call's second route is numbered.
+			walk(t, mayCall, strings.TrimSuffix(operation.OperationID, "2"), everyone, overHTTP(strings.ToUpper(method), parameter.ReplaceAllString(path, "7")))
 		}
 	}
 	for path := range mayBrowse {

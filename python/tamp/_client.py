@@ -310,7 +310,7 @@ class Client:
         selection = Selection(table, partition, min_window, max_window, min_key, max_key, backup, at, where)
         pin = self._pin(selection)
         try:
-            parts = [line["result"] for line in self._nodes.stream("GET", selection.path())]
+            parts = selection.parts(self._nodes)
             store, listed = self._stores.of(pin.granted if pin else parts[0]), parts[0]["table"]
             if pin and listed["id"] != pin.granted["table_id"]:
                 raise Error(f"table {table!r} was dropped and made again just now. Ask for the snapshot again")
@@ -331,7 +331,7 @@ class Client:
             return Lease(self._nodes, path)
         # The name may be another table's by now, or none's. A listing of next to no cells says which had it.
         narrow = Selection(selection.table, None, 2**63 - 1, None, at=selection.at)
-        then = self._nodes.call("GET", narrow.path())["result"]["table"]
+        then = narrow.parts(self._nodes)[0]["table"]
         return Lease(self._nodes, f"{path}?id={then['id']}") if int(then["files"]) else None
 
     def follow(

@@ -10,6 +10,7 @@ from typing import TypeVar
 import pyarrow as pa
 
 from ._arguments import instance, name, text, whole_number
+from ._batches import ask_once, batch, refused
 from ._cells import Partitions, Windows, checked_cell
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
@@ -83,7 +84,7 @@ class _Part:
 
 
 def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Appended | Error]:
-    """Goes in rounds. A part that is throttled, or loses its lease, waits for the next round and holds up no other."""
+    """Goes in rounds. A part that is throttled, out of reach or loses its lease waits for the next, and holds up no other."""
     # Each is read before the next is made, which may end its stream.
     checked = map(_checked, appends)
     parts = list(checked if isinstance(appends, list | tuple) else map(_detached, checked))
@@ -136,39 +137,26 @@ def _detached(part: _Part) -> _Part:
     return _Part(replace(part.append, rows=rows, partition=partition, window=window))
 
 
-def _batch(nodes: Nodes, kind: str, requests: Sequence[Message], timeout: float | None = None) -> list[Message]:
-    """While the members are split, a node answers only the calls for the shards on its side."""
-    calls = [{kind: request} for request in requests]
-    answers: list[Message] = nodes.call("POST", "/v1/batch", {"calls": calls, "partial": True}, timeout)["answers"]
-    if skipped := [i for i, answer in enumerate(answers) if not any(map(answer.get, ("lease", "verdict", "refusal")))]:
-        try:
-            others = _batch(nodes, kind, [requests[i] for i in skipped], timeout)
-        except RefusedError as error:
-            raise NoVerdictError(f"one node answered in part, and the next: {error}") from error
-        for i, answer in zip(skipped, others, strict=True):
-            answers[i] = answer
-    return answers
-
-
 def _begin(nodes: Nodes, parts: Sequence[_Part], patient_until: float) -> tuple[list[tuple[_Part, Grant]], float]:
     """Returns the parts that got a lease, and how long the throttled ones should wait."""
+    requests = [{"table": part.append.table, "capabilities": _CAPABILITIES} for part in parts]
     try:
-        answers = _batch(
-            nodes, "begin_ingest", [{"table": part.append.table, "capabilities": _CAPABILITIES} for part in parts]
-        )
+        answers = ask_once(nodes, "begin_ingest", requests)["answers"]
     except Error as error:
         for part in parts:
             part.outcome = Error(f"nothing was added: {error}") if isinstance(error, NoVerdictError) else error
         return [], 0
     leased, wait = [], 0.0
     for part, answer in zip(parts, answers, strict=True):
-        if not (refusal := answer.get("refusal")):
+        if answer.get("lease"):
             part.leases += 1
             leased.append((part, Grant(answer["lease"])))
+        elif not (refusal := answer.get("refusal")):
+            continue  # Its shard is out of this node's reach.
         elif refusal["code"] == "REFUSAL_CODE_THROTTLED" and time.monotonic() < patient_until:
             wait = max(wait, int(refusal["retry_after_ms"]) / 1000)
         else:
-            part.outcome = _refused(refusal)
+            part.outcome = refused(refusal)
     return leased, wait
 
 
@@ -184,7 +172,7 @@ def _holding(nodes: Nodes, held: set[Grant]) -> Iterator[set[Grant]]:
         while not over.wait(wait):
             requests = [{"token": lease.granted["token"], "progress": progress()} for lease in leases]
             try:
-                _batch(nodes, "renew", requests, duration)
+                batch(nodes, "renew", requests, duration)
                 wait = duration / 3
             except Error:
                 wait = duration / 30
@@ -200,7 +188,7 @@ def _holding(nodes: Nodes, held: set[Grant]) -> Iterator[set[Grant]]:
         over.set()
         if held:
             with contextlib.suppress(Error):
-                _batch(nodes, "release", [{"token": lease.granted["token"]} for lease in held], _RELEASE_TIMEOUT)
+                batch(nodes, "release", [{"token": lease.granted["token"]} for lease in held], _RELEASE_TIMEOUT)
 
 
 def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[_Part, Grant, list[Message]]]:
@@ -238,22 +226,17 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         | ({"replace": p.append._replaces.message()} if p.append._replaces else {})
         for p, lease, runs in written
     ]
-    try:
-        answers = _batch(nodes, "commit", requests)
-    except Error as error:
-        for part, _, _ in written:
-            part.outcome = _no_verdict(str(error), part) if isinstance(error, NoVerdictError) else error
-        return
-    for (part, lease, _), answer in zip(written, answers, strict=True):
+    for (part, lease, _), answer in zip(written, batch(nodes, "commit", requests), strict=True):
         part.outcome = _outcome(part, answer)
-        if not isinstance(part.outcome, RefusedError | ConflictError):
+        if not isinstance(answer, Error) and not isinstance(part.outcome, RefusedError | ConflictError):
             held.discard(lease)
 
 
-def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
+def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
     """Returns None if the part should try again."""
-    if not (verdict := answer.get("verdict")):
-        return _refused(answer["refusal"])
+    if isinstance(answer, Error):
+        return _no_verdict(str(answer), part) if isinstance(answer, NoVerdictError) else answer
+    verdict = answer["verdict"]
     match verdict["kind"].removeprefix("VERDICT_KIND_"):
         case "COMMITTED" | "ALREADY_COMMITTED":
             return Appended(int(verdict["version"]))
@@ -275,10 +258,6 @@ def _outcome(part: _Part, answer: Message) -> Appended | Error | None:
             return RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
         case _:
             return _no_verdict("the cluster no longer remembers the lease", part)
-
-
-def _refused(refusal: Message) -> RefusedError:
-    return RefusedError(refusal["code"].removeprefix("REFUSAL_CODE_"), refusal["reason"])
 
 
 def _no_verdict(cause: str, part: _Part) -> NoVerdictError:

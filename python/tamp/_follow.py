@@ -42,6 +42,8 @@ class Follower:
         self._schemas = schemas
         self._selection = selection
         self._cursor = ""
+        # That of the last snapshot that the caller got. It stays behind if making one fails.
+        self._given = ""
         self._runs: list[Message] = []
         self._head: Message = {}
         self._hold = _DeleteDelay()
@@ -52,12 +54,14 @@ class Follower:
         return self._snapshot()
 
     def next(self, timeout: float | None = None) -> Snapshot | None:
-        """Waits for a later version than the last, or returns None after timeout seconds. The first call does not wait."""
+        """Waits for a later version or other columns, or returns None after timeout seconds. The first call does not wait."""
         deadline = None if timeout is None else time.monotonic() + seconds("timeout", timeout)
         while True:
             left = _LONGEST_WAIT if deadline is None else max(0.0, deadline - time.monotonic())
             # The last snapshot is renewed by each answer, so the wait is well within its delete delay.
-            if self._update(min(left, _LONGEST_WAIT, int(self._head.get("delete_delay_ms", 0)) / 4000)):
+            wait = min(left, _LONGEST_WAIT, int(self._head.get("delete_delay_ms", 0)) / 4000)
+            self._update(wait if self._given == self._cursor else 0)
+            if self._given != self._cursor:
                 return self._snapshot()
             if deadline is not None and time.monotonic() >= deadline:
                 return None
@@ -66,24 +70,23 @@ class Follower:
         while snapshot := self.next():
             yield snapshot
 
-    def _update(self, wait: float) -> bool:
-        """Reports whether the version is another than before."""
+    def _update(self, wait: float) -> None:
         asked = time.monotonic()
-        path = self._selection.path(follow="true", since=self._cursor, wait_ms=round(wait * 1000))
-        parts = [line["result"] for line in self._nodes.stream("GET", path, wait=wait)]
+        parts = self._selection.parts(self._nodes, wait, follow=True, since=self._cursor, wait_ms=round(wait * 1000))
         head, added = parts[0], [run for part in parts for run in part["runs"]]
         replaced = [span for part in parts for span in part["replaced"]]
         runs = _changed(self._runs, replaced, added) if head["changes_only"] else added
-        if moved := head["cursor"] != self._cursor:
+        if head["cursor"] != self._cursor:
             self._hold = _DeleteDelay()
         self._hold.until = asked + int(head["delete_delay_ms"]) / 1000
         self._cursor, self._runs, self._head = head["cursor"], runs, head
-        return bool(moved)
 
     def _snapshot(self) -> Snapshot:
-        return self._selection.snapshot(
+        snapshot = self._selection.snapshot(
             self._head, self._runs, self._stores.of(self._head), self._nodes, self._schemas, self._hold
         )
+        self._given = self._cursor
+        return snapshot
 
 
 def _place(run: Message, position: str = "position") -> tuple[bytes, int, int]:

@@ -21,6 +21,9 @@ from ._schemas import Schemas
 from ._snapshot import Hold, Snapshot
 from ._store import Store
 
+# Proxies often take no more than 8 KiB in a request's first line.
+_LONGEST_QUERY = 7000
+
 
 @dataclass
 class Selection:
@@ -61,12 +64,18 @@ class Selection:
         bounds = {"partition": self.partition, "min_window": self.min_window, "max_window": self.max_window}
         return {bound: value for bound, value in bounds.items() if value is not None}
 
-    def path(self, **more: object) -> str:
+    def parts(self, nodes: Nodes, wait: float = 0, **more: object) -> list[Message]:
+        """Lists it. The first part has the table."""
         others = {"backup": self.backup, "at": self.at, "where": self.where}
-        query = self.cells() | more | {key: value for key, value in others.items() if value}
+        request = self.cells() | more | {key: value for key, value in others.items() if value}
         if self.min_window is not None or self.max_window is not None:
-            query["filters_rows"] = "true"
-        return f"{table_path(self.table)}/files?{urlencode(query)}"
+            request["filters_rows"] = True
+        path = table_path(self.table) + "/files"
+        if len(query := urlencode(request)) <= _LONGEST_QUERY:
+            lines = nodes.stream("GET", f"{path}?{query}", wait=wait)
+        else:
+            lines = nodes.stream("POST", path, request, wait=wait)
+        return [line["result"] for line in lines]
 
     def snapshot(
         self, head: Message, runs: Sequence[Message], store: Store, nodes: Nodes, schemas: Schemas, hold: Hold | None

@@ -19,6 +19,7 @@ from ._arguments import name
 from ._errors import Error, NoVerdictError, RefusedError
 from ._forks import refuse_a_fork
 from ._hosts import Host
+from ._routes import route_of
 from ._trust import Trust
 
 Message = dict[str, Any]
@@ -36,7 +37,8 @@ _MEMBERS_HEADER = "Tamp-Members"
 _CREATE = "/v1/tables?dropped_id="
 # No table has this id, so a request that names it makes none, and only learns the last drop.
 _NO_TABLE = 2**64 - 1
-_CODES = {400: "BAD_REQUEST", 401: "DENIED", 403: "DENIED", 404: "NOT_FOUND", 413: "BAD_REQUEST"}
+# Marks the answer to a change of which an earlier try may have been carried out.
+REPEATED = "repeated"
 
 
 class _TryAgainError(Exception):
@@ -47,7 +49,15 @@ class _TryAgainError(Exception):
         self.throttled = throttled
 
 
-class _OtherClusterError(_TryAgainError):
+class _BareDenialError(_TryAgainError):
+    """A status that speaks against the client, with no word from a node that it did nothing."""
+
+
+class _UndoneError(_TryAgainError):
+    """The try was certainly not carried out."""
+
+
+class _OtherClusterError(_UndoneError):
     """successor says that the node's cluster was restored from the client's."""
 
     def __init__(self, reason: str, successor: bool) -> None:
@@ -123,26 +133,27 @@ class Nodes:
         deadline = time.monotonic() + (timeout or self.timeout)
         at, failures = self._preferred, 0
         troubles: dict[str, str] = {}
+        is_trial = path == f"{_CREATE}{_NO_TABLE}" or (body or {}).get("dry_run")
+        changes = route_of(method, path).changes and not is_trial
+        in_doubt = is_lost = False
         while (left := deadline - time.monotonic()) > 0:
             addresses = self._addresses
             address = addresses[at % len(addresses)]
             rounds = min(failures // len(addresses), 8)
             patience = min(_FIRST_PATIENCE * 2**rounds, _MAX_PATIENCE, left)
             try:
-                if not self._cluster:
+                if is_lost or not self._cluster:
                     self._survey(patience)
                 answer = self._ask(address, method, path, payload, patience + wait, self._cluster)
             except Error as error:
-                # A refusal of a repeated commit or create says nothing about the earlier tries.
-                creates = path.startswith(_CREATE) and path != f"{_CREATE}{_NO_TABLE}"
-                dropped = creates and isinstance(error, RefusedError) and error._dropped_id
-                if failures and (path == "/v1/batch" or dropped):
-                    raise NoVerdictError(f"one node gave no answer, and the next: {error}") from error
+                # A table that exists with another spec is not what this call asked for, whoever made it.
+                if in_doubt and not (isinstance(error, RefusedError) and error.code == "EXISTS"):
+                    raise doubted(error) from None
                 raise
             except _TryAgainError as trouble:
                 troubles[address] = f"{address}: {trouble}"
-                if isinstance(trouble, _OtherClusterError) and (trouble.successor or len(self._ancestors) > 1):
-                    self._survey(patience)
+                is_lost = isinstance(trouble, _OtherClusterError) and (trouble.successor or len(self._ancestors) > 1)
+                in_doubt |= changes and trouble.throttled is None and not isinstance(trouble, _UndoneError)
                 pause = trouble.throttled
                 if pause is None:
                     self._hang_up(address)
@@ -152,7 +163,7 @@ class Nodes:
                 time.sleep(max(0, min(pause * random.uniform(1, 1.5), deadline - time.monotonic())))
             else:
                 self._learn_if_due(address)
-                return answer
+                return [answer[0] | {REPEATED: True}] if in_doubt else answer
         raise NoVerdictError(f'the cluster did not answer in time ({"; ".join(troubles.values())}). See "tamp status"')
 
     def _learn_if_due(self, address: str) -> None:
@@ -197,6 +208,10 @@ class Nodes:
         for address in addresses[self._preferred :] + addresses[: self._preferred]:
             try:
                 status = self._ask(address, "GET", "/v1/status", None, patience, None)[0]
+            except _BareDenialError as bare:
+                # It counts only until the cluster is known, and so before any change has been carried out.
+                denial = RefusedError("DENIED", str(bare))
+                continue
             except _TryAgainError:
                 continue
             except Error as error:
@@ -239,8 +254,10 @@ class Nodes:
     ) -> list[Message]:
         headers = self._headers if cluster is None else self._headers | {"Tamp-Cluster": f"{cluster:016x}"}
         connection = self._connection(address)
+        trouble: type[_TryAgainError] = _UndoneError
         try:
             connection.sock = connection.sock or self._connect(address, connection, patience)
+            trouble = _TryAgainError
             connection.sock.settimeout(patience)
             connection.request(method, path, payload, headers)
             response = connection.getresponse()
@@ -250,7 +267,7 @@ class Nodes:
             connection.close()
             if isinstance(error, ssl.SSLCertVerificationError):
                 raise Error(f"{address} is not trusted: {error.verify_message}. Give the cluster's ca.crt") from error
-            raise _TryAgainError(str(error) or type(error).__name__) from error
+            raise trouble(str(error) or type(error).__name__) from error
         with self._lock:
             if (members := response.getheader(_MEMBERS_HEADER, self._members)) != self._members:
                 self._members, self._learn_at = members, 0
@@ -259,7 +276,7 @@ class Nodes:
                 idle.append(connection)
             else:
                 connection.close()
-        messages = _decode(response.status, text)
+        messages = _decode(response.status, text, route_of(method, path).field)
         # Any other answer is one JSON value, which shows its own end.
         if not framed and "result" in messages[0]:
             raise Error(
@@ -304,26 +321,38 @@ def _count(status: Message, addresses: Sequence[str], found: dict[str, Message])
     return sum(_cluster_of(found[a]) == _cluster_of(status) if a in found else a in listed for a in addresses)
 
 
-def _decode(status: int, text: bytes) -> list[Message]:
+def doubted(error: Error) -> Error:
+    """Is for an error after an unanswered try, which may have been carried out, and may even be its cause."""
+    if isinstance(error, NoVerdictError) or (isinstance(error, RefusedError) and error.code == "BAD_REQUEST"):
+        return error
+    return NoVerdictError(f"one try went unanswered, and the next: {error}")
+
+
+def _decode(status: int, text: bytes, field: str = "") -> list[Message]:
+    """Only a node's own answer or refusal ends a call. A proxy can give any status and body, even after the node has acted."""
     try:
-        messages: list[Message] = [json.loads(line) for line in text.splitlines()]
-    except ValueError:
+        messages = [json.loads(line) for line in text.splitlines()]
+    except (ValueError, RecursionError):
+        messages = []
+    if not all(isinstance(message, dict) for message in messages):
         messages = []
     # A stream that fails part-way has already sent its 200.
-    if status == 200 and messages and "error" not in messages[-1]:
+    if status == 200 and messages and all(field in m if field else "error" not in m for m in messages):
         return messages
     error = messages[-1].get("error", messages[-1]) if messages else {}
-    reason = error.get("message") or text[:300].decode(errors="replace").strip() or f"HTTP {status}"
-    code, wait_ms, dropped_id = _CODES.get(status), 0, 0
-    for detail in error.get("details", []):
-        if detail["@type"].endswith("/tamp.v1.Refusal"):
-            code, wait_ms = detail["code"].removeprefix("REFUSAL_CODE_"), int(detail["retry_after_ms"])
-            dropped_id = int(detail.get("dropped_id", 0))
-            if code == "OTHER_CLUSTER":
-                raise _OtherClusterError(reason, detail["successor"])
+    reason = f"HTTP {status} {text[:300].decode(errors='replace')}".strip()
+    match error:
+        case {"message": str(reason), "details": [{"@type": "type.googleapis.com/tamp.v1.Refusal"} as refusal]}:
+            code = refusal["code"].removeprefix("REFUSAL_CODE_")
+        case {"message": str(reason)}:
+            raise _TryAgainError(reason)
+        case _:
+            raise (_BareDenialError if status in (400, 401, 403) else _TryAgainError)(reason)
+    if code == "OTHER_CLUSTER":
+        raise _OtherClusterError(reason, refusal["successor"])
     if code == "THROTTLED":
-        raise _TryAgainError(reason, throttled=max(wait_ms / 1000, 0.01))
-    raise RefusedError(code, reason, dropped_id) if code else _TryAgainError(reason)
+        raise _TryAgainError(reason, throttled=max(int(refusal["retry_after_ms"]) / 1000, 0.01))
+    raise RefusedError(code, reason, int(refusal.get("dropped_id", 0)))
 
 
 def _source_of(status: Message) -> str:

@@ -74,10 +74,14 @@ class Schemas:
         return self.judge(spec, None).schema
 
     def drop(self, table: str, columns: Sequence[str]) -> None:
-        self._ask({"name": table}, {"drop": columns})
+        self._change(table, {"drop": columns})
 
     def choose_bounds(self, table: str, columns: Sequence[str]) -> None:
-        self._ask({"name": table}, {"bounds": {"names": columns}})
+        self._change(table, {"bounds": {"names": columns}})
+
+    def _change(self, table: str, request: Message) -> None:
+        """The id keeps a late try from a later table of this name."""
+        self._ask({"name": table}, request | {"id": self._nodes.call("GET", table_path(table))["table"]["id"]})
 
     def _try(self, spec: Message, request: Message) -> Message:
         return self._ask(

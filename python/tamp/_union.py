@@ -1,6 +1,7 @@
 """Several snapshots as one table."""
 
-from collections.abc import Iterable, Sequence
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -50,14 +51,18 @@ def union(snapshots: Iterable[Snapshot], *, table: str | None = None) -> Union:
 
     table names DuckDB's view, and is by default the first snapshot's.
     """
-    wanted = "a list of snapshots"
-    given = [
-        instance("one of snapshots", s, Snapshot, "a Snapshot")
-        for s in instance("snapshots", snapshots, Iterable, wanted)
-    ]
-    if not given:
-        raise ValueError("snapshots is empty, and a union needs at least one")
-    return Union(given, given[0].table if table is None else name("table", table))
+    with contextlib.ExitStack() as taken:
+        given = []
+        for snapshot in instance("snapshots", snapshots, Iterable, "a list of snapshots"):
+            given.append(instance("one of snapshots", snapshot, Snapshot, "a Snapshot"))
+            # Nobody else could close what a generator has made.
+            if isinstance(snapshots, Iterator):
+                taken.callback(snapshot.close)
+        if not given:
+            raise ValueError("snapshots is empty, and a union needs at least one")
+        both = Union(given, given[0].table if table is None else name("table", table))
+        taken.pop_all()
+        return both
 
 
 def _schema_of(snapshots: Sequence[Snapshot]) -> pa.Schema:

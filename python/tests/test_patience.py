@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tamp._flush import _batch
+from tamp._batches import batch
 from tamp._nodes import Message, Nodes, _TryAgainError
 
 
@@ -50,5 +50,6 @@ def test_a_batch_gathers_its_answers_from_each_side_of_a_split(monkeypatch: pyte
     nodes = Nodes(addresses, None, None, 10)
     nodes._cluster, nodes._learn_at = 1, float("inf")
     monkeypatch.setattr(nodes, "_ask", ask)
-    answers = _batch(nodes, "renew", [{"progress": number} for number in range(7)])
-    assert [answer["verdict"]["version"] for answer in answers] == sorted(carried_out) == list(range(7))
+    answers = batch(nodes, "renew", [{"progress": number} for number in range(7)])
+    versions = [answer["verdict"]["version"] for answer in answers if isinstance(answer, dict)]
+    assert versions == sorted(carried_out) == list(range(7))

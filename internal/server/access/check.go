@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/codec"
@@ -42,7 +43,7 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 		return nil, nil, err
 	}
 	if refusal := v.holder.refusal(r); refusal != nil {
-		return nil, nil, status.Error(codes.PermissionDenied, refusal.Reason)
+		return nil, nil, denial(codes.PermissionDenied, refusal.Reason)
 	}
 	ctx, end := context.WithCancelCause(context.WithValue(ctx, callerKey{}, v.holder.Caller))
 	unwatch := context.AfterFunc(v.holder.ctx, func() { end(context.Cause(v.holder.ctx)) })
@@ -95,14 +96,25 @@ func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.
 		}
 	case <-ctx.Done():
 	}
-	return whyEnded(ctx)
+	return whyEnded(ctx, info.FullMethod)
 }
 
-func whyEnded(ctx context.Context) error {
-	if st, ok := status.FromError(context.Cause(ctx)); ok {
-		return st.Err()
+// denial states that a call was not carried out.
+func denial(code codes.Code, reason string) error {
+	return codec.Refused(code, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_DENIED, Reason: reason})
+}
+
+// whyEnded is for a call that was under way, and so may yet be carried out. It never states a refusal.
+func whyEnded(ctx context.Context, method string) error {
+	st, ok := status.FromError(context.Cause(ctx))
+	switch {
+	case !ok:
+		return status.FromContextError(ctx.Err()).Err()
+	// The end of a session is no answer to its calls, and a poll's job is handed back.
+	case st.Code() != codes.Unauthenticated, method == tampv1.Tamp_Session_FullMethodName, method == tampv1.Tamp_Poll_FullMethodName:
+		return status.Error(st.Code(), st.Message())
 	}
-	return status.FromContextError(ctx.Err()).Err()
+	return status.Errorf(codes.Unavailable, "the call may or may not have been applied, since it was ended: %s", st.Message())
 }
 
 type admittedStream struct {
@@ -170,5 +182,13 @@ func refusePage(w http.ResponseWriter, r *http.Request, st *status.Status) {
 	case codes.PermissionDenied:
 		code = http.StatusForbidden
 	}
-	http.Error(w, st.Message(), code)
+	if !strings.HasPrefix(r.URL.Path, callsPattern) {
+		http.Error(w, st.Message(), code)
+		return
+	}
+	// A call's client goes by the refusal in the body, since a proxy can give any status.
+	body, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(st.Proto())
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_, _ = w.Write(body)
 }

@@ -34,10 +34,10 @@ const (
 )
 
 var (
-	errNoSecret = status.Error(codes.Unauthenticated,
+	errNoSecret = denial(codes.Unauthenticated,
 		"this cluster needs a credential: name its file with --credential or TAMP_CREDENTIAL, or send it as a bearer token")
-	errUnknownSecret = status.Error(codes.Unauthenticated, "this cluster does not know that credential; ask an admin for one")
-	errRevoked       = status.Error(codes.Unauthenticated, "that credential has been revoked; ask an admin for a new one")
+	errUnknownSecret = denial(codes.Unauthenticated, "this cluster does not know that credential; ask an admin for one")
+	errRevoked       = denial(codes.Unauthenticated, "that credential has been revoked; ask an admin for a new one")
 	// Unavailable sends a client to another node. It has not been refused.
 	errUnconfirmed = status.Error(codes.Unavailable,
 		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -85,7 +84,7 @@ func (c *Caller) confineCall(call *tampv1.Call) *tampv1.Refusal {
 // confineRequest is confine for a plain call or a stream's message.
 func (c *Caller) confineRequest(request any) error {
 	if refusal := c.confine(request); refusal != nil {
-		return status.Error(codes.PermissionDenied, refusal.Reason)
+		return denial(codes.PermissionDenied, refusal.Reason)
 	}
 	return nil
 }

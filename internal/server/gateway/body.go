@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -74,9 +76,14 @@ func callerOf(r *http.Request) uint64 {
 	return cmp.Or(access.CallerOf(r.Context()).Owner, xxhash.Sum64String(cmp.Or(r.Header.Get(tampv1.ClientHeader), host)))
 }
 
-func refuseCrowded(mux *runtime.ServeMux, w http.ResponseWriter, r *http.Request, why error) {
-	refusal := &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: why.Error(), RetryAfterMs: 1000}
-	st, _ := status.New(codes.ResourceExhausted, refusal.Reason).WithDetails(refusal) // It fails only for the code OK.
+// refuseUnread answers a request whose body or query could not be read.
+func refuseUnread(mux *runtime.ServeMux, w http.ResponseWriter, r *http.Request, why error) {
+	err := status.Error(codes.InvalidArgument, "the request cannot be read: "+why.Error())
+	if errors.Is(why, intake.ErrCrowded) || errors.Is(why, errStalled) {
+		err = codec.Refused(codes.ResourceExhausted, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, Reason: why.Error(), RetryAfterMs: 1000})
+	} else if errors.As(why, new(*http.MaxBytesError)) {
+		err = status.Errorf(codes.InvalidArgument, "the request's body is too large: the limit is %d MiB", maxBodyBytes>>20)
+	}
 	_, marshaler := runtime.MarshalerForRequest(mux, r)
-	writeError(r.Context(), mux, marshaler, w, r, st.Err())
+	writeError(r.Context(), mux, marshaler, w, r, err)
 }

@@ -10,9 +10,11 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	routes "github.com/quarrystone/tamp/internal/server/gateway/routes"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -47,8 +49,12 @@ func ownHeaders(name string) (string, bool) {
 
 func noHeader(string) (string, bool) { return "", false }
 
-// writeError adds Retry-After, which HTTP clients act on, to the usual error.
+// writeError adds Retry-After, which HTTP clients act on, to the usual error. It states a refusal for a request that
+// could not be parsed, so that a client can tell that from a proxy's 400.
 func writeError(ctx context.Context, mux *runtime.ServeMux, m runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
+	if st := status.Convert(err); st.Code() == codes.InvalidArgument && len(st.Details()) == 0 {
+		err = codec.Refused(st.Code(), &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: st.Message()})
+	}
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*tampv1.Refusal); ok && refusal.RetryAfterMs > 0 {
 			w.Header().Set("Retry-After", strconv.FormatUint((refusal.RetryAfterMs+999)/1000, 10))

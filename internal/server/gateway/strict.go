@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quarrystone/tamp/internal/node/codec"
-	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 // The generated routes ignore whatever part of a request they have no use for: the query of a route that has
@@ -43,16 +41,12 @@ func trackInput(next *runtime.ServeMux) http.Handler {
 	var bodies bodyReader
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, release, err := bodies.read(r, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
-		if errors.Is(err, intake.ErrCrowded) || errors.Is(err, errStalled) {
-			refuseCrowded(next, w, r, err)
-			return
-		}
 		if err == nil {
 			defer release()
 			r.Form, err = url.ParseQuery(r.URL.RawQuery)
 		}
 		if err != nil {
-			http.Error(w, "The request cannot be read: "+err.Error(), http.StatusBadRequest)
+			refuseUnread(next, w, r, err)
 			return
 		}
 		in := &input{ReadCloser: http.NoBody, query: r.Form, body: bytes.TrimSpace(body)}
