@@ -152,12 +152,13 @@ type room struct {
 	// The wide ones are for decimals that are stored as bytes.
 	used, limit               uint64
 	wideUsed, wideLimit, term big.Int
+	floatUsed                 float64
 }
 
 // roomOf returns nil for an aggregate that cannot overflow.
 func roomOf(leaf *node, aggregate tampv1.Aggregate) *room {
 	r := &room{leaf: leaf, countsNulls: aggregate == tampv1.Aggregate_AGGREGATE_COUNT, isUnsigned: leaf.unsigned(), limit: math.MaxInt64}
-	if aggregate != tampv1.Aggregate_AGGREGATE_SUM && !r.countsNulls || leaf.kind.FloatBits() > 0 {
+	if aggregate != tampv1.Aggregate_AGGREGATE_SUM && !r.countsNulls {
 		return nil
 	}
 	if bits, signed := leaf.kind.Integer(); bits > 0 {
@@ -175,6 +176,17 @@ func (r *room) take(v *column.Vector, item int, isFirst bool) (fits bool) {
 		size := r.term.Abs(setTwosComplement(&r.term, v.Texts[item].Data))
 		if fits = r.wideUsed.Add(&r.wideUsed, size).Cmp(&r.wideLimit) <= 0; isFirst || !fits {
 			r.wideUsed.Set(size)
+		}
+		return fits || isFirst
+	}
+	if r.leaf.stored.Type == footer.Double {
+		size := math.Abs(math.Float64frombits(v.Numbers[item]))
+		if r.leaf.isNull(v, item) || math.IsNaN(size) || math.IsInf(size, 0) {
+			size = 0 // No other term changes what these make of a sum.
+		}
+		r.floatUsed += size
+		if fits = !math.IsInf(r.floatUsed, 0); isFirst || !fits {
+			r.floatUsed = size
 		}
 		return fits || isFirst
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -120,6 +121,37 @@ func TestAFoldIsThatOfAModelAndTakesLateRowsIn(t *testing.T) {
 			checkBoundaries(t, tb.runs[0].Files, nil)
 		}
 	})
+}
+
+func TestDoublesWhoseSumWouldBeInfiniteStayApart(t *testing.T) {
+	var rows []gauge
+	for i, load := range []float64{1e308, 1e308, -1e308, -1e308, 1} {
+		rows = append(rows, gauge{Time: int64(i), Load: load})
+	}
+	tb := gaugeTable(false)
+	tb.mustIngest(t, fileOf(t, rows...))
+	var loads []float64
+	for _, g := range rowsOf[gauge](t, tb.merge(t, 1)...) {
+		loads = append(loads, g.Load)
+	}
+	if !slices.Equal(loads, []float64{1e308, 1e308, -1e308, -1e308}) {
+		t.Errorf("the sums are %v", loads)
+	}
+}
+
+func TestAFoldTakesNestedColumnsThatNeedSeveralFiles(t *testing.T) {
+	defer parquet.ShrinkWeights()()
+	const count = 4000
+	var rows []gauge
+	for i := range count {
+		rows = append(rows, gauge{Host: fmt.Sprintf("%02d", i/100), Time: int64(i), Tags: []string{strings.Repeat("x", 1000)}, Load: 2, Last: []int64{}})
+	}
+	tb := gaugeTable(false)
+	tb.mustIngest(t, fileOf(t, rows...))
+	folded := rowsOf[gauge](t, tb.merge(t, 1)...)
+	if got, want := foldGauges(folded), foldGauges(rows); len(folded) > 50 || linesOf(got) != linesOf(want) {
+		t.Errorf("%d rows are left, whose steps are not those of the inputs", len(folded))
+	}
 }
 
 func BenchmarkFold(b *testing.B) {

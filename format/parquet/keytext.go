@@ -1,6 +1,8 @@
 package parquet
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -35,6 +37,10 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 	if err != nil {
 		return keys, fmt.Errorf("table %q cannot be searched by key: %w", table.GetName(), err)
 	}
+	f := c.table.Column(name)
+	if least != most && !slices.IsSortedFunc(f.OrderedCategories(), bytes.Compare) {
+		return keys, fmt.Errorf("table %q is sorted by the texts of %q, whose categories have another order, so a range could mean either: name them in a filter, with IN", table.GetName(), name)
+	}
 	ends := [2][]byte{}
 	for i, text := range [2]string{least, most} {
 		if text == "" {
@@ -55,13 +61,17 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 
 var (
 	decimalPattern = regexp.MustCompile(`^[-+]?\d*\.?\d*$`)
-	timeUnits      = map[string]time.Duration{"MILLIS": time.Millisecond, "MICROS": time.Microsecond, "NANOS": time.Nanosecond}
+	// Package time drops the digits after the ninth.
+	tenthDigitPattern = regexp.MustCompile(`[.,]\d{9}0*[1-9]`)
+	timeUnits         = map[string]time.Duration{"MILLIS": time.Millisecond, "MICROS": time.Microsecond, "NANOS": time.Nanosecond}
 )
 
 // A keyType is the declared type of a sort column, taken apart: INT64/TIMESTAMP(MICROS,UTC) has all four parts.
 type keyType struct {
 	text                                string
 	physical, annotation, first, second string
+	// width is that of bytes of a fixed length.
+	width int
 }
 
 func (c *codec) keyTypeOf(name string) (keyType, error) {
@@ -73,7 +83,7 @@ func (c *codec) keyTypeOf(name string) (keyType, error) {
 		return keyType{}, fmt.Errorf("its sort column %q is %s, which has no order", name, f.Text())
 	}
 	first, second, _ := strings.Cut(f.Type.Arguments, ",")
-	return keyType{text: f.Type.String(), physical: f.Type.Physical, annotation: f.Type.Logical, first: first, second: second}, nil
+	return keyType{text: f.Type.String(), physical: f.Type.Physical, annotation: f.Type.Logical, first: first, second: second, width: int(f.Type.Length)}, nil
 }
 
 func (t keyType) isInteger() bool { return strings.HasPrefix(t.physical, "INT") }
@@ -120,7 +130,7 @@ func (t keyType) parse(text string) ([]byte, error) {
 		return parseDecimalKey(text, t.second, t.isInteger())
 	case t.annotation == "UUID":
 		value, err := hex.DecodeString(strings.ReplaceAll(text, "-", ""))
-		return appendEscaped(nil, value), err
+		return appendEscaped(nil, value), cmp.Or(err, t.checkWidth(value))
 	case t.isText():
 		return appendEscaped(nil, []byte(text)), nil
 	case !t.isInteger():
@@ -128,13 +138,20 @@ func (t keyType) parse(text string) ([]byte, error) {
 		if err != nil {
 			return nil, errors.New("write it in base64")
 		}
-		return appendEscaped(nil, value), nil
+		return appendEscaped(nil, value), t.checkWidth(value)
 	case strings.HasPrefix(t.annotation, "UINT"):
 		value, err := strconv.ParseUint(text, 10, 64)
 		return binary.BigEndian.AppendUint64(nil, value), err
 	}
 	value, err := t.parseStoredInteger(text)
 	return signedKey(value), err
+}
+
+func (t keyType) checkWidth(value []byte) error {
+	if t.width > 0 && len(value) != t.width {
+		return fmt.Errorf("it stands for %d bytes: write it as a scan shows it", len(value))
+	}
+	return nil
 }
 
 func signedKey(value int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(value)^1<<63) }
@@ -162,7 +179,7 @@ func (t keyType) parseStoredInteger(text string) (int64, error) {
 		at = at.AddDate(1970, 0, 0)
 	}
 	perSecond := int64(time.Second / unit)
-	if at.Nanosecond()%int(unit) != 0 || max(at.Unix(), -at.Unix()) >= math.MaxInt64/perSecond {
+	if tenthDigitPattern.MatchString(text) || at.Nanosecond()%int(unit) != 0 || max(at.Unix(), -at.Unix()) >= math.MaxInt64/perSecond {
 		return 0, errTooFine
 	}
 	return at.Unix()*perSecond + int64(at.Nanosecond())/int64(unit), nil

@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/big"
 	"slices"
@@ -25,7 +26,7 @@ func newMatcher(condition *tampv1.Condition, s *schema) (*matcher, error) {
 	for _, test := range predicate.Tests(condition) {
 		switch leaf := s.column(test.GetColumn()); {
 		case leaf == nil, leaf.kind.Logical == "NULL":
-		case leaf.valueType() != predicate.TypeOf(test):
+		case leaf.comparedType() != predicate.TypeOf(test):
 			return nil, fmt.Errorf("column %q is %s, which is not the type that the predicate is for", leaf.Name, s.typeName(leaf.Name))
 		case !slices.Contains(m.leaves, leaf):
 			m.leaves = append(m.leaves, leaf)
@@ -79,6 +80,14 @@ func (n *node) valueType() predicate.Type {
 	return (&columns.Field{Type: n.kind}).ValueType()
 }
 
+// comparedType is valueType, but also for half floats, which a file may have of a column that has been widened.
+func (n *node) comparedType() predicate.Type {
+	if n.kind.FloatBits() == 16 && n.repetition() != footer.Repeated {
+		return predicate.Type{Kind: predicate.Float}
+	}
+	return n.valueType()
+}
+
 // A valueForm puts a leaf's values in the form that predicates and bounds have.
 type valueForm struct {
 	leaf       *column.Leaf
@@ -86,7 +95,9 @@ type valueForm struct {
 	isUnsigned bool
 }
 
-func (n *node) valueForm() valueForm { return valueForm{&n.stored, n.valueType().Kind, n.unsigned()} }
+func (n *node) valueForm() valueForm {
+	return valueForm{&n.stored, n.comparedType().Kind, n.unsigned()}
+}
 
 func (f valueForm) ofNumber(to []byte, number uint64) []byte {
 	switch {
@@ -105,6 +116,8 @@ func (f valueForm) ofText(space *[]byte, text []byte) []byte {
 	switch {
 	case f.kind == predicate.Exact:
 		*space = predicate.AppendWide((*space)[:0], text)
+	case f.kind == predicate.Float && len(text) == 2:
+		*space = predicate.AppendFloat((*space)[:0], halfFloat(binary.LittleEndian.Uint16(text)))
 	case f.kind == predicate.Timestamp && len(text) > 0:
 		at := timeOfInt96(text)
 		nanos := big.NewInt(at.Unix())

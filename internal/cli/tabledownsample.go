@@ -93,7 +93,8 @@ func showDownsampling(g *grid, table *tampv1.Table) {
 		parts = append(parts, fmt.Sprintf("%s(%s)", columns.AggregateNames[c.GetAggregate()], c.GetColumn()))
 	}
 	g.row("downsample", strings.Join(parts, ", "))
-	state := "before " + time.Unix(rule.Before, 0).UTC().Format(time.RFC3339)
+	due := rewrites.DueBefore(rule, time.Now())
+	state := "before " + time.Unix(due, 0).UTC().Format(time.RFC3339)
 	switch left := table.GetDownsamplingLeft(); {
 	case rewrites.DownsamplingStalled(rule, time.Now()):
 		state += `; STALLED. If the clock and the rule are right, run "tamp table downsample --after" again`
@@ -101,6 +102,9 @@ func showDownsampling(g *grid, table *tampv1.Table) {
 		state += fmt.Sprintf(", but for %s (%v)", words.Plural(left.GetFiles(), "file"), byteSize(left.GetBytes()))
 	case left == nil && rule.AgeSeconds > 0:
 		state += ", but for files that are not yet counted"
+	}
+	if due < rule.Before {
+		state += "; an earlier rule may have reached " + time.Unix(rule.Before, 0).UTC().Format(time.RFC3339)
 	}
 	g.row("downsampled", state)
 }

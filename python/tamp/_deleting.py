@@ -63,7 +63,7 @@ def delete_rows(nodes: Nodes, selection: Selection, where: Predicate, dry_run: b
     table = nodes.call("GET", table_path(selection.table))["table"]
     request = {
         "cells": selection.cells(),
-        "where": where._message,
+        "where": where._message_for(table["spec"]),
         "dry_run": instance("dry_run", dry_run, bool, "True or False"),
         "request": str(secrets.randbits(64) | 1),
         "id": table["id"],

@@ -98,6 +98,8 @@ class Selection:
         snapshot = Snapshot(
             hold, store, self.table, int(listed["version"]), options, files, rows, lambda: schemas.whole(spec)
         )
+        if rows is not None:
+            keys.check_order(snapshot._marked)
         snapshot._times = Times.of(files, options, self.min_window, self.max_window)
         snapshot._pruner, snapshot._condition = Pruner(nodes, spec, found), head.get("condition")
         if (

@@ -1,11 +1,9 @@
 """Typed predicates, as the API takes them. Values never pass through the text of a query."""
 
 import base64
-import datetime as dt
+import contextlib
 import decimal
 import math
-import numbers
-import uuid
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NoReturn
@@ -13,7 +11,11 @@ from typing import NoReturn
 import pyarrow as pa
 
 from ._arguments import instance, name
+from ._columns import schema_of
+from ._errors import RefusedError
+from ._literals import Time, Value, check_time, value_of
 from ._nodes import Message
+from ._options import Options
 
 
 @dataclass(frozen=True)
@@ -21,6 +23,8 @@ class Predicate:
     """Chooses rows. Make one with tamp.column, and join several with & and |. As in SQL, a null passes no comparison."""
 
     _message: Message
+    # Each time that it has, after the name of its column.
+    _times: tuple[tuple[str, Time], ...] = ()
 
     def __and__(self, other: "Predicate") -> "Predicate":
         return self._joined("OPERATOR_AND", other)
@@ -34,7 +38,18 @@ class Predicate:
     def _joined(self, operator: str, other: "Predicate") -> "Predicate":
         parts = self._message, instance("the other side", other, Predicate, "a predicate, in brackets")._message
         operands = [leaf for part in parts for leaf in (part["operands"] if part["operator"] == operator else [part])]
-        return Predicate({"operator": operator, "operands": operands})
+        return Predicate({"operator": operator, "operands": operands}, self._times + other._times)
+
+    def _message_for(self, spec: Message) -> Message:
+        """The cluster judges all but times."""
+        columns = Options.of_table(spec).columns if self._times else {}
+        schema = schema_of({tested: columns[tested] for tested, _ in self._times if tested in columns})
+        for field, time in ((schema.field(tested), time) for tested, time in self._times if tested in columns):
+            try:
+                check_time(time, field.type)
+            except (TypeError, ValueError) as error:
+                raise RefusedError("BAD_REQUEST", f'column "{field.name}" is {field.type}: {error}') from None
+        return self._message
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,6 +82,10 @@ class Column:
     def isin(self, values: Iterable[object]) -> Predicate:
         if isinstance(values, str | bytes):
             raise TypeError("isin takes a list of values, and not one value")
+        if hasattr(values, "__arrow_c_stream__") and str(getattr(values, "dtype", "")).lower() != "object":
+            # A series gives its times as Python's, with no nanoseconds.
+            with contextlib.suppress(pa.ArrowException):
+                values = own if pa.types.is_temporal((own := pa.chunked_array(values)).type) else values
         return self._test("IN", values)
 
     def is_null(self) -> Predicate:
@@ -76,7 +95,9 @@ class Column:
         return self._test("IS_NOT_NULL", [])
 
     def _test(self, operator: str, values: Iterable[object]) -> Predicate:
-        return Predicate({"operator": f"OPERATOR_{operator}", "column": self.name, "values": list(map(_value, values))})
+        meant = list(map(value_of, values))
+        message = {"operator": f"OPERATOR_{operator}", "column": self.name, "values": list(map(_encoded, meant))}
+        return Predicate(message, tuple((self.name, value) for value in meant if isinstance(value, Time)))
 
 
 def column(column_name: str) -> Column:
@@ -84,25 +105,21 @@ def column(column_name: str) -> Column:
     return Column(name("the column", column_name))
 
 
-def _value(value: object) -> Message:
-    match value.as_py() if isinstance(value, pa.Scalar) else value:
-        case bool() as truth:
-            return {"boolean": truth}
-        case numbers.Integral() | decimal.Decimal() as number:
-            return {"decimal": str(number if isinstance(number, decimal.Decimal) else int(number))}
-        case float() as real if math.isfinite(real):
-            return {"decimal": repr(float(real))}  # So 0.1 finds itself among floats of 32 bits too.
-        case float() as real:
-            return {"real": "NaN" if math.isnan(real) else "Infinity" if real > 0 else "-Infinity"}
-        case str() as text:
-            return {"text": text}
-        case uuid.UUID() as identifier:
-            return {"text": str(identifier)}
-        case bytes() as data:
-            return {"binary": base64.b64encode(data).decode()}
-        case dt.date() | dt.time() as time:
-            return {"text": time.isoformat()}
-        case dt.timedelta() as span:
-            nanos = span.microseconds * 1000 + getattr(span, "nanoseconds", 0)
-            return {"time": {"seconds": span.days * 86_400 + span.seconds, "nanos": nanos}}
-    raise TypeError(f"a predicate cannot have a {type(value).__name__}. To find nulls, use is_null()")
+def _encoded(value: Value) -> Message:
+    match value:
+        case bool():
+            return {"boolean": value}
+        case float() if not math.isfinite(value):
+            return {"real": "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"}
+        case float() if 2**53 <= abs(value) < 1e80:
+            return {"decimal": str(int(value))}  # Its shortest digits are those of another integer.
+        case float():
+            return {"decimal": repr(float(value))}  # So 0.1 finds itself among floats of 32 bits too.
+        case int() | decimal.Decimal():
+            return {"decimal": str(value)}
+        case bytes():
+            return {"binary": base64.b64encode(value).decode()}
+        case Time():
+            seconds, nanos = divmod(value.nanos, 10**9)
+            return {"text": value.text} if value.text else {"time": {"seconds": seconds, "nanos": nanos}}
+    return {"text": value if isinstance(value, str) else str(value)}

@@ -164,3 +164,19 @@ def test_unusual_columns_keep_their_types_and_values(client: tamp.Client, table:
     assert folded.dataset().to_table() == expected
     stored = pq.ParquetFile(folded.files[0].path, filesystem=folded.filesystem).read()
     assert stored["level"].chunk(0).dictionary == levels.dictionary
+
+
+@pytest.mark.parametrize("days", [400, 30_000])
+def test_a_longer_age_leaves_the_younger_rows(client: tamp.Client, command: Command, days: int) -> None:
+    """A walk counts the cells that wait, so once none does, the younger one would have been folded too."""
+    table, limit = f"longer_age_{days}", dt.datetime.now(dt.UTC).replace(minute=0, second=0) - days * DAY
+    old, young = (samples(limit + n * DAY, range(5)) for n in (-2, 2))
+    create(client, table, written := pa.concat_tables([old, young]))
+    command("pause", table)
+    client.downsample(table, after=DAY, step=STEP, columns=COLUMNS)
+    client.downsample(table, after=days * DAY)
+    command("resume", table)
+    deadline = time.monotonic() + 120
+    while "but for" in command("status", table):
+        assert time.monotonic() < deadline
+    until_folded(client, table, written, 4 + len(young))

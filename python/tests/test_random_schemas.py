@@ -165,8 +165,8 @@ def test_a_merge_changes_no_value(
         assert_same(before[reader], by_id(written), reader)
     keys = [row["key"] for row in written if row["key"] is not None and row["key"] == row["key"]]
     for least in pick.sample(keys, min(len(keys), 1)):
-        # Nulls and NaN come last.
-        later = [row for row in written if row["key"] is None or not row["key"] < least]
+        # NaN comes last, and a null is in no range.
+        later = [row for row in written if row["key"] is not None and not row["key"] < least]
         with tamp.union([client.snapshot(table, min_key=least)]) as some:
             assert_same(by_id(some.dataset().to_table().to_pylist()), by_id(later), "a range of keys")
     command("table", "merge", table)

@@ -61,11 +61,19 @@ type glance struct {
 	version   uint64
 	rule      *tampv1.Downsampling
 	isCounted bool
+	// before is the rule's DueBefore.
+	before int64
 }
 
 // asRetention lets the time before which cells are folded move as a retention's cutoff does, with the same distrust of clocks.
 func asRetention(d *tampv1.Downsampling) *tampv1.Retention {
-	return &tampv1.Retention{Seconds: uint64(d.GetAgeSeconds()), Cutoff: d.GetBefore(), Paused: d.GetPaused()}
+	return &tampv1.Retention{Seconds: uint64(d.GetAgeSeconds()), Cutoff: d.FoldsBefore(), Paused: d.GetPaused()}
+}
+
+// DueBefore returns the second by which a cell must end to be folded at a time. A rule that was given below level 4 has kept the
+// time of any shorter age before it.
+func DueBefore(d *tampv1.Downsampling, now time.Time) int64 {
+	return min(d.FoldsBefore(), now.Unix()-d.GetAgeSeconds())
 }
 
 // DownsamplingStalled reports whether a table's waits for an operator: it is paused, or far behind a clock.
@@ -92,6 +100,7 @@ func (d *downsampler) step(ctx context.Context) (time.Duration, error) {
 			d.tables[g.id] = &ageing{}
 		}
 		t := d.tables[g.id]
+		g.before = DueBefore(g.rule, now)
 		if t.round = d.round; t.isDue(g, d.env.Now()) || retention.Next(asRetention(g.rule), now) != nil {
 			due = append(due, g)
 		}
@@ -127,7 +136,7 @@ func glanceAfter(c *catalog.Catalog, after catalog.TableID) (seen []glance, last
 	for t := range c.DownsamplingAfter(after) {
 		if t.Downsamples() {
 			info := t.Info()
-			seen = append(seen, glance{t.ID(), info.GetVersion(), t.Spec().GetDownsampling(), info.GetDownsamplingLeft() != nil})
+			seen = append(seen, glance{id: t.ID(), version: info.GetVersion(), rule: t.Spec().GetDownsampling(), isCounted: info.GetDownsamplingLeft() != nil})
 		}
 		if count++; count == tablesPerStep {
 			return seen, t.ID()
@@ -136,12 +145,16 @@ func glanceAfter(c *catalog.Catalog, after catalog.TableID) (seen []glance, last
 	return seen, 0
 }
 
+func isSameRule(a, b *tampv1.Downsampling) bool {
+	return a.GetEdition() == b.GetEdition() && a.GetAgeSeconds() == b.GetAgeSeconds()
+}
+
 func (t *ageing) mustSearch(g glance, now time.Time) bool {
-	return g.rule.GetEdition() != t.began.rule.GetEdition() || g.version != t.searched && !now.Before(t.nextSearch)
+	return !isSameRule(g.rule, t.began.rule) || g.version != t.searched && !now.Before(t.nextSearch)
 }
 
 func (t *ageing) isDue(g glance, now time.Time) bool {
-	return t.walk != nil || t.mustSearch(g, now) || (t.waits || !g.isCounted || g.rule.GetBefore() != t.began.rule.GetBefore()) && !now.Before(t.laps.next)
+	return t.walk != nil || t.mustSearch(g, now) || (t.waits || !g.isCounted || g.before != t.began.before) && !now.Before(t.laps.next)
 }
 
 func (d *downsampler) log(ctx context.Context, g glance, step *wire.DownsamplingStep) error {
@@ -159,7 +172,7 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 	var image *catalog.Image
 	var room int
 	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
-		if of := c.TableByID(g.id); of != nil {
+		if of := c.TableByID(g.id); of != nil && isSameRule(g.rule, of.Spec().GetDownsampling()) {
 			image, room = of.Image(), of.RoomForRewrites()
 		}
 	})
@@ -180,11 +193,11 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 
 // advance reads some cells. It returns a count only at the end of a walk.
 func (t *ageing) advance(g glance, image *catalog.Image, now time.Time) (starts []*wire.RewriteStart, left *tampv1.DownsamplingLeft) {
-	if t.walk == nil {
+	if t.walk == nil || !isSameRule(g.rule, t.began.rule) {
 		if t.isSearching = t.mustSearch(g, now); t.isSearching {
 			t.from, t.searched = math.MinInt64, g.version
 		}
-		t.walk, t.began, t.from = catalog.NewFoldWalk(t.from), g, image.NextToAge()
+		t.walk, t.began, t.from = catalog.NewFoldWalk(t.from, g.before), g, image.NextToAge(g.before)
 	}
 	starts, read, more := t.walk.Step(image, runsPerTurn)
 	if t.isSearching {

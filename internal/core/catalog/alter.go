@@ -35,7 +35,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	fingerprint := fingerprintOf(req)
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
 	spec.Iceberg = t.published(req.GetIceberg())
-	spec = withDownsampling(spec, req.GetDownsampling())
+	spec = c.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}
@@ -86,7 +86,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	}
 	c.touch(t)
 	t.revision++
-	c.setJoining(t, t.joiningAfter(req))
+	c.alterJoining(t, req)
 	if req.GetResumeDeletions() {
 		c.pauseDeletions(t, false)
 	}

@@ -61,6 +61,31 @@ func withDownsampling(spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv
 	return spec
 }
 
+// downsampledAs is withDownsampling, with a rule that reaches only as far as its own age, whatever an earlier one reached.
+func (c *Catalog) downsampledAs(t *Table, spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv1.TableSpec {
+	had := spec.GetDownsampling()
+	if spec = withDownsampling(spec, asked); c.Level() < wire.Level4 || asked.GetAgeSeconds() == 0 {
+		return spec
+	}
+	due := asked.Before
+	if due == 0 && asked.AgeSeconds == had.GetAgeSeconds() {
+		due = had.FoldsBefore() // A door gives a retry no time.
+	}
+	if had == nil || t.hasHadNoRows() {
+		spec.Downsampling.Before = due
+	}
+	setFoldsBefore(spec.Downsampling, due)
+	return spec
+}
+
+func (t *tableState) hasHadNoRows() bool { return t.lastPosition == 0 && t.Phase() == PhaseOpen }
+
+func setFoldsBefore(d *tampv1.Downsampling, due int64) {
+	if d.Before, d.DueBefore = max(d.Before, due), nil; due < d.Before {
+		d.DueBefore = &due
+	}
+}
+
 func withDownsamplingPaused(spec *tampv1.TableSpec) *tampv1.TableSpec {
 	if spec.GetDownsampling().GetAgeSeconds() > 0 {
 		spec = clone(spec)
@@ -105,11 +130,9 @@ func (t *tableState) judgeDownsampling(spec *tampv1.TableSpec, req *tampv1.Alter
 func (c *Catalog) noteDownsampling(t *Table, had *tampv1.Downsampling) {
 	c.indexDownsampling(t)
 	t.unfolded = nil
-	if had.GetEdition() == t.spec.GetDownsampling().GetEdition() && t.Downsamples() {
-		return
-	}
+	goesOn := had.GetEdition() == t.spec.GetDownsampling().GetEdition() && t.Downsamples()
 	for _, m := range slices.Clone(t.merges) {
-		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_FOLD {
+		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_FOLD && (!goesOn || c.Level() >= wire.Level4 && !t.isAged(m.Span().Cell)) {
 			c.giveUp(m)
 		}
 	}
@@ -121,9 +144,9 @@ func (c *Catalog) downsamplingStep(step *wire.DownsamplingStep) *wire.Outcome {
 		return &wire.Outcome{}
 	}
 	c.touch(t)
-	if step.Before > t.spec.Downsampling.Before {
+	if step.Before != 0 && step.Before > t.spec.Downsampling.FoldsBefore() {
 		spec := clone(t.spec)
-		spec.Downsampling.Before = step.Before
+		setFoldsBefore(spec.Downsampling, step.Before)
 		t.setSpec(spec)
 	}
 	if step.Left != nil {
@@ -132,10 +155,15 @@ func (c *Catalog) downsamplingStep(step *wire.DownsamplingStep) *wire.Outcome {
 	return &wire.Outcome{}
 }
 
-// lastFoldedWindow returns the last plain window that may be downsampled.
+// lastFoldedWindow returns the last plain window that may have been downsampled.
 func (t *tableState) lastFoldedWindow() int64 {
-	before, length := t.spec.GetDownsampling().GetBefore(), max(1, t.cached.windowSeconds)
-	return before - before%length - length
+	return t.lastWindowBy(t.spec.GetDownsampling().GetBefore())
+}
+
+// lastWindowBy returns the last plain window that ends by a second.
+func (t *tableState) lastWindowBy(second int64) int64 {
+	length := max(1, t.cached.windowSeconds)
+	return second - (second%length+length)%length - length
 }
 
 func (t *tableState) describeFolded() string {

@@ -28,7 +28,11 @@ func init() {
 
 // isAged reports whether all of a cell is old enough.
 func (t *tableState) isAged(cell Cell) bool {
-	return t.joinedAround(cell).last <= t.lastFoldedWindow() && (t.cached.windowSeconds > 0 || cell.Untimed() == 0)
+	return t.endsBy(cell, t.spec.GetDownsampling().FoldsBefore())
+}
+
+func (t *tableState) endsBy(cell Cell, second int64) bool {
+	return t.joinedAround(cell).last <= t.lastWindowBy(second) && (t.cached.windowSeconds > 0 || cell.Untimed() == 0)
 }
 
 func (m *Merge) wantedByFold() func(Position, *File) bool {
@@ -76,28 +80,28 @@ type FoldWalk struct {
 	Left   *tampv1.DownsamplingLeft
 	Oldest int64
 
-	minWindow int64
-	next      Place
+	minWindow, before int64
+	next              Place
 }
 
-// NewFoldWalk returns one through the windows from one on.
-func NewFoldWalk(minWindow int64) *FoldWalk {
-	return &FoldWalk{Left: &tampv1.DownsamplingLeft{}, Oldest: math.MaxInt64, minWindow: minWindow, next: Place{Cell: Cell{Window: minWindow}}}
+// NewFoldWalk returns one through the windows from one on, whose cells end by a second.
+func NewFoldWalk(minWindow, before int64) *FoldWalk {
+	return &FoldWalk{Left: &tampv1.DownsamplingLeft{}, Oldest: math.MaxInt64, minWindow: minWindow, before: before, next: Place{Cell: Cell{Window: minWindow}}}
 }
 
-// NextToAge returns a window at or before that of every cell which is not yet old enough.
-func (t *tableState) NextToAge() int64 {
+// NextToAge returns a window at or before that of every cell which does not end by a second.
+func (t *tableState) NextToAge(before int64) int64 {
 	longest := t.cached.windowSeconds
 	for _, j := range t.joining.GetJoined() {
 		longest = max(longest, j.GetSeconds())
 	}
-	return t.lastFoldedWindow() - longest
+	return t.lastWindowBy(before) - longest
 }
 
 // Step returns the folds that are due in the next cells, from reading about so many runs. Jobs may hold theirs.
 // It also returns how many runs it read, and whether any are left.
 func (w *FoldWalk) Step(im *Image, maxRuns int) (starts []*wire.RewriteStart, read int, more bool) {
-	cells, seen := &tampv1.Cells{MinWindow: &w.minWindow, MaxWindow: new(im.lastFoldedWindow())}, agedCell{}
+	cells, seen := &tampv1.Cells{MinWindow: &w.minWindow, MaxWindow: new(im.lastWindowBy(w.before))}, agedCell{}
 	for more = true; more && read < maxRuns; read += runsPerSeek {
 		end := im.runs.Stretch(cells, math.MaxUint64, w.next, func(run *Run) bool {
 			if seen.runs == 0 || run.Cell != seen.Cell {
@@ -145,7 +149,7 @@ const refoldBytes, refoldRatio = 4 << 20, 16
 // plan ends a cell. One that is too deep for a rewrite waits for ordinary merges.
 func (w *FoldWalk) plan(im *Image, a *agedCell, starts []*wire.RewriteStart) []*wire.RewriteStart {
 	defer func() { *a = agedCell{} }()
-	if a.rawFiles == 0 || a.foldedBytes > max(refoldBytes, refoldRatio*a.rawBytes) || !im.isAged(a.Cell) {
+	if a.rawFiles == 0 || a.foldedBytes > max(refoldBytes, refoldRatio*a.rawBytes) || !im.endsBy(a.Cell, min(w.before, im.spec.GetDownsampling().FoldsBefore())) {
 		return starts
 	}
 	w.Left.Files, w.Left.Bytes, w.Oldest = w.Left.Files+a.rawFiles, w.Left.Bytes+a.rawBytes, min(w.Oldest, a.Window)

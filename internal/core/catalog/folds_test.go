@@ -29,7 +29,7 @@ func TestAFoldOfANewestWinsCellTakesAllItsRunsOrNone(t *testing.T) {
 }
 
 func TestAFoldEndsWithItsRule(t *testing.T) {
-	for rule, goesOn := range map[string]bool{`age_seconds: 9 transform: "x"`: true, `age_seconds: 5 transform: "y"`: false, ``: false} {
+	for rule, goesOn := range map[string]bool{`age_seconds: 9 before: 1000000001 transform: "x"`: true, `age_seconds: 5 transform: "y"`: false, ``: false} {
 		c := withOldRuns(t, "1, 2")
 		applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {`+rule+`}}`)
 		if before := c.Table("t").Spec().GetDownsampling().GetBefore(); (len(c.Merges()) == 1) != goesOn || before != 1000000001 {
@@ -54,5 +54,31 @@ func TestAnEarlierProgramCannotExportFoldedRows(t *testing.T) {
 		if err := image.CheckRangeStart(&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
 			t.Errorf("a program that copies the whole spec (%t) got %v", knows, err)
 		}
+	}
+}
+
+func TestALongerAgeReachesOnlyItsOwnCells(t *testing.T) {
+	const start = `start_rewrites {table: 64 starts {kind: REWRITE_KIND_FOLD window: 1000000000 positions: [1, 2]}}`
+	c := withOldRuns(t, "1, 2")
+	applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
+	if c = reloaded(t, c); len(c.Merges()) != 0 || c.Table("t").uncorrectable(Cell{Window: 1000000000}, nil) == "" {
+		t.Fatalf("there are %d folds, and the cell must still count as one that may be folded", len(c.Merges()))
+	}
+	for folds, before := range []string{"1000000000", "1000000001"} {
+		if applyLines(t, c, `downsampling_step {table: 64 age_seconds: 9 before: `+before+`}`, start); len(c.Merges()) != folds {
+			t.Errorf("before %s there are %d folds", before, len(c.Merges()))
+		}
+	}
+}
+
+func TestAnAgeMayReachBeyond1970(t *testing.T) {
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`,
+		`alter_table {table: "t" id: 64 downsampling {age_seconds: 5 before: -150 transform: "x"}}`,
+		`downsampling_step {table: 64 age_seconds: 5 left {}}`)
+	table := c.Table("t")
+	table.cached.windowSeconds = 100
+	if !table.isAged(Cell{Window: -300}) || table.isAged(Cell{Window: -200}) {
+		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.lastFoldedWindow())
 	}
 }

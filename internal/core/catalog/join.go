@@ -82,7 +82,8 @@ func (t *tableState) duePasses(unixSeconds int64) func(yield func(*tampv1.Joined
 	return func(yield func(*tampv1.Joined) bool) {
 		for _, step := range slices.Backward(t.joining.GetSteps()) {
 			target := (unixSeconds - step.AgeSeconds) / step.Seconds * step.Seconds
-			if pass := t.passOf(step.Seconds, target); !t.mayJoin() || pass != nil && !yield(pass) {
+			// A pass that began under a shorter age waits until its windows are old enough for this one.
+			if pass := t.passOf(step.Seconds, target); !t.mayJoin() || pass != nil && pass.Target <= target && !yield(pass) {
 				return
 			}
 		}

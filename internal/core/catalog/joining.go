@@ -40,6 +40,15 @@ func (t *tableState) joiningAfter(req *tampv1.AlterTableRequest) *tampv1.Joining
 	return combineJoining(req.GetJoining(), t.joining)
 }
 
+// alterJoining lets a table that has had no rows forget which windows its earlier steps reached, so that a backfill goes by the new ones.
+func (c *Catalog) alterJoining(t *Table, req *tampv1.AlterTableRequest) {
+	if req.GetJoining() != nil && c.Level() >= wire.Level4 && t.hasHadNoRows() {
+		c.setJoining(t, combineJoining(req.GetJoining(), nil))
+	} else {
+		c.setJoining(t, t.joiningAfter(req))
+	}
+}
+
 // joiningAfterImport returns what the table would have after an import.
 func (t *tableState) joiningAfterImport(req *tampv1.ImportRequest) *tampv1.Joining {
 	switch {

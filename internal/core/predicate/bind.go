@@ -25,6 +25,13 @@ type Column struct {
 	TypeName string
 	// IsSingle is set for floats of 32 bits, and IsUUID for bytes that are written as one.
 	IsSingle, IsUUID bool
+	// IsBinary is set for bytes that are not known to be text. Width is their length, if that is fixed.
+	IsBinary bool
+	Width    int
+	// Categories are all of the column's values, in their own order, if it has one.
+	Categories [][]byte
+	// IsMarked is set if the stored values stand for others, as the numbers of periods do.
+	IsMarked bool
 	// Zone is a timestamp's, if it has one.
 	Zone string
 	// These are as in a condition.
@@ -95,7 +102,10 @@ func (b *binder) bindTest(p *tampv1.Predicate) (*tampv1.Condition, error) {
 	}
 	spans := make([]span, len(p.GetValues()))
 	for i, value := range p.GetValues() {
-		if spans[i], err = column.spanOf(value); err != nil {
+		if spans[i], err = column.spanOf(value); err == nil && column.Kind == Bytes {
+			err = column.checkMeaning(p.GetOperator(), spans[i].from)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("column %q is %s, and cannot be compared with %.80s: %w", p.GetColumn(), column.TypeName, formatValue(value), err)
 		}
 	}

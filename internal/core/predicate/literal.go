@@ -36,6 +36,9 @@ func (c *Column) spanOf(v *tampv1.Value) (span, error) {
 	}
 	read := c.timeOf
 	if c.Kind == Exact {
+		if c.IsMarked && v.GetText() != "" {
+			return span{}, errors.New("its stored numbers stand for other values, so give such a number, with no quotes")
+		}
 		read = numberOf
 	}
 	number, err := read(v)
@@ -92,7 +95,7 @@ func (c *Column) floatOf(v *tampv1.Value) (float64, error) {
 		width = 32
 	}
 	f, err := strconv.ParseFloat(digitsOf(v), width)
-	if err != nil {
+	if exact, _ := numberOf(v); err != nil || f == 0 && exact != nil && exact.Sign() != 0 {
 		return 0, fmt.Errorf("%w that it can hold", errNoNumber)
 	}
 	return f, nil
@@ -103,8 +106,11 @@ func (c *Column) bytesOf(v *tampv1.Value) ([]byte, error) {
 	case *tampv1.Value_Binary:
 		return v.Binary, nil
 	case *tampv1.Value_Text:
-		if !c.IsUUID {
+		switch isUUID := c.IsUUID || c.IsBinary && c.Width != len(v.Text) && uuidPattern.MatchString(v.Text); {
+		case !isUUID:
 			return []byte(v.Text), nil
+		case !c.IsUUID && c.Width == 0:
+			return nil, errors.New("it may hold a UUID as 16 bytes or as its text, so give the bytes")
 		}
 		if id, err := hex.DecodeString(strings.ReplaceAll(v.Text, "-", "")); err == nil && len(id) == 16 {
 			return id, nil

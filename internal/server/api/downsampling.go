@@ -25,7 +25,7 @@ func (s *Service) completeDownsampling(ctx context.Context, req *tampv1.AlterTab
 		return err
 	}
 	table := found.GetTable()
-	if rule.Before = 0; table.GetId() != req.Id || table.GetRevision() > req.Revision {
+	if rule.Before, rule.DueBefore = 0, nil; table.GetId() != req.Id || table.GetRevision() > req.Revision {
 		return nil // The catalog knows whether this is a retry.
 	}
 	now, err := s.Clock.Now(ctx)
@@ -35,7 +35,7 @@ func (s *Service) completeDownsampling(ctx context.Context, req *tampv1.AlterTab
 	if err != nil {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
 	}
-	rule.Before = max(0, now.Unix()-rule.AgeSeconds)
+	rule.Before = now.Unix() - rule.AgeSeconds
 	if err := fitDownsampling(table, req, cmd); err != nil {
 		return badRequest(fmt.Errorf("table %q cannot be downsampled so: %w", req.Table, err))
 	}

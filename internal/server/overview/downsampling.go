@@ -17,7 +17,7 @@ func explainDownsampling(d *tampv1.Diagnosis) {
 		found.Text = "Nothing more is downsampled, because of a restore, an override, a long outage or a clock that has jumped. " +
 			`If the rule and the clock are right, give its age again with "tamp table downsample --after".`
 	case files > 0:
-		found.Text = fmt.Sprintf("Cells before %s are being downsampled. Files left: %d.", time.Unix(rule.GetBefore(), 0).UTC().Format(time.RFC3339), files)
+		found.Text = fmt.Sprintf("Cells before %s are being downsampled. Files left: %d.", time.Unix(rewrites.DueBefore(rule, time.Now()), 0).UTC().Format(time.RFC3339), files)
 	default:
 		return
 	}

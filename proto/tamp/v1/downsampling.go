@@ -9,3 +9,11 @@ func (x *Downsampling) FoldsLike(other *Downsampling) bool {
 			return a.GetColumn() == b.GetColumn() && a.GetAggregate() == b.GetAggregate()
 		})
 }
+
+// FoldsBefore returns the second by which a cell must end to be downsampled now.
+func (x *Downsampling) FoldsBefore() int64 {
+	if x != nil && x.DueBefore != nil {
+		return min(x.Before, *x.DueBefore)
+	}
+	return x.GetBefore()
+}

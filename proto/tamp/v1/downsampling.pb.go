@@ -98,13 +98,15 @@ type Downsampling struct {
 	Columns []*FoldedColumn `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
 	// For another format: any text, which tells its mergers what to do. Tamp does not read it.
 	Transform string `protobuf:"bytes,4,opt,name=transform,proto3" json:"transform,omitempty"`
-	// Set by Tamp: the cells that end by this second may be downsampled. It never falls.
+	// Set by Tamp: the cells that end by this second may have been downsampled. It falls only in a table that has had no rows.
 	Before int64 `protobuf:"varint,5,opt,name=before,proto3" json:"before,omitempty"`
 	// Set by Tamp. It rises when the step, the columns or the transform change, and files are then folded again.
 	Edition uint64 `protobuf:"varint,6,opt,name=edition,proto3" json:"edition,omitempty"`
 	// Set by Tamp in a copy of a table, and by a restore or an override, which may bring back a rule that had been turned off.
 	// Setting the downsampling again resumes it.
-	Paused        bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused bool `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Set by Tamp while it is below `before`, as after the age is raised: only the cells that end by this second are downsampled now.
+	DueBefore     *int64 `protobuf:"varint,8,opt,name=due_before,json=dueBefore,proto3,oneof" json:"due_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *Downsampling) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *Downsampling) GetDueBefore() int64 {
+	if x != nil && x.DueBefore != nil {
+		return *x.DueBefore
+	}
+	return 0
 }
 
 type FoldedColumn struct {
@@ -297,7 +306,7 @@ var File_proto_tamp_v1_downsampling_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_downsampling_proto_rawDesc = "" +
 	"\n" +
-	" proto/tamp/v1/downsampling.proto\x12\atamp.v1\"\xeb\x01\n" +
+	" proto/tamp/v1/downsampling.proto\x12\atamp.v1\"\x9e\x02\n" +
 	"\fDownsampling\x12\x1f\n" +
 	"\vage_seconds\x18\x01 \x01(\x03R\n" +
 	"ageSeconds\x12!\n" +
@@ -306,7 +315,10 @@ const file_proto_tamp_v1_downsampling_proto_rawDesc = "" +
 	"\ttransform\x18\x04 \x01(\tR\ttransform\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\x03R\x06before\x12\x18\n" +
 	"\aedition\x18\x06 \x01(\x04R\aedition\x12\x16\n" +
-	"\x06paused\x18\a \x01(\bR\x06paused\"X\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12\"\n" +
+	"\n" +
+	"due_before\x18\b \x01(\x03H\x00R\tdueBefore\x88\x01\x01B\r\n" +
+	"\v_due_before\"X\n" +
 	"\fFoldedColumn\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x120\n" +
 	"\taggregate\x18\x02 \x01(\x0e2\x12.tamp.v1.AggregateR\taggregate\">\n" +
@@ -356,6 +368,7 @@ func file_proto_tamp_v1_downsampling_proto_init() {
 	if File_proto_tamp_v1_downsampling_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_downsampling_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -48,6 +48,11 @@ func (m *Downsampling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueBefore != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DueBefore))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Paused {
 		i--
 		if m.Paused {
@@ -218,6 +223,9 @@ func (m *Downsampling) SizeVT() (n int) {
 	}
 	if m.Paused {
 		n += 2
+	}
+	if m.DueBefore != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DueBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -447,6 +455,26 @@ func (m *Downsampling) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Paused = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueBefore", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DueBefore = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
