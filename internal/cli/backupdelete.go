@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -12,11 +13,12 @@ import (
 )
 
 type backupDeleteCmd struct {
-	Backup   string `arg:"" help:"A backup's id; or the 16 digits that start it, for all such backups."`
-	Exported bool   `commandLineOnly:"" help:"Allow deleting one that was exported, although the cluster may then delete files that the manifest names."`
-	Cloned   bool   `commandLineOnly:"" help:"Allow deleting one that a cluster was cloned from, although the clone may then lose files."`
-	Copying  bool   `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
-	Yes      bool   `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
+	Backup   string   `arg:"" help:"A backup's id; or the 16 digits that start it, for all such backups."`
+	Exported bool     `commandLineOnly:"" help:"Allow deleting one that was exported, although the cluster may then delete files that the manifest names."`
+	Cloned   bool     `commandLineOnly:"" help:"Allow deleting one that a single cluster was cloned from, although that clone may then lose files."`
+	Clone    []string `commandLineOnly:"" placeholder:"ID" help:"The id of a clone that is gone for good. The backup stays while it has other clones."`
+	Copying  bool     `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
+	Yes      bool     `short:"y" commandLineOnly:"" help:"Allow deleting all of a cluster's backups."`
 	aloneFlag
 	vaultFlags
 	connectFlags
@@ -36,10 +38,9 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 			return fmt.Errorf("nothing was deleted: %w", err)
 		}
 		for _, in := range infos {
-			if err := c.delete(ctx, vault, in); err != nil {
+			if err := c.end(ctx, out, vault, in); err != nil {
 				return err
 			}
-			fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 		}
 		for _, in := range kept {
 			fmt.Fprintf(out.stdout, "Kept %s, which was exported. Delete it once nothing reads the manifest's files.\n", in.ID)
@@ -49,7 +50,16 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 }
 
 func (c *backupDeleteCmd) request(in backup.Info) *tampv1.DeleteBackupRequest {
-	return &tampv1.DeleteBackupRequest{Id: in.ID.String(), Exported: c.Exported, Cloned: c.Cloned, Copying: c.Copying}
+	return &tampv1.DeleteBackupRequest{Id: in.ID.String(), Exported: c.Exported, Cloned: len(c.goneClones(in)) > 0, Copying: c.Copying}
+}
+
+// goneClones returns those of a backup's clones that the operator gives up. Whoever ends one may not know of another.
+func (c *backupDeleteCmd) goneClones(in backup.Info) []uint64 {
+	all := in.Uses.GetClones()
+	if c.Cloned && len(all) == 1 && len(c.Clone) == 0 {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(id uint64) bool { return !slices.Contains(c.Clone, tampv1.FormatClusterID(id)) })
 }
 
 // choose returns the backups to delete, and those of a whole cluster's that stay. The cluster judges each again.
@@ -82,6 +92,29 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 			c.Backup, words.Plural(len(going), "backup"), going[len(going)-1].ID)
 	}
 	return going, kept, nil
+}
+
+// end deletes a backup, or only lets go of it for the clones that are gone if it has others.
+func (c *backupDeleteCmd) end(ctx context.Context, out *console, vault backups, in backup.Info) error {
+	gone := c.goneClones(in)
+	others := len(in.Uses.GetClones()) - len(gone)
+	if others == 0 {
+		err := c.delete(ctx, vault, in)
+		if err == nil {
+			fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
+		}
+		return err
+	}
+	if vault.conn == nil {
+		return fmt.Errorf("%s has other clones, so it stays. Only its running cluster can let go of it for one", in.ID)
+	}
+	ctx, cancel := vault.conn.Bound(ctx)
+	defer cancel()
+	err := vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Clones: gone}, End: true})
+	if err == nil {
+		fmt.Fprintf(out.stdout, "Kept %s for %s.\n", in.ID, words.Plural(others, "other clone"))
+	}
+	return err
 }
 
 func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.Info) error {

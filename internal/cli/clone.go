@@ -79,7 +79,7 @@ func (c *cloneCmd) Run(ctx context.Context, out *console) error {
 	fmt.Fprintf(out.stdout, "Cluster %016x is a clone of backup %s, and writes under %s.\nTo use it: export TAMP_CLUSTER=%s\n",
 		genesis.ClusterId, backup, words.Printable(genesis.Settings.Root), words.Printable(strings.Join(nodes, ",")))
 	fmt.Fprintln(out.stdout, `It has none of the parent's credentials. Its deleting and retention are paused until "tamp resume", which cannot harm the parent.`)
-	fmt.Fprintf(out.stdout, "The parent keeps the shared files. Once the clone is gone for good, run there: tamp backup delete %s --cloned\n", backup)
+	fmt.Fprintf(out.stdout, "The parent keeps the shared files. Once the clone is gone for good, run there: tamp backup delete %s --clone %016x\n", backup, genesis.ClusterId)
 	printUndone(out.stdout, undone, "in the clone")
 	return nil
 }

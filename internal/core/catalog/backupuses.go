@@ -44,7 +44,7 @@ func WhyKept(uses *tampv1.BackupUses, req *tampv1.DeleteBackupRequest) string {
 		return "was exported, and keeps the cluster from deleting the manifest's files; keep it until nothing reads them, and then add --exported"
 	case len(uses.GetClones()) > 0 && !req.GetCloned():
 		return fmt.Sprintf("was cloned, and keeps the files that the clusters %016x share with this one. Without it they lose rows, and so does any cluster that was "+
-			"cloned or imported from them; once all are gone for good, add --cloned", uses.GetClones())
+			"cloned or imported from them; add --clone with the id of each that is gone for good, or --cloned if there is only one", uses.GetClones())
 	case len(uses.GetCopies()) > 0 && !req.GetCopying():
 		return fmt.Sprintf(`is being copied to table %q; finish that, end it with "tamp table restore --cancel", or add --copying`, uses.GetCopies()[0])
 	}

@@ -444,6 +444,20 @@ func TestEndingACloneSparesABackupThatHasAnotherUse(t *testing.T) {
 	r.wantFailure("was cloned", "backup", "delete", id, "--copying")
 }
 
+func TestEndingOneCloneKeepsTheBackupForAnother(t *testing.T) {
+	r := start(t, oneNode)
+	id := r.tamp("backup", "create")
+	var endings [][]string
+	for range 2 {
+		_, advice, _ := strings.Cut(r.tamp(cloneOnto(r.spare(), "--backup", id)...), "run there: tamp ")
+		endings = append(endings, strings.Fields(advice))
+	}
+	r.wantFailure("was cloned", "backup", "delete", id, "--cloned")
+	r.wantOutput("Kept", endings[0]...)
+	r.wantFailure("was cloned", endings[0]...)
+	r.wantOutput("Deleted", endings[1]...)
+}
+
 func TestACloneWhoseBackupEndsBeforeItIsKeptNeverServes(t *testing.T) {
 	r := start(t, oneNode)
 	r.write(r.createTable("t"), 1, 2)
