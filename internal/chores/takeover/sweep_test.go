@@ -1,0 +1,211 @@
+package takeover_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+var faultEvery = flag.Int("fault-every", 17, "how many of a recovery's requests apart its faults are tried; 1 tries all, in some minutes")
+
+// A record is all that a cluster has told its clients.
+type record struct {
+	cloned     backup.ID
+	then, last map[string]string
+	// It was acknowledged, and waits for a salvage.
+	upload string
+}
+
+// live gives the cluster a past with an import, a lost write, a clone, a drop that leaves a shard empty and idle, and a revocation.
+// The second store ends with all the files, and with the chain from before the last two.
+func (e *estate) live() (r record) {
+	imported := e.Create("imported")
+	e.old.Edit(func(d onebox.Disk) { d["outside/1"] = make([]byte, 10) })
+	imported.Do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{
+		Table: imported.Name, Id: imported.Info().GetId(), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "outside/1", Bytes: 10, Rows: 1}}}},
+	}}})
+	e.write()
+	e.old.Before(e.noLinksOf(0, 1, 2))
+	r.upload = e.tableIn(0).Ingest(1)[0]
+	image := e.Image()
+	e.cutPower()
+	must(e.T, e.restore(e.latest()))
+	e.Stop()
+	e.Cluster = image.Start(e.T)
+	must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+
+	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: &tampv1.CreateCredentialRequest{Name: "leaked", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}}})
+	time.Sleep(5 * time.Second)
+	r.cloned, r.then = e.backUp(), e.tables()
+	_, err := backup.Lend(e.T.Context(), chores.Machine{}, e, r.cloned, &tampv1.BackupUses{Clones: []uint64{7}})
+	must(e.T, err)
+	e.copyBucket()
+	dropped := e.tableIn(1 + imported.Shard%2)
+	dropped.PauseDeleting(false)
+	dropped.Drop()
+	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: &tampv1.RevokeCredentialRequest{Name: "leaked"}}})
+	for shard := range uint32(estateShards) {
+		must(e.T, chores.Settle(e.T.Context(), e, shard))
+	}
+	r.last = e.tables()
+	return r
+}
+
+// recoverAsAdvised restores the latest state on empty disks, and follows each refusal's advice that gives nothing up.
+func (e *estate) recoverAsAdvised(endpoint string, r record) {
+	point, req := e.latest(), &tampv1.TakeoverRequest{}
+	for {
+		e.loseDisks(endpoint, point)
+		switch err := e.takeOver(req); {
+		case err == nil:
+			return
+		case strings.Contains(err.Error(), "--moved-to") && req.MovedTo == "":
+			endpoint, req.MovedTo = onebox.Endpoint, otherStore
+		case strings.Contains(err.Error(), "finish it with --restore "+r.cloned.String()) && point == e.latest():
+			point = r.cloned.String()
+		default:
+			e.T.Fatal(err)
+		}
+	}
+}
+
+func (e *estate) wantPromises(r record) {
+	e.wantItsSettings()
+	if !slices.ContainsFunc(e.backups(), func(h *wire.BackupHold) bool { return backup.IDOf(h) == r.cloned && len(h.Uses.GetClones()) == 1 }) {
+		e.T.Error("the clone's backup is not kept")
+	}
+	e.Look(0, func(c *catalog.Catalog) {
+		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
+			e.T.Errorf("the credentials are %v", list)
+		}
+		for path := range c.LostUploads() {
+			if path == r.upload {
+				return
+			}
+		}
+		e.T.Errorf("no salvage knows of %s", r.upload)
+	})
+}
+
+// A procedure readies itself, and returns what is to meet the fault.
+type procedure struct {
+	name string
+	// The store that the next restore names.
+	next     string
+	goesBack bool
+	ready    func(*estate, record) func() error
+}
+
+func procedures() []procedure {
+	takingOver := func(e *estate, movedTo string) func() error {
+		return func() error { return e.takeOver(&tampv1.TakeoverRequest{MovedTo: movedTo}) }
+	}
+	moving := func(e *estate, _ record) func() error { return e.move }
+	return []procedure{
+		{name: "a restore", ready: func(e *estate, _ record) func() error {
+			e.loseDisks(onebox.Endpoint, e.latest())
+			return takingOver(e, "")
+		}},
+		{name: "a restore of a backup", goesBack: true, ready: func(e *estate, r record) func() error {
+			e.loseDisks(onebox.Endpoint, r.cloned.String())
+			return takingOver(e, "")
+		}},
+		{name: "a takeover", ready: func(e *estate, _ record) func() error {
+			image := e.Image()
+			must(e.T, e.restore(e.latest()))
+			e.Stop()
+			e.Cluster = image.Start(e.T)
+			return takingOver(e, "")
+		}},
+		{name: "a move, and then the old store", ready: moving},
+		{name: "a move, and then the new store", next: otherStore, ready: moving},
+		{name: "a restore that ends a move", next: otherStore, ready: func(e *estate, _ record) func() error {
+			e.other.Before(e.noLinksOf(0, 1, 2))
+			_ = e.move() // It never ends.
+			e.cutPower()
+			e.loseDisks(onebox.Endpoint, e.latest())
+			return takingOver(e, otherStore)
+		}},
+	}
+}
+
+// strike has the stores fail one of the coming requests, or all from that on, or flip a bit in its answer. It returns their count.
+func (e *estate) strike(fault string, request int32) *atomic.Int32 {
+	count := new(atomic.Int32)
+	for _, store := range []*onebox.Store{e.old, e.other} {
+		if fault == "spoilt" {
+			store.Spoil(func(onebox.Request) bool { return count.Add(1) == request })
+			continue
+		}
+		store.Before(func(onebox.Request) error {
+			if n := count.Add(1); n == request || n > request && fault == "cut off" {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+	}
+	return count
+}
+
+func TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing(t *testing.T) {
+	t.Parallel()
+	for i, p := range procedures() {
+		for k, fault := range []string{"cut off", "failed", "spoilt"} {
+			t.Run(p.name+", "+fault, func(t *testing.T) {
+				t.Parallel()
+				for request, reached := int32(1+(3*i+k)%*faultEvery), true; reached && !t.Failed(); request += int32(*faultEvery) {
+					t.Run(fmt.Sprint("at ", request), func(t *testing.T) {
+						inEstate(t, func(e *estate) { reached = e.try(p, fault, request) })
+					})
+				}
+			})
+		}
+	}
+}
+
+// try reports whether the procedure made so many requests.
+func (e *estate) try(p procedure, fault string, request int32) bool {
+	r := e.live()
+	run, want := p.ready(e, r), []map[string]string{r.last}
+	count := e.strike(fault, request)
+	err := run()
+	reached := count.Load() >= request
+	if err != nil && fault != "cut off" {
+		err = run()
+		must(e.T, err)
+	}
+	if p.goesBack && err == nil {
+		want = nil
+	}
+	if p.goesBack {
+		want = append(want, r.then)
+	}
+	if err == nil {
+		e.wantTables(want...)
+		e.wantPromises(r)
+	}
+	// An operator names the new store only once the cluster has.
+	next := onebox.Endpoint
+	e.Look(0, func(c *catalog.Catalog) {
+		if c.Settings().GetStore().GetEndpoint() == otherStore || catalog.IsUnborn(c.Recovery()) {
+			next = cmp.Or(p.next, next)
+		}
+	})
+	e.cutPower()
+	e.recoverAsAdvised(next, r)
+	e.wantTables(want...)
+	e.wantPromises(r)
+	return reached
+}
