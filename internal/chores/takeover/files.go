@@ -104,7 +104,10 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		}
 	}
 	if !h.store().SameObjects(at.location) && len(req.GetChecked()) == 0 {
-		missing, err := o.missingOfFoundBackups(ctx, &h, at)
+		missing, err := o.missingOfSalvage(ctx, &h, at)
+		if err == nil {
+			err = o.addMissingOfFoundBackups(ctx, &h, at, missing)
+		}
 		if err != nil {
 			return nil, at.cannotRead(err)
 		}
@@ -131,35 +134,52 @@ func nameOfTag(h *wire.BackupHold) string {
 	return backup.IDOf(h).String()
 }
 
-// missingOfFoundBackups looks for the files of the backups that an upgrade found in the store. The catalog may never have had them.
-func (o Operator) missingOfFoundBackups(ctx context.Context, h *here, at place) (map[string]uint64, error) {
+// missingOfSalvage looks in another store for the uploads that wait for a salvage. It leaves out those that the present one is known to lack too.
+func (o Operator) missingOfSalvage(ctx context.Context, h *here, at place) (map[string]uint64, error) {
+	files, err := collector.RollCall(ctx, o.Env, at.store, h.lost)
+	if err != nil {
+		return nil, err
+	}
+	missing := maps.Collect(files.Unticked(h.lost))
+	if present, err := o.Open(h.store()); err == nil && len(missing) > 0 {
+		brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+		defer cancel()
+		gone, _ := collector.Missing(brief, o.Env, present, missing)
+		for _, path := range gone {
+			delete(missing, path)
+		}
+	}
+	return missing, nil
+}
+
+// addMissingOfFoundBackups looks for the files of the backups that an upgrade found in the store. The catalog may never have had them.
+func (o Operator) addMissingOfFoundBackups(ctx context.Context, h *here, at place, missing map[string]uint64) error {
 	found := slices.DeleteFunc(slices.Clone(h.tags.GetHolds()), func(tag *wire.BackupHold) bool {
 		return !tag.OldLayout || !isKept(tag) || tag.Number >= catalog.OldHoldsFrom
 	})
 	if len(found) == 0 {
-		return nil, nil
+		return nil
 	}
 	vault := backup.NewVault(o.Env, at.store, &tampv1.Settings{Root: at.Root})
 	stored, err := vault.ListOld(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	missing := map[string]uint64{}
 	for _, b := range stored {
 		if !b.Complete() || !slices.ContainsFunc(found, func(tag *wire.BackupHold) bool { return backup.IDOf(tag) == b.ID }) {
 			continue
 		}
 		state, err := vault.Load(ctx, backup.Info{ID: b.ID, OldLayout: true, Shards: b.Shards}, h.shard)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		files, err := collector.RollCall(ctx, o.Env, at.store, state.LiveSizes)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		maps.Insert(missing, files.Unticked(state.LiveSizes))
 	}
-	return missing, nil
+	return nil
 }
 
 // isKept reports whether a tag is one that the store was known to have. That of an epoch may be in no backup yet.

@@ -3,6 +3,7 @@ package takeover
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -20,10 +21,11 @@ const noteEvery, lookForNotesEvery = 10 * time.Second, time.Minute
 type here struct {
 	view
 	tags *wire.Backups
+	lost iter.Seq2[string, uint64]
 }
 
 func (h *here) take(c *catalog.Catalog) {
-	*h = here{viewOf(c), c.Backups()}
+	*h = here{viewOf(c), c.Backups(), c.LostUploads()}
 }
 
 // NoteLeftStore returns the chore that gives such a store its note.

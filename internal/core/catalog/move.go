@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"iter"
+
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -83,6 +85,22 @@ func (im *Image) NeededFiles(yield func(string, uint64) bool) {
 		for run := range runstore.Each(packed) {
 			if !yieldFiles(run) {
 				return
+			}
+		}
+	}
+}
+
+// LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.
+func (c *Catalog) LostUploads() iter.Seq2[string, uint64] {
+	root, lists := c.Settings().GetRoot(), salvage.get(c).GetLists()
+	return func(yield func(string, uint64) bool) {
+		for _, list := range lists {
+			for _, in := range list.GetIngests() {
+				for name, bytes := range EachUpload(in) {
+					if !yield(PathOf(root, in, name), bytes) {
+						return
+					}
+				}
 			}
 		}
 	}

@@ -391,3 +391,17 @@ func TestATablesRestoreThatMeetsAMoveEndsInTheNewStore(t *testing.T) {
 	r.store.down.Store(true)
 	r.wantRows("past", 1)
 }
+
+func TestAMoveLeavesNoUploadBehindThatWaitsForASalvage(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 1)
+	saved := r.store.files()
+	r.loseTo(func() { r.write("t", 2, 2) }, func() {})
+	r.tamp("backup", "create")
+	other := r.store.copy()
+	uploads := slices.DeleteFunc(other.files(), func(path string) bool { return slices.Contains(saved, path) })
+	other.remove(uploads...)
+	r.wantFailure("lacks files", other.move()...)
+	r.tamp("salvage")
+	r.wantRows("t", 2)
+}
