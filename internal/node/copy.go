@@ -96,7 +96,8 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 // storeCopy makes a snapshot file of a checkpoint whose segments have arrived.
 func (h *shardHost) storeCopy(file uint64, from io.Reader) (state any, bytes uint64, err error) {
 	if state, bytes, err = h.snapshots.Receive(file, from, h.decode); err == nil {
-		err = h.holdSegments(file, state.(*shard.State).Named())
+		copied := state.(*shard.State)
+		err = cmp.Or(h.holdSegments(file, copied.Named()), h.savePreface(file, copied.Preface()))
 	}
 	if err != nil && !errors.Is(err, logstore.ErrBadSource) && h.ctx.Err() == nil {
 		h.node.fail(h.node.diskFault("store a snapshot", err))

@@ -16,18 +16,20 @@ import (
 )
 
 // load adds the snapshot to what the log holds of the shard. If that is damaged, the shard
-// starts empty and recovers from its other replicas, if it has any.
+// starts without a state, and takes one from its other replicas or the store, if it has any.
 func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	err := h.loadSnapshot(&boot)
+	if errors.Is(err, logstore.ErrCorrupt) && boot.State != nil && h.hasStore() {
+		err = fmt.Errorf("%w: %w", shard.ErrSnapshotDamaged, err)
+	}
 	_, unreadable := errors.AsType[pager.ReadError](err)
 	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !unreadable {
 		return boot, err
 	}
 	if h.mendable() && shard.BootStateless(&boot, err) {
 		h.logger.Error("the shard's catalog cannot be opened; it keeps its log and its vote, and takes the catalog from another replica or the store", "cause", err)
-		file := boot.State.GetSnapshot().GetFile()
-		h.segments.HoldAll(file)
-		return boot, h.snapshots.KeepOnly(file)
+		h.segments.HoldAll(boot.State.GetSnapshot().GetFile())
+		return boot, nil
 	}
 	if h.member.genesis.Replicas == 1 {
 		return boot, withoutOtherReplica(err)
@@ -117,7 +119,13 @@ func (h *shardHost) save(file uint64, state io.WriterTo) (bytes uint64, err erro
 	}
 	h.node.savingSnapshot.Lock()
 	defer h.node.savingSnapshot.Unlock()
-	return h.snapshots.Save(file, stoppableState{h.ctx, state})
+	if checkpoint, is := state.(*segment.Checkpoint); is {
+		if bytes, err = h.saveAnnex(file, checkpoint.Annex); err != nil {
+			return 0, err
+		}
+	}
+	saved, err := h.snapshots.Save(file, stoppableState{h.ctx, state})
+	return bytes + saved, err
 }
 
 // DeleteSnapshot implements replica.Env.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 	case h.node.freeDisk() < 2*h.segments.Bytes():
 		return nil, nil, errors.New("that needs free disk of twice the shard's size")
 	}
-	snapshot, frozen, err := h.node.cfg.Rebuild(h.ctx, h.member.genesis.ClusterId, request)
+	snapshot, frozen, err := h.replayChain(*request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -66,6 +67,18 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 	}
 	snapshot.SegmentBytes = state.(*shard.State).Named().Bytes()
 	return snapshot, state, nil
+}
+
+// replayChain tries each place where the chain may be. None need be trusted, since only a link of the replica's own log is taken.
+func (h *shardHost) replayChain(request shard.Rebuild) (_ *wire.Snapshot, _ io.WriterTo, first error) {
+	for _, request.Site = range h.chainSites(request.Site) {
+		snapshot, frozen, err := h.node.cfg.Rebuild(h.ctx, h.member.genesis.ClusterId, &request)
+		if err == nil {
+			return snapshot, frozen, nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, nil, first
 }
 
 // Stranded returns why calls should not wait for this node's replica of a shard, or nil.

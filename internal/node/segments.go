@@ -33,8 +33,10 @@ func (h *shardHost) openSegments() *segstore.Dir {
 	})
 }
 
-func (h *shardHost) mendable() bool {
-	return h.member.genesis.Replicas > 1 || h.member.genesis.GetSettings().GetStore().GetEndpoint() != ""
+func (h *shardHost) mendable() bool { return h.member.genesis.Replicas > 1 || h.hasStore() }
+
+func (h *shardHost) hasStore() bool {
+	return h.member.genesis.GetSettings().GetStore().GetEndpoint() != ""
 }
 
 // Segments implements shard.Env.

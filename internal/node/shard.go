@@ -35,6 +35,7 @@ type shardHost struct {
 	// segments may be replaced until loaded is closed.
 	segments *segstore.Dir
 	received received
+	site     notedSite
 	// damaged is what tendSegments last found.
 	damaged map[segment.ID]error
 
@@ -110,6 +111,7 @@ func (h *shardHost) start(boot replica.Boot) {
 		n.fail(fmt.Errorf("shard %d cannot start: %w", h.id, err))
 		return
 	}
+	h.loadRebuildAids(&boot)
 	h.noteState(boot.State)
 	h.unvouched.Store(boot.State != nil && boot.State.Origin != wire.Origin_ORIGIN_INIT && !recovery.Intact(boot.State, boot.Marker))
 	h.given = h.placement.Load()
@@ -139,6 +141,7 @@ func (h *shardHost) tick(now time.Duration) {
 	status, last := h.shard.Replica().Status(), h.view.Load()
 	if now-last.at >= publishEvery || status.State != last.status.State || status.Leader != last.status.Leader {
 		h.publish(now)
+		h.noteSite()
 		h.narrator.observe(now, status)
 		h.narrator.observeThrottling(now, h.view.Load().status.Throttled)
 	}

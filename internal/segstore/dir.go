@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,10 +43,11 @@ type Dir struct {
 	*Cache
 	pool *Pool
 	cfg  Config
-	// removeStrays precedes the first write, and the first sweep.
-	removeStrays func() error
-	prepared     atomic.Bool
-	writes       sync.WaitGroup
+	// removeStraysOnce precedes the first write, and the first sweep, unless straysOf names a snapshot that may need them.
+	removeStraysOnce func() error
+	straysOf         atomic.Uint64
+	prepared         atomic.Bool
+	writes           sync.WaitGroup
 	// removing is held to delete files, and shared to write them. So no file goes just after it has been received again.
 	removing sync.RWMutex
 
@@ -53,12 +55,14 @@ type Dir struct {
 	files  map[segment.ID]*file
 	held   map[uint64]any
 	closed bool
+	// damagedAt is when a file was last found to have become damaged.
+	damagedAt time.Time
 }
 
 // Dir returns the segments in a folder. It reads nothing.
 func (p *Pool) Dir(cfg Config) *Dir {
 	d := &Dir{Cache: p.Cache, pool: p, cfg: cfg, files: map[segment.ID]*file{}, held: map[uint64]any{}}
-	d.removeStrays = sync.OnceValue(d.removeUnknownFiles)
+	d.removeStraysOnce = sync.OnceValue(d.removeUnknownFiles)
 	return d
 }
 
@@ -101,7 +105,7 @@ func (d *Dir) add(info segment.Info, data []byte, ended func()) (*handle, *write
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f, w := d.file(info), &write{done: make(chan struct{})}
-	f.write, f.damage, f.suspect = w, nil, false
+	f.write, f.damage, f.suspect, f.verifiedAt = w, nil, false, time.Now()
 	f.unwritten.Store(&data)
 	end := func(err error) {
 		w.err = err
@@ -127,7 +131,7 @@ func (d *Dir) Open(info segment.Info) (segment.File, error) {
 			if !d.cfg.Mendable {
 				return nil, damage
 			}
-			d.file(info).damage = damage
+			d.file(info).damage, d.damagedAt = damage, time.Now()
 		case err != nil:
 			return nil, err
 		}
@@ -168,8 +172,9 @@ func (d *Dir) Hold(snapshot uint64, set *segment.Set) {
 	d.held[snapshot] = set
 }
 
-// HoldAll is Hold for a snapshot file that gave no state, after its segments were opened.
+// HoldAll is Hold for a snapshot file that gave no state, after any of its segments were opened. It keeps the strays too.
 func (d *Dir) HoldAll(snapshot uint64) {
+	d.straysOf.Store(snapshot)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	handles := make([]*handle, 0, len(d.files))
@@ -181,13 +186,19 @@ func (d *Dir) HoldAll(snapshot uint64) {
 
 // Release follows the deletion of a snapshot file.
 func (d *Dir) Release(snapshot uint64) {
+	d.straysOf.CompareAndSwap(snapshot, 0)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.held, snapshot)
 }
 
 // Sound returns the segments that a copy need not bring. They stay for as long as the result is reachable.
+// Damage seldom comes alone, so it first reads each that has not been verified since the last was found.
 func (d *Dir) Sound() map[segment.ID]segment.File {
+	d.Scrub(0)
+	for _, f := range d.list(func(f *file) bool { return f.users > 0 && f.damage == nil && f.verifiedAt.Before(d.damagedAt) }) {
+		d.check(f)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	sound := make(map[segment.ID]segment.File, len(d.files))

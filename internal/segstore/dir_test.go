@@ -208,3 +208,18 @@ func TestAReadAtOnceGivesTheRightItemOrNone(t *testing.T) {
 		t.Errorf("it gave %q from a damaged file", item)
 	}
 }
+
+func TestAfterDamageNoSegmentIsReusedUnread(t *testing.T) {
+	d := dirOn(t, vfs.NewMem())
+	w := segment.NewWriter(d)
+	read, unread, good := w.Put(segment.Pages, 0, "a"), w.Put(segment.Pages, 0, "b"), w.Put(segment.Pages, 0, "c")
+	save(t, d, w)
+	if err := cmp.Or(replace(d.cfg.FS, d.path(read.Segment), nil), replace(d.cfg.FS, d.path(unread.Segment), nil)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := w.Set().ReadSegment(read.Segment, nil)
+	if sound := d.Sound(); err == nil || len(sound) != 1 || sound[good.Segment] == nil {
+		t.Errorf("after the error %v, a copy would reuse %v", err, sound)
+	}
+	runtime.KeepAlive(w)
+}

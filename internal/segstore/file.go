@@ -40,7 +40,8 @@ type file struct {
 	// The Dir's lock guards the rest.
 	users     int    // The handles that Go has not yet found unreachable.
 	write     *write // Nil if a boot found the file.
-	checkedAt time.Time
+	// When the last check began, and the last that has ended.
+	checkedAt, verifiedAt time.Time
 	// suspect says that a read has failed since then. damage is why the last check failed.
 	suspect bool
 	damage  error

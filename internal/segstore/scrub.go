@@ -48,8 +48,8 @@ func (d *Dir) Scrub(bytes int) (used int) {
 
 func (d *Dir) check(f *file) {
 	d.mu.Lock()
-	write := f.write
-	f.checkedAt = time.Now()
+	write, began := f.write, time.Now()
+	f.checkedAt = began
 	d.mu.Unlock()
 	if f.unwritten.Load() != nil {
 		return
@@ -61,7 +61,10 @@ func (d *Dir) check(f *file) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if f.write == write { // Otherwise a copy has replaced it meanwhile.
-		f.suspect, f.damage = false, err
+		if err != nil && f.damage == nil {
+			d.damagedAt = began
+		}
+		f.suspect, f.damage, f.verifiedAt = false, err, began
 	}
 }
 

@@ -37,6 +37,13 @@ func (d *Dir) CloseIdle() {
 	}
 }
 
+func (d *Dir) removeStrays() error {
+	if d.straysOf.Load() != 0 {
+		return nil
+	}
+	return d.removeStraysOnce()
+}
+
 func (d *Dir) removeUnknownFiles() error {
 	d.removing.Lock()
 	defer d.removing.Unlock()

@@ -2,9 +2,7 @@ package server_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,7 +12,6 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/node"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/overview"
@@ -102,33 +99,6 @@ func TestAShardWithNoSoundReplicaIsRebuiltFromTheStore(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownBugAShardWhoseEverySnapshotIsDamagedIsNotRebuilt(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
-	config := server.Config{Listen: servertest.HoldPort(t), Node: node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir(), SnapshotFloor: 1000, Logger: slog.New(slog.DiscardHandler)}}
-	n := servertest.Run(t, config)
-	n.TampClient = servertest.Dial(t, n.Address)
-	servertest.Init(t, []*servertest.Node{n}, 1, 1, &tampv1.Settings{Store: storetest.Start(t).Store, ShipEveryMs: 200})
-	n.Await(t, "a snapshot and a link", func(s *tampv1.NodeStatus) bool {
-		return s.Shards[0].Snapshots > 1 && s.Shards[0].Chain.GetSettledLink() != ""
-	})
-	n.Stop()
-	snapshots, err := filepath.Glob(filepath.Join(config.Node.DataDir, "shard-0", "*.snapshot"))
-	for _, path := range snapshots {
-		err = errors.Join(err, os.Truncate(path, 10))
-	}
-	if err != nil || len(snapshots) == 0 {
-		t.Fatal(snapshots, err)
-	}
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if err = server.Run(ctx, config); err != nil && !strings.Contains(err.Error(), "restore the cluster") {
-		t.Fatal(err)
-	}
-	known.Bug(t, err)
 }
 
 func TestAShardThatCannotBeMendedSaysSo(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // A snapshot takes the place of the log before it. So it starts with the entries since the last link, without which the chain
-// could not make its state again. If they are many, they are left out, since another link soon follows them.
+// could not make its state again. If they are many, they are left out. A node keeps all of them beside the file, in its annex.
 const (
 	prefaceMagic    = "\x7fOUT1"
 	maxPrefaceBytes = 256 << 10
@@ -21,6 +22,41 @@ const (
 
 // Preface returns what a snapshot of the present state starts with. It may be empty.
 func (o *Outbox) Preface() []byte {
+	if saved := o.unshipped(maxPrefaceBytes); saved != nil {
+		return PrefaceOf(saved)
+	}
+	return nil
+}
+
+// Annex is Preface however many the entries are, as a bare wire.Unshipped. Any goroutine may write it. It is nil if no link is known.
+func (o *Outbox) Annex() io.WriterTo {
+	if len(o.cut) == 0 {
+		return nil
+	}
+	return annex{o.Frozen()}
+}
+
+type annex struct{ *Outbox }
+
+// WriteTo writes a message for each entry, to spare memory. Together they read as one.
+func (a annex) WriteTo(w io.Writer) (written int64, err error) {
+	write := func(part *wire.Unshipped) {
+		if data, _ := part.MarshalVT(); err == nil { // It never fails.
+			var n int
+			n, err = w.Write(data)
+			written += int64(n)
+		}
+	}
+	saved := a.unshipped(math.MaxUint64)
+	write(&wire.Unshipped{Link: saved.GetLink(), Count: saved.GetCount(), Changed: saved.GetChanged()})
+	for entry := range slices.Chunk(saved.GetEntries(), 1) {
+		write(&wire.Unshipped{Entries: entry})
+	}
+	return written, err
+}
+
+// unshipped returns the entries since some link, or nil if any is missing or they are too many.
+func (o *Outbox) unshipped(maxBytes uint64) *wire.Unshipped {
 	// The earliest link is the surest to be in the store.
 	for _, link := range slices.Concat(o.cut[:min(1, len(o.cut))], o.cut[max(0, len(o.cut)-1):]) {
 		stretches, whole := o.after(link.name)
@@ -29,8 +65,8 @@ func (o *Outbox) Preface() []byte {
 		for _, s := range stretches {
 			bytes, changed = bytes+s.bytes+entryOverhead*uint64(len(s.entries)), changed || s.changed
 		}
-		if whole && o.open.whole && bytes <= maxPrefaceBytes {
-			return PrefaceOf(&wire.Unshipped{Link: link.name, Count: link.count, Entries: entriesOf(stretches), Changed: changed})
+		if whole && o.open.whole && bytes <= maxBytes {
+			return &wire.Unshipped{Link: link.name, Count: link.count, Entries: entriesOf(stretches), Changed: changed}
 		}
 	}
 	return nil

@@ -24,7 +24,9 @@ const (
 type Checkpoint struct {
 	*Set
 	// Preface is written first. Whoever sets it must consume it before Open.
-	Preface  []byte
+	Preface []byte
+	// Annex is not written. It is for whoever stores the checkpoint to keep apart from it, and may be nil.
+	Annex    io.WriterTo
 	manifest []byte
 	root     io.WriterTo
 }

@@ -16,3 +16,6 @@ func (w *Writer) UnpinAll() {
 		}
 	}
 }
+
+// Needs reports whether a segment is pinned or has a live item.
+func (w *Writer) Needs(id ID) bool { return w.counts[id] != nil }

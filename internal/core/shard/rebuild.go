@@ -34,14 +34,31 @@ type unreadableError struct {
 	unshipped *wire.Unshipped
 }
 
-// BootStateless reports whether an error of Decode lets the replica start without a state, and if so prepares that.
+// ErrSnapshotDamaged is for a driver to wrap, if the file itself is damaged or missing.
+var ErrSnapshotDamaged = errors.New("the snapshot is damaged")
+
+// BootStateless reports whether a failure to open its snapshot lets the replica start without a state, and if so prepares that.
 func BootStateless(boot *replica.Boot, err error) bool {
 	unreadable, is := errors.AsType[unreadableError](err)
-	if boot.Stateless = is && replica.MayBootStateless(boot.State); boot.Stateless {
+	if boot.Stateless = (is || errors.Is(err, ErrSnapshotDamaged)) && replica.MayBootStateless(boot.State); boot.Stateless {
 		boot.Snapshot = unreadable
 	}
 	return boot.Stateless
 }
+
+// UseAnnex gives a boot its snapshot's annex, in place of the preface.
+func UseAnnex(boot *replica.Boot, annex *wire.Unshipped) {
+	switch snapshot := boot.Snapshot.(type) {
+	case *State:
+		snapshot.unshipped = annex
+	case unreadableError:
+		snapshot.unshipped = annex
+		boot.Snapshot = snapshot
+	}
+}
+
+// Preface returns that of a decoded snapshot, or nil.
+func (s *State) Preface() *wire.Unshipped { return s.unshipped }
 
 func (s *Shard) keepRemains(boot replica.Boot) {
 	if remains, is := boot.Snapshot.(unreadableError); is {

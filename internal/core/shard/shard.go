@@ -267,7 +267,7 @@ func (m machine) extraBytes() uint64 {
 func (m machine) Freeze() io.WriterTo {
 	frozen := m.freeze()
 	if checkpoint, is := frozen.(*segment.Checkpoint); is {
-		checkpoint.Preface = m.outbox.Preface()
+		checkpoint.Preface, checkpoint.Annex = m.outbox.Preface(), m.outbox.Annex()
 	}
 	return frozen
 }

@@ -33,3 +33,12 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 		}
 	}
 }
+
+// A takeover's segments have no live item until its last entry, which cannot be applied without them.
+func TestDamageToAPinnedSegmentCounts(t *testing.T) {
+	_, _, follower := ledTrio()
+	follower.catalog.Pager().Pin(segment.Info{ID: 7, Bytes: 1}, []byte{0})
+	if follower.SetDamaged([]segment.ID{7}); !follower.Status().Damaged {
+		t.Error("the replica will not mend itself")
+	}
+}

@@ -6,6 +6,7 @@
 //	log/synced             with one replica, the number of the last record
 //	log/N.segment          checksummed records, in files that are reused
 //	shard-N/FILE.snapshot
+//	shard-N/FILE.annex     with shard-N/site, what a rebuild from the store needs
 //	shard-N/ID.piece       package segstore's
 //	*.corrupt/             the last log or shard that was set aside
 //
@@ -77,10 +78,7 @@ func (f *Folder) Identity() (*wire.Identity, error) {
 	}
 	defer file.Close()
 	identity := &wire.Identity{}
-	err = ReadFramed(file, memberMagic, func(r io.Reader) error {
-		data, err := io.ReadAll(r)
-		return errors.Join(err, identity.UnmarshalVT(data))
-	})
+	err = readMessage(file, memberMagic, identity.UnmarshalVT)
 	if err == nil && identity.Level > wire.Level {
 		err = fmt.Errorf("the folder is at level %d, and this release knows only level %d: %w", identity.Level, wire.Level, ErrNewerFormat)
 	}

@@ -118,6 +118,14 @@ func ReadFramed(r io.Reader, magic string, consume func(io.Reader) error) error 
 	return consumeErr
 }
 
+// readMessage is ReadFramed for content that is one message.
+func readMessage(from io.Reader, magic string, unmarshal func([]byte) error) error {
+	return ReadFramed(from, magic, func(r io.Reader) error {
+		data, err := io.ReadAll(r)
+		return errors.Join(err, unmarshal(data))
+	})
+}
+
 type frameReader struct {
 	r      io.Reader
 	sum    uint32

@@ -148,10 +148,7 @@ func (l *Log) readIndex() error {
 		return unlessMissing(err)
 	}
 	defer file.Close()
-	err = ReadFramed(file, indexMagic, func(r io.Reader) error {
-		data, err := io.ReadAll(r)
-		return errors.Join(err, l.index.UnmarshalVT(data))
-	})
+	err = readMessage(file, indexMagic, l.index.UnmarshalVT)
 	for _, s := range l.index.Segments {
 		l.spares = slices.DeleteFunc(l.spares, func(file uint64) bool { return file == s.File })
 	}

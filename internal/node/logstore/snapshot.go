@@ -116,15 +116,18 @@ func (w *watchedWriter) Write(p []byte) (n int, err error) {
 	return n, w.err
 }
 
-// Delete removes a file.
-func (s Snapshots) Delete(file uint64) error { return s.fs.Remove(s.path(file)) }
+// Delete removes a file and its annex.
+func (s Snapshots) Delete(file uint64) error {
+	return errors.Join(unlessMissing(s.fs.Remove(s.path(file))), unlessMissing(s.fs.Remove(s.Annex(file).path)))
+}
 
 // KeepOnly removes every other file, finished or not. Nothing may be saved or received meanwhile.
 func (s Snapshots) KeepOnly(file uint64) error {
 	names, err := s.fs.List(s.dir)
 	err = unlessMissing(err)
 	for _, name := range names {
-		if path := s.fs.PathJoin(s.dir, name); strings.Contains(name, snapshotSuffix) && path != s.path(file) {
+		path := s.fs.PathJoin(s.dir, name)
+		if strings.Contains(name, snapshotSuffix) && path != s.path(file) || strings.Contains(name, annexSuffix) && path != s.Annex(file).path {
 			err = errors.Join(err, s.fs.Remove(path))
 		}
 	}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A rebuild must know where the chain is now, and the entries between one of its links and the snapshot.
+// The snapshot may be damaged, or older than a move of the store, so both are kept beside it.
+
+// A notedSite is where the chain was when the replica was last up to date.
+type notedSite struct {
+	latest atomic.Pointer[catalog.ChainSite]
+	saving sync.Mutex
+}
+
+func sameSite(a, b catalog.ChainSite) bool {
+	return a == b || a.Root == b.Root && a.ID == b.ID && proto.Equal(a.Store, b.Store)
+}
+
+func (h *shardHost) siteOf(settings *tampv1.Settings, chain uint64) catalog.ChainSite {
+	return catalog.ChainSite{Store: settings.GetStore(), Root: settings.GetRoot(), ID: chain, Shard: h.id}
+}
+
+// loadRebuildAids goes on without any that is missing or damaged.
+func (h *shardHost) loadRebuildAids(boot *replica.Boot) {
+	usable := func(err error) bool {
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			h.logger.Warn("a file that only a rebuild from the store needs cannot be read", "cause", err)
+		}
+		return err == nil
+	}
+	if saved := (&wire.CatalogHeader{}); usable(h.snapshots.Site().Load(saved)) {
+		h.site.latest.Store(new(h.siteOf(saved.GetSettings(), saved.GetChain().GetId())))
+	}
+	if annex := (&wire.Unshipped{}); usable(h.snapshots.Annex(boot.State.GetSnapshot().GetFile()).Load(annex)) && annex.GetLink() != "" {
+		shard.UseAnnex(boot, annex)
+	}
+}
+
+// noteSite follows publish.
+func (h *shardHost) noteSite() {
+	site, noted := h.shard.Catalog().ChainSite(), h.site.latest.Load()
+	if h.view.Load().settings == nil || site.Store.GetEndpoint() == "" || noted != nil && sameSite(site, *noted) {
+		return
+	}
+	h.site.latest.Store(new(site))
+	h.inBackground(func() {
+		for err := h.saveSite(); err != nil && h.outlast("note where its store is", err); {
+			err = h.saveSite()
+		}
+	})
+}
+
+func (h *shardHost) saveSite() error {
+	h.site.saving.Lock()
+	defer h.site.saving.Unlock()
+	site := h.site.latest.Load()
+	data, err := (&wire.CatalogHeader{Settings: &tampv1.Settings{Store: site.Store, Root: site.Root}, Chain: &wire.Chain{Id: site.ID}}).MarshalVT()
+	if err == nil {
+		_, err = h.snapshots.Site().Save(bytes.NewReader(data))
+	}
+	return err
+}
+
+// chainSites lists where the chain may be, likeliest first, given what the replica's state or snapshot says. It is never empty.
+func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSite) {
+	add := func(site catalog.ChainSite) {
+		if !slices.ContainsFunc(sites, func(other catalog.ChainSite) bool { return sameSite(site, other) }) {
+			sites = append(sites, site)
+		}
+	}
+	if noted := h.site.latest.Load(); noted != nil {
+		add(*noted)
+	} else if settings := h.node.Settings(); settings != nil { // Earlier releases noted none, but another shard may know of a move.
+		add(h.siteOf(settings, known.ID))
+	}
+	if known.Store != nil {
+		add(known)
+	} else if len(sites) == 0 {
+		add(h.siteOf(h.member.genesis.GetSettings(), 0))
+	}
+	return sites
+}
+
+func (h *shardHost) saveAnnex(file uint64, annex io.WriterTo) (bytes uint64, err error) {
+	if annex == nil {
+		return 0, nil
+	}
+	return h.snapshots.Annex(file).Save(stoppableState{h.ctx, annex})
+}
+
+// savePreface makes the annex of a copied snapshot.
+func (h *shardHost) savePreface(file uint64, preface *wire.Unshipped) error {
+	data, err := preface.MarshalVT()
+	if len(data) > 0 {
+		_, err = h.saveAnnex(file, bytes.NewReader(data))
+	}
+	return err
+}

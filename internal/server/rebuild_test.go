@@ -1,0 +1,143 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/node"
+	"github.com/quarrystone/tamp/internal/server"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// aliasOf returns another address of a store, and a switch that cuts that off.
+func aliasOf(t *testing.T, store *tampv1.Store) (alias *tampv1.Store, down *atomic.Bool) {
+	target, err := url.Parse(store.Endpoint)
+	check(t, err)
+	alias, down = proto.CloneOf(store), &atomic.Bool{}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	alias.Endpoint = proxy.URL
+	return alias, down
+}
+
+// An onlyMember has one table, and no peer to copy from.
+type onlyMember struct {
+	*servertest.Node
+	t      *testing.T
+	config server.Config
+	client *client.Client
+	files  int
+}
+
+func startOnlyMember(t *testing.T, store *tampv1.Store) *onlyMember {
+	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
+	m := &onlyMember{t: t, config: server.Config{Listen: servertest.HoldPort(t), Node: node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir(), SnapshotFloor: 1 << 20}}}
+	m.start()
+	servertest.Init(t, []*servertest.Node{m.Node}, 1, 1, &tampv1.Settings{Store: store, ShipEveryMs: 200})
+	m.client = connectTo(t, client.Config{}, m.Node)
+	_, err := m.client.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
+	check(t, err)
+	m.awaitShipping()
+	return m
+}
+
+func (m *onlyMember) start() {
+	m.Node = servertest.Run(m.t, m.config)
+	m.TampClient = servertest.Dial(m.t, m.Address)
+}
+
+func (m *onlyMember) awaitShipping() {
+	m.Await(m.t, "a link", func(s *tampv1.NodeStatus) bool {
+		return s.Shards[0].Chain.GetSettledLink() != "" && s.Shards[0].Chain.GetUnsettledMs() == 0 && s.Shards[0].Files == uint64(m.files)
+	})
+}
+
+// untilSnapshot repeats a change until the log names a snapshot.
+func (m *onlyMember) untilSnapshot(change func() error) {
+	m.Await(m.t, "a snapshot", func(s *tampv1.NodeStatus) bool {
+		check(m.t, change())
+		return s.Shards[0].Snapshots > 0
+	})
+}
+
+func (m *onlyMember) ingest() error {
+	lease, err := m.client.BeginIngest(m.t.Context(), "t")
+	if err != nil {
+		return err
+	}
+	var runs []*tampv1.Run
+	for window := range int64(300) {
+		runs = append(runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: fmt.Sprint(lease.GetPrefix(), window), Bytes: 1, Rows: 1, Blob: make([]byte, 1000)}}})
+	}
+	m.files += len(runs)
+	_, err = lease.Commit(m.t.Context(), runs...)
+	return err
+}
+
+// checkRebuilt cuts some of the stopped member's files short, and starts it.
+func (m *onlyMember) checkRebuilt(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(m.config.Node.DataDir, "shard-0", pattern))
+	if len(paths) == 0 {
+		m.t.Fatal("there is no file to damage", err)
+	}
+	for _, path := range paths {
+		check(m.t, os.Truncate(path, 10))
+	}
+	m.start()
+	m.Await(m.t, "a whole listing", func(*tampv1.NodeStatus) bool {
+		listing, err := m.client.List(m.t.Context(), &tampv1.ListFilesRequest{Table: "t"})
+		return err == nil && len(listing.Runs) == m.files
+	})
+}
+
+func TestAShardIsRebuiltWithTheCommitsThatTheStoreLacks(t *testing.T) {
+	for _, damaged := range []string{"snapshot", "piece"} {
+		t.Run(damaged, func(t *testing.T) {
+			store, down := aliasOf(t, storetest.Start(t).Store)
+			m := startOnlyMember(t, store)
+			down.Store(true)
+			m.untilSnapshot(m.ingest)
+			m.Stop()
+			down.Store(false)
+			m.checkRebuilt("*." + damaged)
+		})
+	}
+}
+
+func TestAShardIsRebuiltFromTheStoreThatItHasMovedTo(t *testing.T) {
+	present := storetest.Start(t).Store
+	former, retired := aliasOf(t, present)
+	m, tables := startOnlyMember(t, former), 0
+	create := func() error {
+		tables++
+		_, err := m.client.CreateTable(t.Context(), &tampv1.TableSpec{Name: fmt.Sprint("t", tables), Format: "f", FormatOptions: fmt.Sprintf("%60000d", 0)})
+		return err
+	}
+	m.untilSnapshot(create)
+	_, err := m.client.Configure(t.Context(), &tampv1.Settings{Store: present})
+	check(t, err)
+	check(t, create())
+	m.awaitShipping()
+	retired.Store(true)
+	m.Stop()
+	m.checkRebuilt("*.snapshot")
+}
