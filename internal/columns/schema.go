@@ -2,11 +2,14 @@ package columns
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+
+	"github.com/quarrystone/tamp/internal/deepjson"
 )
 
 // MaxColumns is the most top-level columns of a table.
@@ -73,7 +76,17 @@ func (e *entry) UnmarshalJSON(text []byte) error {
 		e.ID = int32(id)
 		return nil
 	}
-	return decodeJSON(string(text), (*plainEntry)(e))
+	return deepjson.Read(text, e.read)
+}
+
+func (e *entry) read(r *deepjson.Reader) {
+	if alone := r.Object((*plainEntry)(e), deepjson.Nested{"fields": func() { e.Fields = deepjson.List(r, (*entry).read) }}); alone != nil {
+		number, _ := alone.(json.Number)
+		id, err := strconv.ParseInt(string(number), 10, 32)
+		if e.ID = int32(id); err != nil {
+			r.Fail(fmt.Errorf("%.40v is no field's id", alone))
+		}
+	}
 }
 
 func (d *Details) isDefault() bool {

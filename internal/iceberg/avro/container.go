@@ -51,7 +51,9 @@ func Decode(file []byte) (*Container, error) {
 	}
 	for range d.Items {
 		key := string(d.Bytes())
-		c.Header[key] = string(d.Bytes())
+		if c.Header[key] = string(d.Bytes()); len(c.Header) > maxFields {
+			return nil, ErrDamaged
+		}
 	}
 	for sync := d.Fixed(syncBytes); len(d.Rest) > 0; {
 		count, block := d.Long(), d.Bytes()

@@ -8,19 +8,23 @@ import (
 // A Record has a number as an int64, a string or bytes as a string, and a record as a Record. Other values are left out.
 type Record = map[string]any
 
-// An Iceberg schema is less than ten deep.
-const maxDepth = 32
+// An Iceberg schema is less than ten deep, and has some dozens of fields in a few kilobytes.
+const maxDepth, maxFields, maxSchemaBytes = 32, 1 << 12, 1 << 20
 
 // Each visits the records of a container that any program wrote.
 func (c *Container) Each(visit func(Record) error) error {
+	if len(c.Header[SchemaKey]) > maxSchemaBytes {
+		return fmt.Errorf("%w: its schema has over %d bytes", ErrDamaged, maxSchemaBytes)
+	}
 	var schema any
 	if err := json.Unmarshal([]byte(c.Header[SchemaKey]), &schema); err != nil {
 		return fmt.Errorf("%w: its schema: %w", ErrDamaged, err)
 	}
 	// A schema of empty records could otherwise take any time over a few bytes.
-	r := &reader{Decoder: Decoder{Rest: c.Records}, named: map[string]any{}, steps: 16 * (len(c.Records) + 64)}
+	r := &reader{Decoder: Decoder{Rest: c.Records}, named: map[string]any{}, steps: 4 * (len(c.Records) + 256)}
 	r.findNames(schema)
 	for range c.Count {
+		r.fields = 0
 		record, isRecord := r.value(schema, 0).(Record)
 		if r.Err != nil || !isRecord {
 			return ErrDamaged
@@ -39,6 +43,8 @@ type reader struct {
 	Decoder
 	named map[string]any
 	steps int
+	// fields counts those that are kept for the present record.
+	fields int
 }
 
 func (r *reader) findNames(schema any) {
@@ -60,7 +66,7 @@ func (r *reader) findNames(schema any) {
 var fixedSizes = map[string]int64{"null": 0, "boolean": 1, "float": 4, "double": 8}
 
 func (r *reader) value(schema any, depth int) any {
-	if r.steps--; r.steps < 0 || depth > maxDepth || r.Err != nil {
+	if r.steps--; r.steps < 0 || depth > maxDepth || r.fields > maxFields || r.Err != nil {
 		schema = nil
 	}
 	switch schema := schema.(type) {
@@ -75,6 +81,12 @@ func (r *reader) value(schema any, depth int) any {
 	}
 	r.fail()
 	return nil
+}
+
+func (r *reader) skip(schema any, depth int) {
+	kept := r.fields
+	r.value(schema, depth)
+	r.fields = kept
 }
 
 func (r *reader) primitive(name string, depth int) any {
@@ -100,17 +112,18 @@ func (r *reader) composite(schema Record, depth int) any {
 			if value := r.value(field["type"], depth); value != nil {
 				name, _ := field["name"].(string)
 				record[name] = value
+				r.fields++
 			}
 		}
 		return record
 	case "array":
 		for range r.Items {
-			r.value(schema["items"], depth)
+			r.skip(schema["items"], depth)
 		}
 	case "map":
 		for range r.Items {
 			r.Bytes()
-			r.value(schema["values"], depth)
+			r.skip(schema["values"], depth)
 		}
 	case "fixed":
 		size, _ := schema["size"].(float64)

@@ -2,42 +2,65 @@ package metadata
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/deepjson"
 )
 
 // A Type is one of Iceberg's, as an engine sends it.
 type Type struct {
-	Name   string `json:"type"`
-	Fields []struct {
-		ID       int32  `json:"id"`
-		Name     string `json:"name"`
-		Required bool   `json:"required"`
-		Type     *Type  `json:"type"`
-		Initial  any    `json:"initial-default"`
-		Default  any    `json:"write-default"`
-	} `json:"fields"`
-	ElementID       int32 `json:"element-id"`
-	KeyID           int32 `json:"key-id"`
-	ValueID         int32 `json:"value-id"`
-	ElementRequired bool  `json:"element-required"`
-	ValueRequired   bool  `json:"value-required"`
-	Element         *Type `json:"element"`
-	Key             *Type `json:"key"`
-	Value           *Type `json:"value"`
+	Name            string       `json:"type"`
+	Fields          []typedField `json:"fields"`
+	ElementID       int32        `json:"element-id"`
+	KeyID           int32        `json:"key-id"`
+	ValueID         int32        `json:"value-id"`
+	ElementRequired bool         `json:"element-required"`
+	ValueRequired   bool         `json:"value-required"`
+	Element         *Type        `json:"element"`
+	Key             *Type        `json:"key"`
+	Value           *Type        `json:"value"`
+}
+
+type typedField struct {
+	ID       int32  `json:"id"`
+	Name     string `json:"name"`
+	Required bool   `json:"required"`
+	Type     *Type  `json:"type"`
+	Initial  any    `json:"initial-default"`
+	Default  any    `json:"write-default"`
 }
 
 // UnmarshalJSON implements [json.Unmarshaler].
-func (t *Type) UnmarshalJSON(text []byte) error {
-	if text[0] == '"' {
-		return json.Unmarshal(text, &t.Name)
-	}
+func (t *Type) UnmarshalJSON(text []byte) error { return deepjson.Read(text, t.read) }
+
+func (t *Type) read(r *deepjson.Reader) {
 	type plain Type
-	return json.Unmarshal(text, (*plain)(t))
+	switch name := r.Object((*plain)(t), deepjson.Nested{
+		"fields":  func() { t.Fields = deepjson.List(r, (*typedField).read) },
+		"element": typeReader(r, &t.Element), "key": typeReader(r, &t.Key), "value": typeReader(r, &t.Value),
+	}).(type) {
+	case nil:
+	case string:
+		t.Name = name
+	default:
+		r.Fail(fmt.Errorf("%.40v is no type", name))
+	}
+}
+
+func (f *typedField) read(r *deepjson.Reader) {
+	if other := r.Object(f, deepjson.Nested{"type": typeReader(r, &f.Type)}); other != nil {
+		r.Fail(fmt.Errorf("%.40v is no field", other))
+	}
+}
+
+func typeReader(r *deepjson.Reader, into **Type) func() {
+	return func() {
+		*into = &Type{}
+		(*into).read(r)
+	}
 }
 
 // Columns returns those of a schema.

@@ -15,6 +15,9 @@ import (
 // is two bytes on the wire and over a hundred once decoded, so a limit on bytes alone does not bound memory.
 const MaxParts = 1 << 19
 
+// MaxDepth bounds the nesting of a request's messages, since each decoder recurses. A predicate may have a third as much.
+const MaxDepth = 100
+
 // A Request decodes its commits one at a time, into the same memory. So the parts of small ones are only estimated.
 const smallCommitBytes = 1 << 10
 
@@ -72,9 +75,9 @@ func checkParts(data mem.BufferSlice, m proto.Message, inSession bool) (parts in
 	}
 	buf := data.MaterializeToBuffer(Buffers)
 	defer buf.Free()
-	parts, ok := countParts(buf.ReadOnlyData(), of, inSession)
+	parts, ok := countParts(buf.ReadOnlyData(), of, inSession, 1)
 	if !ok {
-		return 0, fmt.Errorf("the request is not a valid %s", of.Name())
+		return 0, fmt.Errorf("the request is not a valid %s, or is nested over %d deep", of.Name(), MaxDepth)
 	}
 	if parts > MaxParts {
 		return 0, fmt.Errorf("the request has %d parts, such as calls, runs and files, and the limit is %d; send them in several", parts, MaxParts)
@@ -82,12 +85,11 @@ func checkParts(data mem.BufferSlice, m proto.Message, inSession bool) (parts in
 	return parts, nil
 }
 
-// countParts reports false for bytes that it cannot read, of which the generated decoder might make more.
-// No request contains its own type, so the schema bounds the depth.
-func countParts(b []byte, of protoreflect.MessageDescriptor, inSession bool) (parts int, ok bool) {
+// countParts reports false for bytes that it cannot read, of which the generated decoder might make more, and past MaxDepth.
+func countParts(b []byte, of protoreflect.MessageDescriptor, inSession bool, depth int) (parts int, ok bool) {
 	for len(b) > 0 {
 		number, kind, size := protowire.ConsumeField(b)
-		if size < 0 || number > protowire.MaxValidNumber {
+		if size < 0 || number > protowire.MaxValidNumber || depth > MaxDepth {
 			return 0, false
 		}
 		if field := of.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
@@ -99,7 +101,7 @@ func countParts(b []byte, of protoreflect.MessageDescriptor, inSession bool) (pa
 			} else if field.Message() != nil {
 				_, _, tag := protowire.ConsumeTag(b)
 				body, _ := protowire.ConsumeBytes(b[tag:])
-				inner, ok := countParts(body, field.Message(), inSession)
+				inner, ok := countParts(body, field.Message(), inSession, depth+1)
 				if !ok {
 					return 0, false
 				}

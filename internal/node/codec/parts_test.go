@@ -29,11 +29,25 @@ func TestARequestOfTooManyPartsIsNotDecoded(t *testing.T) {
 	}
 }
 
+func TestARequestThatIsNestedTooDeeplyIsNotDecoded(t *testing.T) {
+	for depth, refused := range map[int]bool{MaxDepth: false, MaxDepth + 1: true} {
+		nested := &tampv1.Predicate{}
+		for range depth {
+			nested = &tampv1.Predicate{Operands: []*tampv1.Predicate{nested}}
+		}
+		b, _ := nested.MarshalVT()
+		into := &Weighed{Message: &tampv1.Predicate{}, Admit: func(int, int) bool { return true }}
+		if err := (Server{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, into); refused != (err != nil) || refused == into.Decoded {
+			t.Errorf("%d levels give %v", depth, err)
+		}
+	}
+}
+
 func FuzzNoMoreIsDecodedThanWasCounted(f *testing.F) {
 	f.Add(commitOf(3, &tampv1.File{Path: "a"}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		req := &tampv1.SessionRequest{}
-		parts, ok := countParts(b, req.ProtoReflect().Descriptor(), false)
+		parts, ok := countParts(b, req.ProtoReflect().Descriptor(), false, 1)
 		if !ok || req.UnmarshalVT(b) != nil {
 			return
 		}
