@@ -3,12 +3,24 @@ package client
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report counts only what the last try did.
 func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
-	return unary(ctx, c, tampv1.TampClient.Salvage, req)
+	req = proto.CloneOf(req)
+	var report *tampv1.SalvageReport
+	var sent tries
+	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
+		report, err = n.Salvage(ctx, req, sent.next())
+		if req.GetGiveUp() && sent.reached.Addr != nil {
+			req.Repeated = true
+		}
+		return err
+	})
+	return report, err
 }
 
 // CountEarlierUploads counts the objects of earlier epochs that no table or backup has. If the request says so, it first removes them.

@@ -66,7 +66,10 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 		return err
 	}
 	for _, t := range report.Tables {
-		if t.Obstacle != "" {
+		for _, forgotten := range t.Forgotten {
+			fmt.Fprintf(out.stdout, "Given up in table %s: %s.\n", words.Printable(t.Table), words.Printable(forgotten))
+		}
+		if t.Obstacle != "" && !slices.Contains(t.Forgotten, t.Obstacle) {
 			fmt.Fprintf(out.stdout, "In table %s, %s.\n", words.Printable(t.Table), words.Printable(t.Obstacle))
 		}
 	}
@@ -89,7 +92,7 @@ func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *conn
 	case c.DryRun:
 		fmt.Fprintf(out.stdout, "The store has %s.\n", uploads)
 	case c.Yes:
-		return fmt.Errorf(`the store still has %s. They stay in a table whose deleting is paused, or that lacks a file: see "tamp resume --deleting" and "tamp verify"`, uploads)
+		return fmt.Errorf(`the store still has %s. They stay in a table whose deleting is paused, that lacks a file, or that an engine loaded before the recovery and may still read: see "tamp resume --deleting" and "tamp verify"`, uploads)
 	default:
 		return fmt.Errorf("nothing was changed: this would delete %s, and cannot be undone. They may be the last copy of rows that were acknowledged before a loss, "+
 			"or by another copy of this cluster. If no rows are missing, and no copy will take over, add --yes", uploads)

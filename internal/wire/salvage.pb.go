@@ -711,10 +711,12 @@ type LostIngests struct {
 	// Set if the adopted history had dropped their table, and another had its name.
 	Successor uint64 `protobuf:"varint,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The table's deletions and drops of cells that were lost too, oldest first, and the request of the one before them.
-	Removals      []*v1.Deletion `protobuf:"bytes,7,rep,name=removals,proto3" json:"removals,omitempty"`
-	AfterRemoval  uint64         `protobuf:"fixed64,8,opt,name=after_removal,json=afterRemoval,proto3" json:"after_removal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removals     []*v1.Deletion `protobuf:"bytes,7,rep,name=removals,proto3" json:"removals,omitempty"`
+	AfterRemoval uint64         `protobuf:"fixed64,8,opt,name=after_removal,json=afterRemoval,proto3" json:"after_removal,omitempty"`
+	// The request of the last that the adopted table had. Only later ones can be repeats of those that were lost.
+	AdoptedRemoval uint64 `protobuf:"fixed64,9,opt,name=adopted_removal,json=adoptedRemoval,proto3" json:"adopted_removal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostIngests) Reset() {
@@ -799,6 +801,13 @@ func (x *LostIngests) GetRemovals() []*v1.Deletion {
 func (x *LostIngests) GetAfterRemoval() uint64 {
 	if x != nil {
 		return x.AfterRemoval
+	}
+	return 0
+}
+
+func (x *LostIngests) GetAdoptedRemoval() uint64 {
+	if x != nil {
+		return x.AdoptedRemoval
 	}
 	return 0
 }
@@ -1221,7 +1230,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xb6\x02\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xdf\x02\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
@@ -1230,7 +1239,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\vpredecessor\x18\x05 \x01(\x04R\vpredecessor\x12\x1c\n" +
 	"\tsuccessor\x18\x06 \x01(\x04R\tsuccessor\x12-\n" +
 	"\bremovals\x18\a \x03(\v2\x11.tamp.v1.DeletionR\bremovals\x12#\n" +
-	"\rafter_removal\x18\b \x01(\x06R\fafterRemoval\"\x8f\x03\n" +
+	"\rafter_removal\x18\b \x01(\x06R\fafterRemoval\x12'\n" +
+	"\x0fadopted_removal\x18\t \x01(\x06R\x0eadoptedRemoval\"\x8f\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +

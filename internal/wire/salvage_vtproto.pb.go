@@ -538,6 +538,12 @@ func (m *LostIngests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdoptedRemoval != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AdoptedRemoval))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.AfterRemoval != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterRemoval))
@@ -1257,6 +1263,9 @@ func (m *LostIngests) SizeVT() (n int) {
 		}
 	}
 	if m.AfterRemoval != 0 {
+		n += 9
+	}
+	if m.AdoptedRemoval != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2765,6 +2774,16 @@ func (m *LostIngests) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AfterRemoval = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedRemoval", wireType)
+			}
+			m.AdoptedRemoval = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdoptedRemoval = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

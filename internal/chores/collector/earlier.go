@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -9,15 +10,25 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// passOverEarlier is the chore that counts the uploads of earlier epochs, once in each epoch and when an operator asks.
+// earlierUploads is the chore that counts the uploads of earlier epochs, once in each epoch and when an operator asks.
 // It first deletes them if the operator has condemned them.
-func (c *collector) passOverEarlier(ctx context.Context) (time.Duration, error) {
+type earlierUploads struct {
+	*collector
+	// The first counter of the epoch, and a shard time by which that had begun.
+	epoch   uint64
+	beganMs int64
+}
+
+func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 	var (
 		pass  *catalog.EarlierPass
 		root  string
 		shard uint32
 	)
 	store, err := c.view(ctx, c.shard.Inspect, func(cat *catalog.Catalog) {
+		if epoch := cat.Chain().FirstSwept(); epoch != c.epoch {
+			c.epoch, c.beganMs = epoch, cat.TimeMs()
+		}
 		if root, shard = cat.Settings().GetRoot(), cat.Shard(); c.mayDelete(cat) {
 			pass = cat.DueEarlierPass()
 		}
@@ -28,14 +39,14 @@ func (c *collector) passOverEarlier(ctx context.Context) (time.Duration, error) 
 	left := &tampv1.EarlierUploads{}
 	for _, folder := range pass.Folders {
 		if pass.Removes {
-			removing := func() *Seen { return seenOfEarlier(root, true) }
+			removing := func() *Seen { return c.seenOf(root, true) }
 			err = c.eachBatch(ctx, store, shard, folder, removing, func(seen *Seen) error { return c.deleteOrphans(ctx, store, seen) })
 			if err == nil {
 				err = c.abortUploads(ctx, store, removing(), folder)
 			}
 		}
 		if err == nil {
-			counting := func() *Seen { return seenOfEarlier(root, false) }
+			counting := func() *Seen { return c.seenOf(root, false) }
 			err = c.eachBatch(ctx, store, shard, folder, counting, func(seen *Seen) error { return c.countOrphans(ctx, seen, left) })
 		}
 		if err != nil {
@@ -47,10 +58,12 @@ func (c *collector) passOverEarlier(ctx context.Context) (time.Duration, error) 
 	return idleRest, err
 }
 
-func seenOfEarlier(root string, deleting bool) *Seen {
+// seenOf spares the tables that an engine loaded before this epoch, since its load may name files of a lost commit.
+func (c *earlierUploads) seenOf(root string, deleting bool) *Seen {
 	seen := NewSeen(root)
-	seen.sweep = func(c *catalog.Catalog, tables []catalog.TableID) *catalog.Sweep {
-		return c.SweepEarlier(tables, deleting)
+	seen.sweep = func(cat *catalog.Catalog, tables []catalog.TableID) *catalog.Sweep {
+		isSpared := func(id catalog.TableID) bool { return deleting && cat.HasEditionFrom(id, c.beganMs) }
+		return cat.SweepEarlier(slices.DeleteFunc(slices.Clone(tables), isSpared), deleting)
 	}
 	return seen
 }

@@ -84,6 +84,11 @@ func (s Salvager) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tam
 	for _, report := range reports {
 		all.Tables, all.Unlisted = append(all.Tables, report.GetTables()...), all.Unlisted+report.GetUnlisted()
 	}
+	room := catalog.MaxForgottenNamed
+	for _, t := range all.Tables {
+		t.Forgotten = t.Forgotten[:min(room, len(t.Forgotten))]
+		room -= len(t.Forgotten)
+	}
 	return all, err
 }
 
@@ -104,7 +109,7 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 			if lists[name] == nil {
 				names = append(names, name)
 			}
-			l := &list{Salvager: s, req: req, shard: shard, number: page.GetNumber(), did: &tampv1.TableSalvage{Table: name}}
+			l := &list{Salvager: s, req: req, shard: shard, number: page.GetNumber(), did: &tampv1.TableSalvage{Table: name}, consent: catalog.Consent{Blind: req.GetRepeated()}}
 			lists[name], report.Tables = append(lists[name], l), append(report.Tables, l.did)
 		}
 	}
@@ -126,10 +131,13 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 // A list is the salvage of one wire.LostIngests.
 type list struct {
 	Salvager
-	req    *tampv1.SalvageRequest
-	shard  uint32
-	number uint64
-	did    *tampv1.TableSalvage
+	req     *tampv1.SalvageRequest
+	shard   uint32
+	number  uint64
+	did     *tampv1.TableSalvage
+	consent catalog.Consent
+	// givingUp is set for the second try at an ingest, once its obstacle is known.
+	givingUp bool
 	// As of the latest page.
 	misfit  string
 	terms   uint64
@@ -138,7 +146,7 @@ type list struct {
 
 func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, token *tampv1.Token) (*wire.Outcome, error) {
 	step := &wire.SalvageStep{
-		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.req.GetGiveUp(), UndoDeletions: l.req.GetUndoDeletions(),
+		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.givingUp, UndoDeletions: l.req.GetUndoDeletions(),
 		Misfit: l.misfit, Terms: l.terms, Missing: l.missing,
 	}
 	if kind != wire.SalvageStep_KIND_FORECAST {
@@ -151,6 +159,9 @@ func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, 
 	if did.GetObstacle() != "" {
 		l.did.Obstacle = did.GetObstacle()
 	}
+	if len(l.did.Forgotten) < catalog.MaxForgottenNamed {
+		l.did.Forgotten = append(l.did.Forgotten, did.GetForgotten()...)
+	}
 	return outcome, err
 }
 
@@ -161,6 +172,7 @@ func (l *list) run(ctx context.Context) error {
 		case err != nil:
 			return err
 		case len(page) == 0 && l.req.GetDryRun():
+			l.givingUp = l.req.GetGiveUp()
 			_, err = l.step(ctx, wire.SalvageStep_KIND_FORECAST, 0, nil)
 			return err
 		case len(page) == 0:
@@ -170,7 +182,7 @@ func (l *list) run(ctx context.Context) error {
 			continue
 		}
 		for _, in := range page {
-			if err := l.salvage(ctx, in); err != nil || l.did.Left > 0 {
+			if err := l.salvageOrGiveUp(ctx, in); err != nil || l.did.Left > 0 {
 				return err
 			}
 		}
@@ -212,6 +224,15 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 	}
 	l.missing = slices.Compact(l.missing)
 	return page.GetIngests(), err
+}
+
+func (l *list) salvageOrGiveUp(ctx context.Context, in *wire.Ingest) error {
+	l.givingUp = false
+	if err := l.salvage(ctx, in); err != nil || l.did.Left == 0 || !l.req.GetGiveUp() || !l.consent.Covers(l.did.Obstacle) {
+		return err
+	}
+	l.givingUp = true
+	return l.salvage(ctx, in)
 }
 
 func (l *list) salvage(ctx context.Context, in *wire.Ingest) error {

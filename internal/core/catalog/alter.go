@@ -79,6 +79,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		}
 	}
 	if req.GetDrop() != nil {
+		c.noteDrop(t, req.GetDrop(), fingerprint)
 		c.dropCells(t, req.GetDrop())
 	}
 	if req.GetRetention() != nil {

@@ -113,6 +113,12 @@ func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *Sweep {
 	return s
 }
 
+// HasEditionFrom reports whether a table has an edition in force that began by a shard time.
+func (c *Catalog) HasEditionFrom(id TableID, timeMs int64) bool {
+	sinceMs, _ := c.editionsOf(id)
+	return sinceMs <= timeMs
+}
+
 func (c *Catalog) describeSalvage(s *tampv1.ShardStatus) {
 	s.UnsalvagedIngests, s.UnlistedIngests = c.unsalvaged(), salvage.get(c).GetUnlisted()
 	s.EarlierUploads, s.EarlierUploadBytes = earlier.get(c).GetUploads().GetObjects(), earlier.get(c).GetUploads().GetBytes()

@@ -32,8 +32,14 @@ func (c *Catalog) inheritLost(local *Catalog) {
 			past.ids[in.Id], bytes = true, bytes+in.SizeVT()
 		}
 	}
-	for _, list := range slices.Concat(brought.GetLists(), local.byTable(tail)) {
-		fresh := &wire.LostIngests{Spec: list.Spec, WritesGivenUp: list.WritesGivenUp}
+	lists := local.byTable(tail)
+	for _, list := range lists {
+		if c.Level() >= wire.Level4 {
+			c.compareTables(local, list)
+		}
+	}
+	for _, list := range slices.Concat(brought.GetLists(), lists) {
+		fresh := withIngests(list, nil)
 		for _, in := range list.Ingests {
 			switch {
 			case past.has(in):
@@ -85,7 +91,8 @@ func (c *Catalog) endLost(index int, writesGivenUp uint64) {
 	list := had.Lists[index]
 	c.knowIngests(list.Ingests[0].FirstEpoch, list.Ingests[0].Id)
 	next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
-	next.Lists[index] = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: list.Ingests[1:], WritesGivenUp: list.WritesGivenUp + writesGivenUp}
+	next.Lists[index] = withIngests(list, list.Ingests[1:])
+	next.Lists[index].WritesGivenUp += writesGivenUp
 	if len(list.Ingests) == 1 {
 		next.Lists = slices.Delete(next.Lists, index, index+1)
 	}

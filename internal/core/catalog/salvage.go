@@ -19,6 +19,9 @@ import (
 // A page of a list ends at this size.
 const salvagePageBytes = 256 << 10
 
+// MaxForgottenNamed is how many of the ingests that it gives up a salvage's report names.
+const MaxForgottenNamed = 1000
+
 func init() {
 	register[*wire.Command_Salvage]((*wire.Command).GetSalvage, command[*wire.SalvageStep]{
 		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], needs: (*Catalog).needsOfSalvage, applyAs: (*Catalog).salvageStep,
@@ -94,6 +97,7 @@ func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
 // A prospect is a table as it is, or as it would be part-way through a list.
 type prospect struct {
 	*Table
+	list    *wire.LostIngests
 	step    *wire.SalvageStep
 	missing []uint64 // Sorted.
 	// The sum of its writes, and of those that were given up.
@@ -103,7 +107,7 @@ type prospect struct {
 }
 
 func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
-	p := &prospect{Table: c.Table(list.Spec.GetName()), step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
+	p := &prospect{Table: c.Table(list.Spec.GetName()), list: list, step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
 	if p.Table != nil {
 		p.writes += p.writesSum
 	}
@@ -158,6 +162,10 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 	if p.Table == nil {
 		return false, `there is no such table now: bring it back with "tamp table restore", or create it as it was`
 	}
+	// A namesake's sequences say nothing of this table's.
+	if id := uint64(p.table); (id == p.list.Predecessor || id == p.list.Successor) && !p.step.UndoDeletions {
+		return false, p.outOfOrder(in)
+	}
 	var last uint64
 	if in.Producer != "" {
 		producer := p.producer(in.Producer)
@@ -191,17 +199,27 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 			return false, reason
 		}
 	}
-	switch {
-	case len(in.Runs) > 0 && !p.step.UndoDeletions && p.deletedSince(in) != "":
-		return false, p.deletedSince(in)
-	case p.NewestWins() && p.writes != in.WritesBefore && !p.step.AsNewest && len(in.Runs) > 0:
-		return false, "the table has had other writes, whose rows these would hide where they share a key. To go ahead, add --as-newest"
+	undone := p.deletedSince
+	if c.Level() >= wire.Level4 {
+		if reason := p.misplacedCopy(in); reason != "" {
+			return false, reason
+		}
+		undone = p.outOfOrder
+	}
+	if len(in.Runs) == 0 {
+		return false, ""
+	}
+	if reason := undone(in); reason != "" && !p.step.UndoDeletions {
+		return false, reason
+	}
+	if p.NewestWins() && p.writes != in.WritesBefore && !p.step.AsNewest {
+		return false, "the table has had other writes, whose rows these would hide where they share a key. To go ahead, " + addAsNewest
 	}
 	return false, ""
 }
 
 // tally adds an ingest's fate to a report, and reports whether it leaves its list.
-func (c *Catalog) tally(did *tampv1.TableSalvage, step *wire.SalvageStep, in *wire.Ingest, replayed bool, obstacle string) bool {
+func (c *Catalog) tally(did *tampv1.TableSalvage, giveUp bool, in *wire.Ingest, replayed bool, obstacle string) bool {
 	if obstacle != "" {
 		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", prefixOf(c.Settings().GetRoot(), in), obstacle)
 	}
@@ -210,8 +228,10 @@ func (c *Catalog) tally(did *tampv1.TableSalvage, step *wire.SalvageStep, in *wi
 		did.Replayed++
 	case obstacle == "":
 		did.Committed, did.Rows = did.Committed+1, did.Rows+sumRuns(string(in.Runs)).rows
-	case step.GiveUp:
-		did.GivenUp++
+	case giveUp:
+		if did.GivenUp++; len(did.Forgotten) < MaxForgottenNamed {
+			did.Forgotten = append(did.Forgotten, did.Obstacle)
+		}
 	default:
 		return false
 	}
@@ -222,9 +242,10 @@ func (c *Catalog) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *
 	p := c.prospectOf(list, step)
 	p.sequences = map[string]uint64{}
 	c.hiddenWork += len(list.Ingests)
+	var consent Consent
 	for i, in := range list.Ingests {
 		replayed, obstacle := c.judgeLost(p, in)
-		if !c.tally(did, step, in, replayed, obstacle) {
+		if !c.tally(did, step.GiveUp && consent.Covers(obstacle), in, replayed, obstacle) {
 			did.Left = uint64(len(list.Ingests) - i)
 			return
 		}
@@ -252,7 +273,7 @@ func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, 
 		c.release(owner, &tampv1.ReleaseRequest{Token: step.Token})
 	}
 	switch {
-	case !c.tally(did, step, in, replayed, obstacle):
+	case !c.tally(did, step.GiveUp, in, replayed, obstacle):
 		did.Left = uint64(len(list.Ingests))
 	case obstacle != "":
 		c.endLost(index, hashOfLost(in))

@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -22,12 +20,12 @@ func (t *tableState) undoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDel
 		if last = max(last, d.Number); d.Number > t.deletions.GetLast() {
 			later++
 		}
-		if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 && d.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
+		if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 && !tookNothing(d) {
 			undone.Deletions = append(undone.Deletions, d)
 		}
 	}
 	for _, d := range present.GetOfSuccessors() {
-		if d.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
+		if !tookNothing(d) {
 			undone.Deletions = append(undone.Deletions, d)
 		}
 	}
@@ -92,20 +90,4 @@ func (c *Catalog) UndoneByGoingBack(present map[TableID]*tampv1.DeletionList) (a
 		}
 	}
 	return all
-}
-
-// deletedSince says why a lost ingest may have rows that should be deleted, or returns "".
-func (t *tableState) deletedSince(in *wire.Ingest) string {
-	var numbers []uint64
-	all := t.allDeletions()
-	// If the ingest came after one that is unknown here, it is either forgotten or was lost too.
-	for _, d := range all[indexOfRequest(all, in.GetAfterDeletion())+1:] {
-		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_CANCELLED {
-			numbers = append(numbers, d.Shown.Number)
-		}
-	}
-	if len(numbers) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(`it may be older than deletions %v of the table, and bring back their rows. To go ahead, add --undo-deletions, and then repeat those: see "tamp table deletions"`, numbers)
 }

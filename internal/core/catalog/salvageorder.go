@@ -1,0 +1,245 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A salvage repeats only ingests. So each must find its table as it would have: after the removals of rows that came before it
+// in the lost history, and before any that the adopted one has made. A removal is a deletion, a drop of cells, or a drop of the table.
+
+// A table remembers this many drops of cells.
+const maxDrops = 64
+
+// The ends of the obstacles that a request can lift.
+const (
+	addUndoDeletions = "add --undo-deletions"
+	addAsNewest      = "add --as-newest"
+)
+
+// noteDrop precedes an operator's drop of cells.
+func (c *Catalog) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
+	if c.Level() < wire.Level4 {
+		return
+	}
+	d := c.changeDeletions(t)
+	d.LastRequest = mix(fingerprint, t.revision, c.lastCounter, uint64(c.timeMs))
+	d.ForgotDrops = d.ForgotDrops || len(d.Drops) == maxDrops
+	d.Drops = append(slices.Clip(d.Drops[max(0, len(d.Drops)+1-maxDrops):]), &tampv1.Deletion{Number: d.Last, Request: d.LastRequest, Cells: clone(cells)})
+}
+
+func isDrop(removal *tampv1.Deletion) bool {
+	return removal.State == tampv1.DeletionState_DELETION_STATE_UNSPECIFIED
+}
+
+// removals returns the deletions and the drops of cells that the table remembers, oldest first.
+func (t *tableState) removals() (all []*tampv1.Deletion) {
+	for _, d := range t.allDeletions() {
+		all = append(all, d.Shown)
+	}
+	all = append(all, t.deletions.GetDrops()...)
+	slices.SortStableFunc(all, func(a, b *tampv1.Deletion) int { return int(a.Number - b.Number) })
+	return all
+}
+
+// countThrough returns how many removals there are up to the one with a request, or 0 if none has it.
+func countThrough(removals []*tampv1.Deletion, request uint64) int {
+	return 1 + slices.IndexFunc(removals, func(d *tampv1.Deletion) bool { return d.Request == request })
+}
+
+// compareTables notes in a new list how its table differs between the local history and this one, which is being adopted.
+func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
+	lost, adopted := local.peek(TableID(list.Ingests[0].Table)), c.peek(c.byName[list.Spec.GetName()])
+	hadDropped := func(history *Catalog, id TableID) bool {
+		t := history.peek(id)
+		return history.forgotten(id) || t != nil && t.dropped && t.spec.GetName() == list.Spec.GetName()
+	}
+	switch list.Removals = lost.removals(); {
+	case adopted == nil:
+		return
+	case hadDropped(local, adopted.table):
+		list.Predecessor = uint64(adopted.table)
+	case hadDropped(c, lost.table):
+		list.Successor = uint64(adopted.table)
+	}
+	list.AdoptedRemoval = adopted.deletions.GetLastRequest()
+	for _, shared := range slices.Backward(adopted.removals()) {
+		// One that is open again looks lost to an operator, who may repeat it.
+		if n := countThrough(list.Removals, shared.Request); n > 0 && (!isOpen(shared) || isOpen(list.Removals[n-1])) {
+			list.Removals, list.AfterRemoval = list.Removals[n:], shared.Request
+			break
+		}
+	}
+}
+
+// withIngests returns a list like another.
+func withIngests(list *wire.LostIngests, ingests []*wire.Ingest) *wire.LostIngests {
+	return &wire.LostIngests{
+		Number: list.Number, Spec: list.Spec, Ingests: ingests, WritesGivenUp: list.WritesGivenUp, Predecessor: list.Predecessor, Successor: list.Successor,
+		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval,
+	}
+}
+
+// misplacedCopy says why a batch of a table's restore cannot go into this table, or returns "".
+func (p *prospect) misplacedCopy(in *wire.Ingest) string {
+	switch {
+	case rules.RestoredFrom(in.Producer) == 0:
+	case p.list.Spec.GetRestoring() != "":
+		return `it is part of a restore of the table that had not ended: repeat that with "tamp table restore"`
+	case in.Sequence == 1 && p.lastPosition > 0:
+		return `it is part of a restore of the table, whose rows may count twice beside those that it has now. Repeat "tamp table restore" if they are missing, and give this up`
+	}
+	return ""
+}
+
+// outOfOrder says which removal of rows a lost ingest would undo, or be undone by. It returns "" if there is none.
+func (p *prospect) outOfOrder(in *wire.Ingest) string {
+	switch uint64(p.table) {
+	case p.list.Predecessor:
+		return `it came after the table was dropped and made again, which was lost too. Repeat that first: "tamp resume TABLE --deleting", the drop, ` +
+			"and the creation or the restore. To keep the dropped table instead, and put these rows in it, " + addUndoDeletions
+	case p.list.Successor:
+		return "its table has since been dropped, and another has its name. To put these rows in that one, " + addUndoDeletions
+	}
+	later, lacking, forgotten := p.removalsAround(in)
+	if numbers := deletionsAmong(later); len(numbers) > 0 {
+		return undoesDeletions(numbers)
+	}
+	for _, d := range later {
+		if p.touches(in, d.Cells) {
+			return fmt.Sprintf("it may be older than %s, and bring back its rows. To go ahead, %s, and then repeat that", describeRemoval(d), addUndoDeletions)
+		}
+	}
+	if forgotten {
+		return fmt.Sprintf("cells have been dropped over %d times since, and it may bring back their rows. To go ahead, %s, and then repeat those drops", maxDrops, addUndoDeletions)
+	}
+	for _, d := range lacking {
+		switch {
+		case !p.touches(in, d.Cells):
+		case p.hasPaused(d):
+			return fmt.Sprintf(`it came after deletion %d, which is open again and paused. A repeat of that would take these rows: first run "tamp resume TABLE --retention", or %s`,
+				d.Number, addUndoDeletions)
+		default:
+			return fmt.Sprintf("it came after %s, which was lost too, and would take these rows if it were repeated later. Repeat that first. If it is no longer wanted, %s",
+				describeRemoval(d), addUndoDeletions)
+		}
+	}
+	return ""
+}
+
+// removalsAround returns those that the table has had and an ingest did not follow, and those that it followed and the table lacks.
+// It also reports whether the table has forgotten some of the first kind.
+func (p *prospect) removalsAround(in *wire.Ingest) (later, lacking []*tampv1.Deletion, forgotten bool) {
+	after, all := in.AfterDeletion, p.removals()
+	followed := p.list.Removals[:countThrough(p.list.Removals, after)]
+	if lacking = slices.Clone(followed); len(lacking) > 0 {
+		after = p.list.AfterRemoval
+	}
+	first, firstRepeat := countThrough(all, after), countThrough(all, p.list.AdoptedRemoval)
+	for i, d := range all[first:] {
+		repeated := slices.IndexFunc(lacking, func(lost *tampv1.Deletion) bool {
+			return first+i >= firstRepeat && lost.Description == d.Description && isDrop(lost) == isDrop(d) && proto.Equal(lost.Cells, d.Cells)
+		})
+		switch {
+		case tookNothing(d) || countThrough(followed, d.Request) > 0:
+		case repeated >= 0:
+			lacking = slices.Delete(lacking, repeated, repeated+1)
+		default:
+			later = append(later, d)
+		}
+	}
+	lacking = slices.DeleteFunc(lacking, func(d *tampv1.Deletion) bool {
+		return isCancelled(d) || countThrough(all, d.Request) > 0 && !p.hasPaused(d)
+	})
+	return later, lacking, p.deletions.GetForgotDrops() && !slices.ContainsFunc(all[:first], isDrop)
+}
+
+func (t *tableState) hasPaused(d *tampv1.Deletion) bool {
+	return t.DeletionsPaused() && indexOfRequest(t.deletions.GetOpen(), d.Request) >= 0
+}
+
+func isOpen(d *tampv1.Deletion) bool { return d.State == tampv1.DeletionState_DELETION_STATE_OPEN }
+
+func isCancelled(d *tampv1.Deletion) bool {
+	return d.State == tampv1.DeletionState_DELETION_STATE_CANCELLED
+}
+
+// tookNothing reports whether a deletion was cancelled in time. The rows that it took before stay deleted.
+func tookNothing(d *tampv1.Deletion) bool { return isCancelled(d) && d.DeletedRows == 0 }
+
+func deletionsAmong(removals []*tampv1.Deletion) (numbers []uint64) {
+	for _, d := range removals {
+		if !isDrop(d) {
+			numbers = append(numbers, d.Number)
+		}
+	}
+	return numbers
+}
+
+func undoesDeletions(numbers []uint64) string {
+	return fmt.Sprintf(`it may be older than deletions %v of the table, and bring back their rows. To go ahead, %s, and then repeat those: see "tamp table deletions"`, numbers, addUndoDeletions)
+}
+
+func (t *tableState) touches(in *wire.Ingest, cells *tampv1.Cells) bool {
+	for run := range runstore.Each(string(in.Runs)) {
+		if run.In(cells) || t.home(run.Cell).In(cells) {
+			return true
+		}
+	}
+	return false
+}
+
+func describeRemoval(d *tampv1.Deletion) string {
+	text := "the drop of all rows"
+	if !isDrop(d) {
+		text = fmt.Sprintf("the deletion of rows (%s)", d.Description)
+	}
+	if d.Cells.Partition != nil {
+		text += fmt.Sprintf(" in partition %q", d.Cells.GetPartition())
+	}
+	if d.Cells.MinWindow != nil {
+		text += fmt.Sprint(" from window ", d.Cells.GetMinWindow())
+	}
+	if d.Cells.MaxWindow != nil {
+		text += fmt.Sprint(" through window ", d.Cells.GetMaxWindow())
+	}
+	return text
+}
+
+// deletedSince is outOfOrder at level 3.
+func (t *tableState) deletedSince(in *wire.Ingest) string {
+	all := t.removals()
+	if numbers := deletionsAmong(slices.DeleteFunc(all[countThrough(all, in.GetAfterDeletion()):], isCancelled)); len(numbers) > 0 {
+		return undoesDeletions(numbers)
+	}
+	return ""
+}
+
+// A Consent says which ingests of one list a request to give up covers. The operator has seen only the first obstacle. So
+// an ingest that an option would let in is forgotten only if that one named the same option.
+type Consent struct {
+	// Blind is set if the first obstacle may be another than the operator saw.
+	Blind bool
+	first string
+}
+
+// Covers takes each obstacle in turn.
+func (c *Consent) Covers(obstacle string) bool {
+	if c.first == "" {
+		c.first = obstacle
+	}
+	for _, option := range []string{addUndoDeletions, addAsNewest} {
+		if strings.Contains(obstacle, option) && (c.Blind || !strings.Contains(c.first, option)) {
+			return false
+		}
+	}
+	return true
+}
