@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ import (
 
 // A restore keeps no state of its own. It is a producer, whose name says which backup or time, and which table, it copies, and whose
 // sequence counts the batches that are committed. So it can be killed anywhere, and two can even run at once.
-const restorerPrefix = "restore "
+const restorerPrefix = rules.RestorerPrefix
 
 // RestoreOptions say which past state of a table Restore copies. Give either Backup or At.
 type RestoreOptions struct {
@@ -262,15 +261,7 @@ func (r *tableRestore) checkUnchanged(ctx context.Context, batches [][]*tampv1.R
 }
 
 // isRestorer tells the producer of an earlier restore from a writer's, whose name may begin alike.
-func isRestorer(s *tampv1.Sequence) bool {
-	words := strings.Fields(s.Producer)
-	if len(words) < 3 || !strings.HasPrefix(s.Producer, restorerPrefix) {
-		return false
-	}
-	_, notTime := backup.ParseTime(words[1])
-	_, notTable := strconv.ParseUint(words[2], 10, 64)
-	return (isBackupID(words[1]) || notTime == nil) && notTable == nil
-}
+func isRestorer(s *tampv1.Sequence) bool { return rules.RestoredFrom(s.Producer) != 0 }
 
 func producersOf(image *catalog.Image) []*tampv1.Sequence {
 	return slices.DeleteFunc(slices.Collect(image.Producers), isRestorer)

@@ -96,6 +96,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 			t.importing, t.importName = true, importName
 		}
 		c.name(t)
+		c.noteCopy(t)
 	}
 	return &wire.Outcome{Table: t.Info()}
 }

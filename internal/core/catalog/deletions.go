@@ -61,7 +61,7 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	t.deletions = &wire.Deletions{
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
 		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(), Paused: had.GetPaused(),
-		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(),
+		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(), Salvaged: had.GetSalvaged(),
 	}
 	return t.deletions
 }
@@ -141,6 +141,7 @@ func (c *Catalog) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 	if refusal := t.RefuseDeletion(req); refusal != nil {
 		return refusal
 	}
+	c.noteCopy(t)
 	d, deletions := t.newDeletion(req), c.changeDeletions(t)
 	d.LastJob = uint64(c.lastJob)
 	deletions.Last, deletions.LastRequest, deletions.Open = d.Shown.Number, d.Shown.Request, append(deletions.Open, d)

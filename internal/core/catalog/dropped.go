@@ -98,6 +98,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
+	c.noteCopy(t)
 	c.cancelIn(t, func(Span) bool { return true })
 	c.closeIngests(t)
 	c.dropCells(t, &tampv1.Cells{})
@@ -144,6 +145,7 @@ func (c *Catalog) forgetSpentTables() {
 		c.spent.Delete(next)
 		t := c.table(TableID(next.id))
 		c.touch(t)
+		c.noteForgottenCopy(t)
 		c.removeTable(t)
 		c.forgottenTable = max(c.forgottenTable, t.table)
 		c.droppedIDs.forget(t.spec.GetName(), t.table)

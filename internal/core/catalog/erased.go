@@ -14,16 +14,53 @@ func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	for _, d := range t.allDeletions() {
 		shown := t.show(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			var forMs int64
-			if shown.KeptBy, forMs = c.keeperOf(t, d, nowMs); shown.KeptBy == "" {
+			if shown.KeptBy, shown.ErasedUnixMs = c.keeperUntil(t, d, nowMs); shown.KeptBy == "" {
 				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
-			} else if forMs > 0 {
-				shown.ErasedUnixMs = nowMs + forMs
 			}
 		}
 		all = append(all, shown)
 	}
+	// A backup gives the rows of whichever table had the name then.
+	for _, id := range c.droppedIDs[t.spec.GetName()] {
+		if id < t.table && len(all) > 0 {
+			AlsoKeptBy(all, c.Remains(id, nowMs))
+		}
+	}
 	return all
+}
+
+// keeperUntil is keeperOf with a time in Unix ms, or 0.
+func (c *Catalog) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
+	keeper, forMs := c.keeperOf(t, d, nowMs)
+	isListed := func(list *wire.LostIngests) bool { return list.Spec.GetName() == t.spec.GetName() }
+	uploads := earlier.get(c)
+	switch {
+	case slices.ContainsFunc(salvage.get(c).GetLists(), isListed):
+		return `uploads that a recovery has left out: see "tamp salvage"`, 0
+	case t.deletions.GetSalvaged() && (uploads.GetUploads().GetObjects() > 0 || uploads.GetCountedIn() != c.firstCounter()):
+		return `the first uploads of salvaged writes: see "tamp salvage --remove-uploads"`, 0
+	case forMs <= 0:
+		return keeper, 0
+	}
+	if loadMs := c.loadsKeepMs(t, d, nowMs); loadMs > forMs {
+		return "an Iceberg engine's load", nowMs + loadMs
+	}
+	return keeper, nowMs + forMs
+}
+
+// loadsKeepMs returns for how long the editions in force keep a deletion's garbage. Each has the time that was set at its grant.
+func (c *Catalog) loadsKeepMs(t *Table, d *wire.SavedDeletion, nowMs int64) (forMs int64) {
+	removedMs := c.timeMs
+	if oldest, ok := t.garbage.Oldest(); ok && d.LastHold+d.LastMark == 0 && d.Shown.DoneUnixMs != 0 {
+		removedMs = max(oldest.RemovedMs, c.timeMs-(nowMs-d.Shown.DoneUnixMs))
+	}
+	holds := editions.get(c).GetHolds()
+	for _, h := range holds[firstHoldOf(holds, t.table):firstHoldOf(holds, t.table+1)] {
+		if h.SinceMs <= removedMs {
+			forMs = max(forMs, h.UntilMs-c.EditionClock())
+		}
+	}
+	return forMs
 }
 
 // keeperOf says what may keep a deletion's rows in the store for longest, or "", and for about how long. That is 0 if it takes an operator.

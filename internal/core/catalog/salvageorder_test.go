@@ -29,7 +29,7 @@ func (c *backedUp) act(t *testing.T, steps string) {
 		case "delete":
 			c.do(deleteKey(c.Catalog, mix(c.lastCounter, c.calls), "k"))
 		case "finish":
-			counts := []*wire.DeletionCount{{Request: c.Table("t").deletions.GetLastRequest()}}
+			counts := []*wire.DeletionCount{{Request: c.Table("t").deletions.GetOpen()[0].Shown.Request}}
 			c.do(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: &wire.DeletionProgress{Table: uint64(c.byName["t"]), Incarnation: c.Incarnation(), Counts: counts}}})
 		case "pause", "resume":
 			c.pauseDeletions(c.Table("t"), step == "pause")

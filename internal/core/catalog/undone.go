@@ -29,7 +29,7 @@ func (t *tableState) undoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDel
 			undone.Deletions = append(undone.Deletions, d)
 		}
 	}
-	undone.Unlisted = last - t.deletions.GetLast() - later
+	undone.Unlisted = last - t.deletions.GetLast() - later + present.GetUnlisted()
 	return undone
 }
 
@@ -42,8 +42,12 @@ func (im *Image) UndoneByCopy(present *tampv1.DeletionList) *tampv1.UndoneDeleti
 	return undone
 }
 
-// ListDeletions is Deletions with those of a dropped table's successors, since a table is put back under its own name.
+// ListDeletions is Deletions with those of a dropped table's successors in this shard: the later tables of its name, and its copies.
 func (c *Catalog) ListDeletions(t *Table, nowMs int64) *tampv1.DeletionList {
+	return c.listDeletions(t, nowMs, c.Copies)
+}
+
+func (c *Catalog) listDeletions(t *Table, nowMs int64, copies func() []*tampv1.TableCopy) *tampv1.DeletionList {
 	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs)}
 	if !t.dropped {
 		return list
@@ -55,20 +59,16 @@ func (c *Catalog) ListDeletions(t *Table, nowMs int64) *tampv1.DeletionList {
 			list.OfSuccessors = append(list.OfSuccessors, c.Deletions(successor, nowMs)...)
 		}
 	}
+	AddCopies(list, t.spec.GetName(), t.table, copies())
 	return list
 }
 
-// AllDeletions returns the list of each table that has had any, and of the dropped ones of its name.
+// AllDeletions returns the list of each table that has had any, or whose successors have.
 func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
-	all := map[TableID]*tampv1.DeletionList{}
+	all, copies := map[TableID]*tampv1.DeletionList{}, c.Copies()
 	for t := range c.TablesAfter(0) {
-		if t.deletions == nil {
-			continue
-		}
-		for _, id := range append(slices.Clip(c.droppedIDs[t.spec.GetName()]), t.table) {
-			if namesake := c.peek(id); all[id] == nil && namesake != nil {
-				all[id] = c.ListDeletions(namesake, 0)
-			}
+		if list := c.listDeletions(t, 0, func() []*tampv1.TableCopy { return copies }); list.SizeVT() > 0 {
+			all[t.table] = list
 		}
 	}
 	return all

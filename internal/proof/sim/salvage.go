@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/salvage"
@@ -46,14 +47,28 @@ func (b bucket) Copy(_ context.Context, from, to string, size int64) error {
 func (w *world) salvage(giveUp bool) *task {
 	w.judge()
 	return w.operate("a salvage", func(ctx context.Context, a agent) error {
-		report, err := a.salvager().Salvage(ctx, &tampv1.SalvageRequest{GiveUp: giveUp})
-		w.logf("history %d hears %v", w.id, report)
-		for _, table := range report.GetTables() {
-			w.reached["ingests salvaged"] += int(table.GetCommitted())
+		run := func(req *tampv1.SalvageRequest) (stoppedAtDrops []string, _ error) {
+			report, err := a.salvager().Salvage(ctx, req)
+			w.logf("history %d hears %v", w.id, report)
+			for _, table := range report.GetTables() {
+				if w.reached["ingests salvaged"] += int(table.GetCommitted()); stopsAtDrop.MatchString(table.GetObstacle()) {
+					stoppedAtDrops = append(stoppedAtDrops, table.GetTable())
+				}
+			}
+			return stoppedAtDrops, err
+		}
+		// This operator repeats no drop, and wants every row.
+		tables, err := run(&tampv1.SalvageRequest{})
+		if err == nil && len(tables) > 0 {
+			_, err = run(&tampv1.SalvageRequest{TableNames: tables, UndoDeletions: true, GiveUp: giveUp})
+		} else if err == nil && giveUp {
+			_, err = run(&tampv1.SalvageRequest{GiveUp: true})
 		}
 		return err
 	})
 }
+
+var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions`)
 
 // awaitSalvage has the operator salvage until status shows nothing left.
 func (w *world) awaitSalvage() {

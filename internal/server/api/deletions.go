@@ -123,34 +123,6 @@ func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
 	return strings.ToValidUTF8(text, "")
 }
 
-// ListDeletions implements tampv1.TampServer.
-func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRequest) (list *tampv1.DeletionList, err error) {
-	err = read[tampv1.DeletionList]{
-		method: tampv1.Tamp_ListDeletions_FullMethodName, request: req,
-		local: func(shard uint32) error {
-			describe := func(c *catalog.Catalog, t *catalog.Table) {
-				list = c.ListDeletions(t, time.Now().UnixMilli())
-			}
-			if req.Id == 0 {
-				return s.withTable(ctx, shard, req.Table, describe)
-			}
-			err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
-				if t := c.TableByID(catalog.TableID(req.Id)); t != nil && t.Spec().GetName() == req.Table {
-					describe(c, t)
-				}
-			})
-			if err != nil {
-				return err
-			} else if list == nil {
-				return refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q with id %d", req.Table, req.Id))
-			}
-			return nil
-		},
-		send: func(l *tampv1.DeletionList) error { list = l; return nil },
-	}.ofTable(ctx, s, req.Table)
-	return list, err
-}
-
 // CancelDeletion implements tampv1.TampServer.
 func (s *Service) CancelDeletion(ctx context.Context, req *tampv1.CancelDeletionRequest) (*tampv1.Deletion, error) {
 	call, err := s.route(&wire.Command{Op: &wire.Command_CancelDeletion{CancelDeletion: req}})

@@ -1,0 +1,158 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A table's restore gives the same rows a new id, and perhaps another name and shard. Once its source is dropped, the copy is
+// that table: the source's files still have the rows that are deleted from the copy, and another restore would bring them back.
+// So each shard lists its copies, and keeps a forgotten one's deletions for as long as any backup from before.
+
+// Of a forgotten copy's deletions, only the latest are described.
+const maxBygoneDeletions = 16
+
+var copies = registerRecord("copies", func(_ *Catalog, all *wire.Copies) error {
+	if !slices.IsSortedFunc(all.All, func(a, b *wire.Copy) int { return cmp.Compare(a.GetShown().GetId(), b.GetShown().GetId()) }) {
+		return errors.New("the copies are out of order")
+	}
+	return nil
+})
+
+// source returns the table that this one was restored from, or 0. An import or a clone brings the producers of another cluster.
+func (t *tableState) source() TableID {
+	source := rules.RestoredFrom(t.spec.GetRestoring())
+	if source == 0 && t.importedRuns == 0 {
+		t.producers.Ascend(rules.RestorerPrefix, func(name string, _ producer) bool {
+			source = rules.RestoredFrom(name)
+			return source == 0 && strings.HasPrefix(name, rules.RestorerPrefix)
+		})
+	}
+	return source
+}
+
+func (c *Catalog) findCopy(id TableID) (index int, found bool) {
+	return slices.BinarySearchFunc(copies.get(c).GetAll(), uint64(id), func(listed *wire.Copy, id uint64) int { return cmp.Compare(listed.Shown.Id, id) })
+}
+
+// noteCopy follows a table's creation. For one of an earlier level, it also precedes a deletion and the drop.
+func (c *Catalog) noteCopy(t *Table) {
+	if i, listed := c.findCopy(t.table); !listed && c.Level() >= wire.Level4 && t.source() != 0 {
+		added := &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(t.source())}}
+		copies.set(c, &wire.Copies{All: slices.Insert(slices.Clone(copies.get(c).GetAll()), i, added)})
+	}
+}
+
+// noteForgottenCopy precedes the forgetting of any table. One that followed another of its name may be a copy too.
+func (c *Catalog) noteForgottenCopy(t *Table) {
+	i, listed := c.findCopy(t.table)
+	namesakes := c.droppedIDs[t.spec.GetName()]
+	if c.Level() < wire.Level4 || !listed && (t.deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.table) {
+		return
+	}
+	shown := &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(c.sourceOf(t.table))}
+	deletions := t.shownDeletions()
+	shown.Deletions = slices.Clone(deletions[max(0, len(deletions)-maxBygoneDeletions):])
+	shown.Unlisted = t.deletions.GetLast() - uint64(len(shown.Deletions))
+	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
+	copies.set(c, &wire.Copies{All: slices.DeleteFunc(all, c.isPastCopy)})
+}
+
+// isPastCopy reports whether a table is forgotten, and so is every backup from before that.
+func (c *Catalog) isPastCopy(listed *wire.Copy) bool {
+	older, _ := findHold(c.backups.Holds, listed.LastHold+1)
+	return older == 0 && !c.hasTable(TableID(listed.Shown.Id))
+}
+
+func (c *Catalog) sourceOf(id TableID) TableID {
+	if i, listed := c.findCopy(id); listed {
+		return TableID(copies.get(c).All[i].Shown.Source)
+	}
+	if t := c.peek(id); t != nil {
+		return t.source()
+	}
+	return 0
+}
+
+func (t *tableState) shownDeletions() (all []*tampv1.Deletion) {
+	for _, d := range t.allDeletions() {
+		all = append(all, t.show(d))
+	}
+	return all
+}
+
+// Copies returns the shard's tables that were restored from others, with their deletions.
+func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
+	for _, listed := range copies.get(c).GetAll() {
+		shown := listed.Shown
+		if t := c.peek(TableID(shown.Id)); t != nil {
+			shown = &tampv1.TableCopy{Id: shown.Id, Table: shown.Table, Source: shown.Source, Deletions: t.shownDeletions()}
+			shown.Unlisted = t.deletions.GetLast() - uint64(len(shown.Deletions))
+		}
+		if !c.isPastCopy(listed) {
+			all = append(all, shown)
+		}
+	}
+	return all
+}
+
+// AddCopies adds to a dropped table's list the deletions of those copies that come from it, or followed it under its name.
+func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tampv1.TableCopy) {
+	bySource, named := map[uint64][]*tampv1.TableCopy{}, map[uint64]bool{}
+	var line []*tampv1.TableCopy
+	for _, made := range copies {
+		if made.Source == uint64(id) || made.Table == name && made.Id > uint64(id) {
+			line = append(line, made)
+		} else {
+			bySource[made.Source] = append(bySource[made.Source], made)
+		}
+	}
+	for _, d := range list.OfSuccessors {
+		named[d.Request] = true
+	}
+	var unlisted uint64
+	for ; len(line) > 0; line = line[1:] {
+		made := line[0]
+		line, unlisted = append(line, bySource[made.Id]...), unlisted+made.Unlisted
+		delete(bySource, made.Id)
+		for _, d := range made.Deletions {
+			if !named[d.Request] {
+				list.OfSuccessors = append(list.OfSuccessors, d)
+			}
+		}
+	}
+	list.Unlisted = max(list.Unlisted, unlisted)
+}
+
+// Remains says where a table came from, and if it was dropped, what keeps its files in the store.
+func (c *Catalog) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
+	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id))}
+	if t := c.peek(id); t != nil && t.dropped && t.forgetMs == 0 {
+		drop := &wire.SavedDeletion{Shown: &tampv1.Deletion{}}
+		if c.noteKeepers(t, drop); !t.Tidying() {
+			drop.LastHold = t.newestKeepingBackup()
+		}
+		remains.KeptBy, remains.ErasedUnixMs = c.keeperUntil(t, drop, nowMs)
+		if remains.KeptBy != "" {
+			remains.KeptBy += ", for a dropped table that had these rows"
+		}
+	}
+	return remains
+}
+
+// AlsoKeptBy has deletions wait for the files of a dropped table that had their rows too.
+func AlsoKeptBy(deletions []*tampv1.Deletion, remains *tampv1.TableCopy) {
+	for _, d := range deletions {
+		isErased := d.State == tampv1.DeletionState_DELETION_STATE_ERASED
+		isSooner := d.ErasedUnixMs != 0 && (remains.GetErasedUnixMs() == 0 || d.ErasedUnixMs < remains.GetErasedUnixMs())
+		if remains.GetKeptBy() != "" && (isErased || isSooner) {
+			d.State, d.KeptBy, d.ErasedUnixMs = tampv1.DeletionState_DELETION_STATE_DONE, remains.GetKeptBy(), remains.GetErasedUnixMs()
+		}
+	}
+}

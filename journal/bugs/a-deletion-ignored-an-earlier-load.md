@@ -1,0 +1,13 @@
+# A deletion's time of erasure ignored an earlier load
+
+**Found by** a model that tested the unchanged programs.
+
+**How it showed.** A table was loaded with `--iceberg-keep 7d`, and then unpublished. `tamp table deletions` kept saying that deleted rows would be gone in 2 s, where they would stay for over ten days.
+
+**Cause.** It went by the table's present setting, and not by the editions in force.
+
+**Fix.** It reads the holds that the collector reads, and names the load.
+
+**Cost.** None. A load still keeps rows that were written after it.
+
+**Test.** `TestADeletionWaitsForALoadThatOutlastsThePublishing`.
