@@ -44,6 +44,8 @@ type Chore struct {
 	Idle time.Duration
 	// Pause, if it is set, takes the place of Step while this node does not lead.
 	Pause func()
+	// Everywhere has every replica take the steps, whether or not it leads.
+	Everywhere bool
 }
 
 // A Runner runs the chores of one replica.
@@ -67,7 +69,7 @@ func (r Runner) Repeat(ctx context.Context, chore Chore) {
 	var warned time.Time
 	for backoff := chore.Idle; ; {
 		rest, err := chore.Idle, error(nil)
-		if r.Shard.Leads() {
+		if chore.Everywhere || r.Shard.Leads() {
 			rest, err = chore.Step.take(ctx)
 		} else if chore.Pause != nil {
 			chore.Pause()

@@ -56,7 +56,9 @@ type Chain struct {
 	// A checkpoint. Every piece from before it that it does not have is condemned.
 	Floor string `protobuf:"bytes,50,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Why a migration waits for an operator. A change of stage ends that.
-	HeldUp        string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	HeldUp string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// From level 4: the shard time at which the inherited link was last settled, so that withheld verdicts could be heard.
+	DoubtEndedMs  int64 `protobuf:"varint,60,opt,name=doubt_ended_ms,json=doubtEndedMs,proto3" json:"doubt_ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Chain) GetHeldUp() string {
 		return x.HeldUp
 	}
 	return ""
+}
+
+func (x *Chain) GetDoubtEndedMs() int64 {
+	if x != nil {
+		return x.DoubtEndedMs
+	}
+	return 0
 }
 
 // An epoch begins at each cold start and takeover.
@@ -991,7 +1000,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xb3\x04\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xd9\x04\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -1012,7 +1021,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x04full\x18\x0f \x01(\bR\x04full\x121\n" +
 	"\trollbacks\x18\x10 \x03(\v2\x13.tamp.wire.RollbackR\trollbacks\x12\x14\n" +
 	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
-	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\"{\n" +
+	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12$\n" +
+	"\x0edoubt_ended_ms\x18< \x01(\x03R\fdoubtEndedMs\"{\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +

@@ -51,6 +51,13 @@ func (m *Chain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DoubtEndedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtEndedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Floor) > 0 {
 		i -= len(m.Floor)
 		copy(dAtA[i:], m.Floor)
@@ -1050,6 +1057,9 @@ func (m *Chain) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DoubtEndedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtEndedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1947,6 +1957,25 @@ func (m *Chain) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Floor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoubtEndedMs", wireType)
+			}
+			m.DoubtEndedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DoubtEndedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func (w world) epochs() (ids []backup.ID) {
 }
 
 func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
-	for _, store := range []string{"up", "down at first", "behind a snapshot", "behind a snapshot, and loses links at first"} {
+	for _, store := range []string{"up", "closed to writes at first", "behind a snapshot", "behind a snapshot, and loses links at first"} {
 		t.Run("the store is "+store, func(t *testing.T) {
 			inWorld(t, func(t *testing.T, original world) {
 				original.backUp()
@@ -35,8 +35,8 @@ func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
 					files = append(files, original.Ingest(1)...)
 				}
 				original.Stop()
-				if store == "down at first" {
-					original.Store.Before(func(onebox.Request) error { return onebox.ErrDown })
+				if store == "closed to writes at first" {
+					original.Store.Before(onebox.NoWrites)
 				} else if strings.HasSuffix(store, "loses links at first") {
 					// Each try names another link.
 					original.Store.After(func(r onebox.Request) error {
@@ -121,7 +121,7 @@ func TestARehearsalThatRestartsBeforeItReachesTheStoreHasABackupOfWhatItDropped(
 		files := w.Ingest(2)
 		time.Sleep(time.Minute)
 		w.Stop()
-		w.Store.Before(func(onebox.Request) error { return onebox.ErrDown })
+		w.Store.Before(onebox.NoWrites)
 		w = w.in(w.Image().Start(t))
 		w.Drop()
 		w.On(1, w.Shard, func(s *shard.Shard) { s.Replica().SaveSnapshotSoon() })

@@ -44,6 +44,7 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
 	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
 	cfg.FilesAreThere = func(ctx context.Context) error { return operator.FilesAreThere(ctx, shard) }
+	cfg.StoreIsNotLeft = func(ctx context.Context) error { return operator.StoreIsNotLeft(ctx, shard) }
 	notCopied := cfg.MayClaim
 	cfg.MayClaim = func(ctx context.Context) error {
 		if notCopied != nil {
@@ -51,7 +52,7 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 				return err
 			}
 		}
-		return operator.StoreIsNotLeft(ctx, shard)
+		return cfg.StoreIsNotLeft(ctx)
 	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
 	migrate := migration.Chores(env, migration.Config{Watch: cfg.Watch, MayClaim: cfg.MayClaim}, genesis, id, shard, openForBackups, log)

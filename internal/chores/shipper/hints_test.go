@@ -16,6 +16,7 @@ func TestAfterAColdStartAShardSavesItsLogThoughShardZeroIsDown(t *testing.T) {
 		c.Stop()
 		c = image.Start(c.T).Table(c.Name)
 		c.CrashShard(0)
+		c.Try(c.T.Context(), c.Shard, c.BeginIngest()) // It returns after the first look.
 		files := c.Ingest(1)
 		time.Sleep(10 * time.Second)
 		wantRestorable(c, files...)

@@ -32,12 +32,7 @@ func inCluster(t *testing.T, o onebox.Options, test func(onebox.Table)) {
 
 func down(onebox.Request) error { return onebox.ErrDown }
 
-func noWrites(r onebox.Request) error {
-	if r.Verb == "PUT" {
-		return onebox.ErrDown
-	}
-	return nil
-}
+var noWrites = onebox.NoWrites
 
 func folderOf(c onebox.Table) chain.Folder {
 	return chain.Folder{Env: chores.Machine{}, Store: c.Store, Root: "tamp", ID: c.Genesis.ClusterId, Shard: c.Shard}

@@ -118,12 +118,12 @@ func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testi
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		c.Stop()
-		c.Store.Before(down)
+		c.Store.Before(noWrites)
 		c = c.Image().Start(c.T).Table("t")
 		// The second is answered from the verdict that the first left, and a release is told that verdict too.
 		for _, cmd := range []*wire.Command{upload.Commit, upload.Commit, upload.Release} {
 			if outcome := c.Ask(cmd); outcome != nil {
-				t.Errorf("with the store down, it heard %v", outcome)
+				t.Errorf("with a store that takes no link, it heard %v", outcome)
 			}
 		}
 		fresh := c.Ingest(1)
@@ -141,12 +141,12 @@ func TestAnIngestUnderAnEarlierEpochsTokenIsAcknowledgedOnlyOnceSettled(t *testi
 func TestAnIngestAtTheEndOfAnEarlierEpochsLogIsAcknowledgedOnlyOnceSettled(t *testing.T) {
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
-		c.Store.Before(down)
+		c.Store.Before(noWrites)
 		c.Do(upload.Commit)
 		c.Stop()
 		c = c.Image().Start(c.T).Table("t")
 		if outcome := c.Ask(upload.Commit); outcome != nil {
-			t.Errorf("with the store down, it heard %v", outcome)
+			t.Errorf("with a store that takes no link, it heard %v", outcome)
 		}
 		c.Store.Before(nil)
 		time.Sleep(20 * time.Second)
@@ -160,7 +160,7 @@ func TestAnIngestAtTheEndOfAnEarlierEpochsLogIsAcknowledgedOnlyOnceSettled(t *te
 func TestSuchAnIngestIsNotAcknowledgedJustBeforeTheEpochBegins(t *testing.T) {
 	inCluster(t, threeMembers, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
-		c.Store.Before(down)
+		c.Store.Before(noWrites)
 		c.Do(upload.Commit)
 		c.Stop()
 		c = c.Image().Start(c.T).Table("t")
@@ -168,7 +168,7 @@ func TestSuchAnIngestIsNotAcknowledgedJustBeforeTheEpochBegins(t *testing.T) {
 		defer cancel()
 		// The call is waiting when the leader is elected.
 		if outcome := c.Try(ctx, 0, upload.Commit); outcome != nil {
-			c.T.Errorf("with the store down, it heard %v", outcome)
+			c.T.Errorf("with a store that takes no link, it heard %v", outcome)
 		}
 	})
 }

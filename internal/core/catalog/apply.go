@@ -109,7 +109,7 @@ func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	}
 	c.timeMs = max(c.timeMs, timeMs)
 	c.ageMs = max(c.ageMs, c.timeMs, ageMs)
-	c.verdicts.forget(c.timeMs-int64(c.Settings().GetVerdictMemoryMs()), &c.blocks)
+	c.forgetVerdicts()
 	c.waste.advance(c.timeMs, int64(c.Settings().GetVerdictMemoryMs()))
 	c.followed.forget(c.timeMs)
 	c.forgetSpentTables()

@@ -124,6 +124,7 @@ type Catalog struct {
 	adopting    *Catalog // The state of those pieces, once it has been opened.
 	adoptions   uint64   // See Adoptions.
 	ownLife     uint64   // See SetOwnLife.
+	mayBeStale  bool     // See SetMayBeStale.
 	entries     uint64   // Applied by this process.
 	followed    followed
 	observer    Observer

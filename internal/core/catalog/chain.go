@@ -43,7 +43,7 @@ func (c *Catalog) CutWantsCheckpoint() bool { return c.cut.GetCheckpoint() }
 func (c *Catalog) wantLink() { c.chain = c.chain.Want() }
 
 func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
-	before := c.chain
+	before, inDoubt := c.chain, c.SequencesInDoubt()
 	switch {
 	case step.GetCompare():
 		c.compare = true
@@ -59,6 +59,9 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	}
 	if before.HasLost() && !c.chain.HasLost() {
 		c.spareUploads()
+	}
+	if inDoubt && !c.SequencesInDoubt() && c.Level() >= wire.Level4 {
+		c.chain = c.chain.EndDoubt(c.timeMs)
 	}
 	if c.chain.GetNamed() != before.GetNamed() {
 		c.cut = step.GetCut()

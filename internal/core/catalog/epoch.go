@@ -94,6 +94,14 @@ func (c *Catalog) noteIngest(counter uint64) {
 // SequencesInDoubt reports whether such an ingest is unsettled. A producer that is told its sequence takes that for an acknowledgement.
 func (c *Catalog) SequencesInDoubt() bool { return !c.chain.IsSettled(c.chain.GetInherited()) }
 
+// forgetVerdicts counts the verdict memory from when a verdict could first be heard, which is not while sequences are in doubt.
+func (c *Catalog) forgetVerdicts() {
+	beforeMs := c.timeMs - int64(c.Settings().GetVerdictMemoryMs())
+	if c.Level() < wire.Level4 || !c.SequencesInDoubt() && c.chain.GetDoubtEndedMs() < beforeMs {
+		c.verdicts.forget(beforeMs, &c.blocks)
+	}
+}
+
 // MayTellSequences is the reverse, for a read. That may come before the entry which notices a cold start.
 func (c *Catalog) MayTellSequences() bool { return !c.SequencesInDoubt() && !c.mayInheritSoon() }
 

@@ -199,6 +199,8 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	return &m.outcome
 }
 
+const neverIssued = "this cluster never issued the token"
+
 // findLease returns a token's open lease, or else what to answer.
 func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *wire.Outcome) {
 	counter := token.Counter
@@ -208,7 +210,7 @@ func (c *Catalog) findLease(owner uint64, token wire.Token) (*lease, verdict, *w
 	case !current && (slices.Contains(c.incarnations, token.Incarnation) || c.chain.GetStage() == chainstate.AwaitingTakeover):
 		return nil, verdict{}, verdict{}.outcome()
 	case !current || token.Shard != c.shard || counter == 0 || counter > c.lastCounter:
-		return nil, verdict{}, invalid("this cluster never issued the token")
+		return nil, verdict{}, invalid(neverIssued)
 	}
 	l := c.leases.find(counter)
 	if l == nil {

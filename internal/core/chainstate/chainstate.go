@@ -119,6 +119,11 @@ func (s State) Inherit() State {
 	return s.with(func(c *wire.Chain) { c.Wanted, c.Inherited = s.Next(), s.Next() })
 }
 
+// EndDoubt notes when the link that such an ingest awaited was settled.
+func (s State) EndDoubt(timeMs int64) State {
+	return s.with(func(c *wire.Chain) { c.DoubtEndedMs = timeMs })
+}
+
 // Enter puts the shard in a phase that is neither Lost nor Halted.
 func (s State) Enter(stage tampv1.ChainPhase) State {
 	return s.with(func(c *wire.Chain) { c.Stage, c.Tenure, c.HeldUp = stage, c.Tenure+1, "" })

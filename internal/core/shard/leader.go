@@ -42,6 +42,8 @@ type leader struct {
 	cold     coldCommands
 	renewals []request
 	claims   []request
+	early    []withheld    // They await the first look.
+	staleFor time.Duration // How long this leader has awaited it.
 	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
 	cutAllowed bool
@@ -72,6 +74,7 @@ type request struct {
 	// The leader's readiness when it was last found ready, or 0.
 	readyIn uint64
 	plain   bool // It is a result that only adds runs, or ends a job.
+	attempt bool // It is a job's result.
 }
 
 // own returns the request for a command of the leader's own.
@@ -130,7 +133,9 @@ func (l *leader) confirmLevel(r request) {
 // takeWarm queues a command, or answers it if that needs no entry.
 func (l *leader) takeWarm(r request) {
 	cmd := r.Command
-	if r.Result != "" {
+	if l.awaitsFirstLook(&r) {
+		l.early = l.hold(l.early, withheld{request: r, since: l.now})
+	} else if r.Result != "" {
 		l.takeResult(r)
 	} else if claim := cmd.GetClaim(); claim != nil {
 		l.receiveClaim(r, claim)
@@ -156,8 +161,9 @@ func (l *leader) takeResult(r request) {
 		l.answer(r, earlier)
 		return
 	}
-	r.work = l.catalog.WorkOfResult(r.Result)
-	l.queue.AddHeavy(l.queueOf(r), r, len(r.Result), r.work)
+	queue := l.queueOf(r)
+	r.work, r.attempt = l.catalog.WorkOfResult(r.Result), queue.Attempts
+	l.queue.AddHeavy(queue, r, len(r.Result), r.work)
 }
 
 func claimID(claim *wire.Claim) catalog.ClaimID {
@@ -324,7 +330,7 @@ func (l *leader) appendLives(requests []request) []request {
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
 func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
-	throttled := n > 0 && l.dispatcher.Throttle(l.backlog()) != ""
+	throttled := n > 0 && (l.mayBeStale() || l.dispatcher.Throttle(l.backlog()) != "")
 	served := 0
 	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
 	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {

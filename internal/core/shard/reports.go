@@ -72,7 +72,7 @@ func (l *leader) answer(r request, outcome *wire.Outcome) { l.reply(&r, outcome.
 
 func (l *leader) reply(r *request, reply wire.Reply) {
 	if r.link != nil && !l.withhold(r, reply) {
-		l.deliver(r, reply)
+		l.deliver(r, l.catalog.WithoutDisowning(reply))
 	}
 }
 

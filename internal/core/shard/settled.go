@@ -27,15 +27,22 @@ type withheld struct {
 // withhold reports whether a reply must wait, and if so takes it over.
 func (l *leader) withhold(r *request, reply wire.Reply) bool {
 	link := l.catalog.AwaitedLink(r.Request, reply)
-	if l.catalog.Chain().IsSettled(link) {
+	if r.attempt || l.catalog.Chain().IsSettled(link) { // A job's rows are in its inputs too.
 		return false
 	}
-	if len(l.withheld) < maxWithheld {
-		l.withheld = append(l.withheld, withheld{*r, reply, link, l.catalog.Chain().GetTenure(), l.now})
-	} else if r.door == r.link.door {
-		r.link.pending.Remove(r.id)
-	}
+	l.withheld = l.hold(l.withheld, withheld{*r, reply, link, l.catalog.Chain().GetTenure(), l.now})
 	return true
+}
+
+// hold adds to a list, unless that is full.
+func (*leader) hold(list []withheld, w withheld) []withheld {
+	if len(list) < maxWithheld {
+		return append(list, w)
+	}
+	if w.door == w.request.link.door {
+		w.request.link.pending.Remove(w.id)
+	}
+	return list
 }
 
 // releaseWithheld is called at each tick, and after each step of the chain.

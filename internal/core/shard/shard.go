@@ -134,6 +134,7 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 func (s *Shard) Readable() *catalog.Catalog {
 	c := s.Current()
 	c.SetOwnLife(s.replica.Generation())
+	c.SetMayBeStale(s.mayBeStale())
 	return c
 }
 
@@ -152,6 +153,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
 		s.leader.watchLives()
+		s.leader.tickFirstLook()
 	}
 	s.tickPaging()
 	s.compare()
@@ -209,6 +211,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	status.ColdReads, status.StalledReads = s.catalog.Pager().Counts()
 	if status.Chain != nil {
 		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
+		s.describeFirstLook(status.Chain)
 	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {

@@ -341,7 +341,7 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 		c.reach("read through a paused leader")
 	}
 	readCatalog(c.process, h, func(cat *catalog.Catalog) func() *check.Read {
-		if cat.RefuseRead() != nil {
+		if cmp.Or(cat.RefuseRead(), cat.RefuseIfStale()) != nil {
 			c.reach("listing refused")
 			return func() *check.Read { return nil }
 		}

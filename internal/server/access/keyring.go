@@ -42,7 +42,7 @@ var (
 	errUnconfirmed = status.Error(codes.Unavailable,
 		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")
 	errLost = status.Error(codes.Unavailable,
-		`this cluster has lost its store to another copy of it, so only the root credential works: see "tamp status"`)
+		`this cluster has lost its store to another copy of it, or has yet to read it after a cold start, so only the root credential works: see "tamp status"`)
 	// A worker exits when it is refused, and most suspensions end, so this is no refusal either.
 	errSuspended = status.Error(codes.Unavailable,
 		`an override has suspended that credential, in case its revocation was lost; an operator ends that with "tamp credential resume"`)

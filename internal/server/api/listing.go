@@ -46,7 +46,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 				update, settings, err = s.awaitUpdate(ctx, shard, req, stream.Send)
 				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
 			} else {
-				err = s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.ImageFor(req) })
+				err = s.withListed(ctx, shard, req, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.ImageFor(req) })
 			}
 			if err != nil {
 				return err
@@ -54,6 +54,22 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 			return s.sendListing(head, update, req, stream)
 		},
 	}.ofTable(ctx, s, req.Table)
+}
+
+// withListed is withTable for a listing, which may ask for the producers' sequences.
+func (s *Service) withListed(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, f func(*catalog.Catalog, *catalog.Table)) error {
+	var doubt error
+	err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+		if req.Sequences && !c.MayTellSequences() {
+			doubt = errSequencesInDoubt
+		} else {
+			f(c, t)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return doubt
 }
 
 type changeSignal chan struct{}
@@ -72,7 +88,7 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {
 		changed, mayPromise := make(changeSignal), false
-		err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+		err := s.withListed(ctx, shard, req, func(c *catalog.Catalog, t *catalog.Table) {
 			if mayPromise = c.MayPromiseDelay(); !mayPromise {
 				return
 			}

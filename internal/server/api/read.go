@@ -30,6 +30,9 @@ const (
 	maxJobsBytes = 3 << 20
 )
 
+var errSequencesInDoubt = status.Error(codes.Unavailable,
+	"an ingest from before the cluster's restart is not yet saved to the store, so no sequence is given; ask again, or see tamp status")
+
 // GetTable implements tampv1.TampServer.
 func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (resp *tampv1.GetTableResponse, err error) {
 	err = read[tampv1.GetTableResponse]{
@@ -49,7 +52,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 				return err
 			}
 			if inDoubt && resp.Sequence != 0 {
-				return status.Error(codes.Unavailable, "an ingest from before the cluster's restart is not yet saved to the store, so no sequence is given; ask again, or see tamp status")
+				return errSequencesInDoubt
 			}
 			described.Finish()
 			if req.Sketch {
@@ -191,7 +194,7 @@ func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.C
 func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
 	var refusal *wire.Outcome
 	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
-		if refusal = c.RefuseNames(); refusal == nil {
+		if refusal = cmp.Or(c.RefuseNames(), c.RefuseIfStale()); refusal == nil {
 			f(c)
 		}
 	})
@@ -209,7 +212,7 @@ func (s *Service) withTable(ctx context.Context, shard uint32, name string, f fu
 	var refusal *wire.Outcome
 	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 		t := c.Table(name)
-		switch refusal = c.RefuseRead(); {
+		switch refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); {
 		case refusal != nil:
 		case t == nil:
 			refusal = wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)

@@ -269,8 +269,11 @@ func TestAnUpgradeOutlastsCrashesAndAStoreThatIsDown(t *testing.T) {
 		must(t, r.nodes[i%3].Restart(r.ctx))
 	}
 	r.awaitWarning("until the earlier release's records there have been read")
-	r.tamp("table", "create", "new")
+	if _, err := r.run("", "table", "create", "early", "--timeout", "1s"); err == nil {
+		t.Error("folders that may be old copies made a table before they had read the store")
+	}
 	store.Resume()
+	r.tamp("table", "create", "new")
 	for i := 0; len(r.paths("tamp/chain/")) == 0; i++ {
 		time.Sleep(4 * time.Second)
 		must(t, r.nodes[i%3].Restart(r.ctx))

@@ -255,3 +255,11 @@ func (*Store) AbortMultipart(context.Context, s3store.Multipart) error { return 
 
 // Close has nothing to do.
 func (*Store) Close() {}
+
+// NoWrites is the Hook of a store that can be read, and takes no object.
+func NoWrites(r Request) error {
+	if r.Verb == "PUT" {
+		return ErrDown
+	}
+	return nil
+}

@@ -95,6 +95,14 @@ func (t Table) Ingest(files int) (paths []string) {
 // Merge replaces all the table's files by one.
 func (t Table) Merge() (output string) {
 	t.T.Helper()
+	upload := t.BeginMerge()
+	t.Do(upload.Commit)
+	return upload.Path
+}
+
+// BeginMerge does all of that but the commit.
+func (t Table) BeginMerge() Upload {
+	t.T.Helper()
 	info := t.Info()
 	grant := &wire.Grant{Table: info.GetId(), Session: info.GetId(), Call: info.GetVersion()}
 	t.Look(t.Shard, func(c *catalog.Catalog) {
@@ -102,9 +110,7 @@ func (t Table) Merge() (output string) {
 			grant.Positions = append(grant.Positions, uint64(run.Position))
 		}
 	})
-	upload := t.Upload(t.Do(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}), info.GetRows())
-	t.Do(upload.Commit)
-	return upload.Path
+	return t.Upload(t.Do(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}), info.GetRows())
 }
 
 // Drop drops the table.

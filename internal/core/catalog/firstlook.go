@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// After a cold start, nothing on the disks tells a power cut from a return to old copies of them. Only the store does, where
+// a later history has left a head that is not the shard's own. So a replica says nothing of its tables, and a leader changes
+// none, until it has had a first look at the head. Each replica looks for itself, so none of this is replicated state.
+
+// BeginsEpoch reports whether recording these generations would, since they show a cold start.
+func (c *Catalog) BeginsEpoch(lives []uint64) bool {
+	return c.HasStore() && c.chain.MayRead() && c.isColdStart(lives)
+}
+
+// UnprovenEpoch returns the first counter of an epoch that a cold start began, until one of its links is settled. Otherwise it is 0.
+func (c *Catalog) UnprovenEpoch() uint64 {
+	epoch := c.chain.GetEpoch()
+	if c.chain.IsSettled(epoch.GetLink()) || !c.HasStore() || !c.chain.MayRead() || epoch.GetNumber() == c.Recovery().GetTakenEpoch() {
+		return 0
+	}
+	return epoch.GetFirstCounter()
+}
+
+// SetMayBeStale says, before a read, whether this replica has yet to have its first look.
+func (c *Catalog) SetMayBeStale(may bool) { c.mayBeStale = may }
+
+// RefuseIfStale returns the refusal of a read that comes before that look, or nil. Nothing that applies an entry may call it.
+func (c *Catalog) RefuseIfStale() *wire.Outcome {
+	if !c.mayBeStale {
+		return nil
+	}
+	return AwaitFirstLook()
+}
+
+// AwaitFirstLook returns the refusal of any call that comes before it.
+func AwaitFirstLook() *wire.Outcome {
+	return wire.Throttle(phaseRetryMs, `after a cold start, the shard must first read its store, to be sure that its disks are not old copies: if this lasts, see "tamp status"`)
+}
+
+// IsAboutTables reports whether a command names a table.
+func IsAboutTables(cmd *wire.Command) bool {
+	k := kindOf(cmd)
+	return k.table != nil || k.tableID != nil
+}
+
+// WithoutDisowning replaces a verdict that a shard which has lost its store cannot give. Its rival may have issued the token, and committed it.
+func (c *Catalog) WithoutDisowning(reply wire.Reply) wire.Reply {
+	if !c.chain.HasLost() {
+		return reply
+	}
+	if kind := reply.Whole().GetVerdict().GetKind(); kind != tampv1.VerdictKind_VERDICT_KIND_LATE && reply.Outcome.GetVerdict().GetReason() != neverIssued {
+		return reply
+	}
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, DescribePhase(c.shard, c.chainStatus())).Reply(reply.ID)
+}
