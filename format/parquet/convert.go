@@ -41,6 +41,9 @@ func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64
 	if admitted != c.table {
 		return nil, errChanged
 	}
+	if err := (&pass{ctx: ctx, progress: task.Progress}).checkValues(in); err != nil {
+		return nil, err
+	}
 	j := &job{codec: c, ctx: ctx, task: task, allowance: w.allowance, runs: [][]*input{{in}}, inputs: []*input{in}}
 	target, err := targetOf(c.table.For(own), j.inputs, habits{})
 	if err != nil {

@@ -37,6 +37,9 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err := columns.CheckNames(in.has); err != nil {
 		return nil, fmt.Errorf("%w, and copy the rows of the table's files to a new table", err)
 	}
+	if err := (&pass{ctx: context.Background()}).checkValues(in); err != nil {
+		return nil, fmt.Errorf("%w. Delete those rows, or replace their cell", err)
+	}
 	for _, check := range []func(*pass, *input) error{
 		(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes, (*pass).checkFilters, (*pass).checkSurplus, (*pass).checkBounds,
 	} {

@@ -51,6 +51,11 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if err := cmp.Or(s.checkKeys(rows), s.CheckColumns(rows)); err != nil {
 		return nil, err
 	}
+	if mode == Converted {
+		if err := s.checkNotAddedAgain(rows); err != nil {
+			return nil, err
+		}
+	}
 	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
 	out := *s
 	out.Columns = make([]*Field, len(s.Columns))
@@ -78,6 +83,9 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	}
 	if _, err := out.calendarKeys(); err != nil {
 		return nil, err
+	}
+	if mode == Converted {
+		out.chosenIDs = s.withChosenIDs(rows, added)
 	}
 	return &out, nil
 }

@@ -171,7 +171,7 @@ func (f *Field) TakeDetails(field arrow.Field) {
 		delete(metadata, ipc.ExtensionMetadataKeyName)
 	}
 	for key, value := range metadata {
-		if key == fieldIDKey || key == categoriesKey || !utf8.ValidString(key) {
+		if key == fieldIDKey || key == categoriesKey || key == markKey || !utf8.ValidString(key) {
 			continue
 		}
 		// Codes that fit one file's categories need not fit those of all.

@@ -15,9 +15,11 @@ import (
 const (
 	// ArrowKey is the entry of a file's metadata that has its Arrow schema.
 	ArrowKey = "ARROW:schema"
-	// These two are of an Arrow field's metadata.
+	// These are of an Arrow field's metadata.
 	fieldIDKey    = "PARQUET:field_id"
 	categoriesKey = "tamp.categories"
+	// Python notes there the mark that a column was read with.
+	markKey = "tamp.mark"
 )
 
 // Parquet has logical types of its own for these extensions.
@@ -175,8 +177,9 @@ func (f *Field) ArrowName() string {
 	return pyarrowSpelling.Replace(f.arrowLeaf().String())
 }
 
-// WriterOptions returns how pyarrow must be set to write the schema. It stores all decimals alike, and all timestamps.
-func (s *Schema) WriterOptions() (decimalsAsIntegers, int96 bool, err error) {
+// WriterOptions returns how pyarrow must be set to write the schema. It stores all decimals alike, and all timestamps,
+// unless the writer mixes those by itself.
+func (s *Schema) WriterOptions(mixesInt96 bool) (decimalsAsIntegers, int96 bool, err error) {
 	// These have a column for each way that is needed. A decimal's key depends on how it is stored, but no value does.
 	decimals, timestamps := map[bool]string{}, map[bool]string{}
 	for _, c := range s.Columns {
@@ -188,6 +191,9 @@ func (s *Schema) WriterOptions() (decimalsAsIntegers, int96 bool, err error) {
 				timestamps[f.Type.Physical == "INT96"] = path
 			}
 		})
+	}
+	if mixesInt96 && len(timestamps) > 1 {
+		delete(timestamps, true)
 	}
 	for _, ways := range []map[bool]string{decimals, timestamps} {
 		if len(ways) > 1 {

@@ -25,3 +25,6 @@ That leaves refusing unions. With a key in `_scan_options`, `pyarrow.dataset.dat
 
 *A range of keys: an attempt failed.* Row groups at the ends of the range were replaced by filtered copies. With `min_key=5` on six files of 192 MiB in all, `dataset()` then held 192 MiB, against none, so a wide range of a large table would exhaust memory in plain use.
 And the union still counted 11,033,130 rows for 5,999,970, since pyarrow [counts a part of a file as the whole](python-count-of-overwritten-rows.md). That was undone.
+
+*A range of keys: now refused.* The dataset has a missing file for each way in which a row can lie outside the range, with that as its partition. The range's filter keeps a scan from opening those. A union that has dropped the filter fails at the first, whose path says why (`test_pyarrows_union_cannot_forget_a_range_of_keys`).
+It still drops a `where`, whose complement can take very many such files.

@@ -10,11 +10,12 @@ import pyarrow.compute as pc
 
 from ._arguments import WINDOWS, instance, text, whole_number
 from ._columns import plain
-from ._converting import column_as
+from ._converting import column_as, floor_divided
 from ._errors import BadDataError
 from ._kernels import taken
 from ._run import without_views
 from ._schemas import Fit
+from ._sources import for_arrow
 
 # One for all the rows, or one for each.
 Partitions: TypeAlias = "str | Sequence[str] | pa.Array | pa.ChunkedArray"
@@ -32,10 +33,7 @@ def windows_of(times: "pa.Array | pa.ChunkedArray", length: dt.timedelta) -> "pa
     if not pa.types.is_timestamp(times.type):
         raise BadDataError(f"the times are {times.type}, and must be timestamps")
     ticks, step = times.cast(pa.int64()), seconds * _PER_SECOND[times.type.unit]
-    # Arrow divides towards zero, which would put a time before 1970 in the next window.
-    number = pc.divide(ticks, step)
-    number = pc.subtract(number, pc.less(ticks, pc.multiply(number, step)).cast(pa.int64()))
-    return pc.multiply(number, seconds)
+    return pc.multiply(floor_divided(ticks, step), seconds)
 
 
 def seconds_in(what: str, length: dt.timedelta) -> int:
@@ -117,6 +115,7 @@ def _arrow(what: str, values: Any) -> pa.ChunkedArray:
     if isinstance(values, AbstractSet | Mapping | str | bytes):
         raise BadDataError(f"give a {what} for each row, in the rows' order, and not a {type(values).__name__}")
     try:
+        values = for_arrow(what, values)
         return values if isinstance(values, pa.ChunkedArray) else pa.chunked_array([pa.array(values)])
     except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
         raise BadDataError(f"give one {what}, or one for each row: {error}") from error

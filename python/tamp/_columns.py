@@ -16,7 +16,10 @@ Columns = dict[str, str]
 RESERVED_NAMES = ("__filename", "__fragment_index", "__batch_index", "__last_in_fragment")
 EXTENSION_KEY = b"ARROW:extension:name"
 TEXTS = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
+INT96_BYTES = pa.binary(12)
 
+# In nanoseconds, a date outside 1677 to 2262 would wrap round. Spark and DuckDB read microseconds too.
+_INT96_TIMES = pa.timestamp("us")
 _UNITS = {"MILLIS": "ms", "MICROS": "us", "NANOS": "ns"}
 _JSON_UNITS = {"milliseconds": "MILLIS", "microseconds": "MICROS", "nanoseconds": "NANOS"}
 # By annotation, and for a leaf with none of these by physical type.
@@ -27,8 +30,6 @@ _ARROW_TYPES = {
     "DOUBLE": pa.float64(),
     "FLOAT": pa.float32(),
     "FLOAT16": pa.float16(),
-    # In nanoseconds, a date outside 1677 to 2262 would wrap round. Spark and DuckDB read microseconds too.
-    "INT96": pa.timestamp("us"),
     "JSON": pa.json_(),
     "NULL": pa.null(),
     "STRING": pa.string(),
@@ -154,14 +155,14 @@ def parts_of(field: pa.Field, chunks: Sequence[pa.Array]) -> Iterator[tuple[pa.F
         yield from parts_of(*member)
 
 
-def schema_of(columns: Mapping[str, str]) -> pa.Schema:
+def schema_of(columns: Mapping[str, str], int96: pa.DataType = _INT96_TIMES) -> pa.Schema:
     """Returns the one schema to which every file with these columns, or some of them, can be cast."""
-    return pa.schema(_Parser(text).field(name) for name, text in columns.items())
+    return pa.schema(_Parser(text, int96).field(name) for name, text in columns.items())
 
 
 class _Parser:
-    def __init__(self, text: str) -> None:
-        self._text = text
+    def __init__(self, text: str, int96: pa.DataType) -> None:
+        self._text, self._int96 = text, int96
         self._at = 0
 
     def _take(self, pattern: str) -> re.Match[str] | None:
@@ -213,4 +214,6 @@ class _Parser:
                 return pa.timestamp(_UNITS[first], second or None)
         if annotation in _ARROW_TYPES:
             return _ARROW_TYPES[annotation]
+        if physical == "INT96":
+            return self._int96
         return pa.binary(int(length)) if length else _ARROW_TYPES[physical]

@@ -1,9 +1,12 @@
 """Gives values a table's types, or refuses them if that would change one."""
 
+from collections.abc import Iterator
+
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._columns import holds, items_of, plain, retyped
+from ._bounds import scale_of
+from ._columns import INT96_BYTES, holds, items_of, plain, retyped
 from ._describing import categories_of
 from ._errors import BadDataError
 from ._kernels import without_nulls
@@ -71,11 +74,28 @@ def _as(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
         return _struct(values, kind, path)
     if kind.num_fields:
         return _lists(values, kind, path)
+    if kind == INT96_BYTES and pa.types.is_timestamp(values.type):
+        return _int96(values)
     try:
         return values.cast(kind)
     except pa.ArrowInvalid as error:
         what = "time" if pa.types.is_temporal(kind) else "value"
         raise BadDataError(f'column "{path}" has a {what} that {kind} cannot hold exactly: {error}') from error
+
+
+def _int96(times: pa.Array) -> pa.Array:
+    """Returns the nanosecond of each one's day, and then its Julian day."""
+    digits, ticks = scale_of(times.type), times.cast(pa.int64())
+    days = floor_divided(ticks, per_day := 86_400 * 10**digits)
+    nanos = pc.multiply(pc.subtract(ticks, pc.multiply(days, per_day)), 10 ** (9 - digits))
+    parts = nanos.view(pa.binary(8)), pc.add(days, 2_440_588).cast(pa.int32()).view(pa.binary(4))
+    return pc.binary_join_element_wise(*(part.cast(pa.binary()) for part in parts), b"").cast(INT96_BYTES)
+
+
+def floor_divided(numbers: pa.Array, divisor: int) -> pa.Array:
+    """Arrow divides towards zero, which would put a time before 1970 in the next day or window."""
+    quotient = pc.divide(numbers, divisor)
+    return pc.subtract(quotient, pc.less(numbers, pc.multiply(quotient, divisor)).cast(pa.int64()))
 
 
 def _coded(values: pa.Array, field: pa.Field, path: str) -> pa.Array:
@@ -135,6 +155,27 @@ def _flattenable(values: pa.Array) -> pa.Array:
     return pa.Array.from_buffers(
         kind, len(values), values.buffers()[:2], offset=values.offset, children=[values.values]
     )
+
+
+def leaves_of(values: pa.Array) -> Iterator[pa.Array]:
+    """Yields the values of each leaf, or its categories, without those that lie under a null or beyond a slice."""
+    if isinstance(values.type, pa.BaseExtensionType):
+        values = values.storage
+    if not values.type.num_fields:
+        yield values.dictionary if pa.types.is_dictionary(values.type) else values
+        return
+    for part in values.flatten() if pa.types.is_struct(values.type) else [items_of(_flattenable(values))]:
+        yield from leaves_of(part)
+
+
+def check_values(name: str, column: pa.ChunkedArray) -> None:
+    """Refuses text that is not UTF-8, and a decimal of more digits than its type has. Readers fail at those, or miss them."""
+    for leaf in (leaf for chunk in column.chunks for leaf in leaves_of(chunk)):
+        if pa.types.is_decimal(leaf.type) or leaf.type in (pa.string(), pa.large_string()):
+            try:
+                leaf.validate(full=True)
+            except pa.ArrowInvalid as error:
+                raise BadDataError(f'column "{name}" has a value that is no {leaf.type}: {error}') from error
 
 
 def _check_required(column: str, field: pa.Field, values: pa.Array) -> None:

@@ -1,12 +1,19 @@
 """Fragments that stand for a stored file, or for some of its rows, where pyarrow cannot be left to read that itself."""
 
+from collections.abc import Callable, Iterator
+
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from ._columns import holds
 from ._converting import cast, is_miscast
+from ._kernels import chosen
 from ._mending import local_file
+from ._opening import some_groups
+
+# Says of each row of a file whether it is wanted.
+Test = Callable[[ds.ParquetFileFragment], pa.Array]
 
 
 def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
@@ -15,6 +22,19 @@ def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFr
     with _writer(sink, rows.schema) as writer:
         writer.write_table(rows)
     return parquet.make_fragment(sink.getvalue())
+
+
+def some_rows(file: ds.ParquetFileFragment, kept: pa.Array) -> Iterator[ds.ParquetFileFragment]:
+    """A row group that keeps only some of its rows is replaced by a copy in memory."""
+    whole = []
+    for group in file.row_groups:
+        mask, kept = kept[: group.num_rows], kept[group.num_rows :]
+        if mask.false_count == 0:
+            whole.append(group.id)
+        elif mask.true_count:
+            yield in_memory(chosen(file.subset(row_group_ids=[group.id]).to_table(), mask), file.format)
+    if whole:
+        yield file if len(whole) == file.num_row_groups else some_groups(file, whole)
 
 
 def readable_as(file: ds.ParquetFileFragment, schema: pa.Schema) -> ds.ParquetFileFragment:

@@ -16,7 +16,7 @@ import pyarrow.fs
 from ._checked import Checked
 from ._columns import RESERVED_NAMES, holds, plain
 from ._converting import cast, has_nested_nulls
-from ._copies import in_memory, readable_as
+from ._copies import Test, in_memory, readable_as
 from ._duckdb import has_far_times
 from ._errors import Error
 from ._forks import Refusal, is_refused, refuse_a_fork
@@ -35,7 +35,10 @@ from ._serving import Origin
 _KEPT_BYTES = 64 << 20
 # Each fragment has its own filesystem or none, but pyarrow crashes when asked for a dataset's that has none.
 UNUSED = pa.fs.LocalFileSystem()
+# The path of a missing file, which is all that an error will say of it.
+_FENCE = "/pyarrow's UnionDataset would forget a snapshot's range of keys. Use tamp.union"
 
+_Plain = ds.FileSystemDataset
 _Columns = Sequence[str] | Mapping[str, ds.Expression] | None
 
 
@@ -48,14 +51,19 @@ def files_dataset(
     *,
     for_view: bool,
     opened: dict[File, ds.ParquetFileFragment] | None = None,
+    passing: Test | None = None,
+    outside: Sequence[ds.Expression] = (),
 ) -> ds.Dataset:
-    """Takes each cell's runs, oldest first. keys chooses a range of the sort order. opened keeps files for later calls."""
+    """Takes each cell's runs, oldest first. keys chooses a range of the sort order. opened keeps files for later calls.
+
+    passing tests the stored files' rows, where no filter can. outside describes the rows that are not in the range.
+    """
     if reserved := set(RESERVED_NAMES) & set(schema.names):
         raise Error(
             f"pyarrow cannot query a table that has a column named {min(reserved)!r}. Read each of the snapshot's files "
             "with pyarrow.parquet.ParquetFile, and append its rows to a new table, with another name for that column"
         )
-    parquet = _parquet()
+    parquet = parquet_format()
     key_types = (
         {} if keys is None else dict(zip(options.sort_by, sort_types(options.columns, options.sort_by), strict=True))
     )
@@ -63,7 +71,7 @@ def files_dataset(
     # pyarrow cannot compare the values of an extension, or their bounds.
     compared = pa.schema(f.with_type(plain(f.type)) if f.name in key_types else f for f in stored)
     # Bounds that leave NaNs out cannot say where a range of floats ends.
-    seeks = keys is not None and not any(map(pa.types.is_floating, key_types.values()))
+    seeks = keys is not None and not passing and not any(map(pa.types.is_floating, key_types.values()))
 
     fragments_of = {} if opened is None else opened
     known = options.dropped | set(schema.names)
@@ -91,12 +99,12 @@ def files_dataset(
     fragments: list[ds.Fragment] = []
     for cell in cells:
         runs = [[part for _ in run for part in next(parts)] for run in cell]
-        fragments += without_overwritten(runs, options) if options.newest_wins else itertools.chain(*runs)
+        fragments += without_overwritten(runs, options, passing)
     dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
     if keys is None:
         return dataset
     if compared == stored == schema:
-        return dataset.filter(keys)
+        return dataset.fenced(keys, outside)
     rows = dataset.to_table(filter=keys) if compared == stored else chosen(cast(dataset.to_table(), compared), keys)
     return dataset.in_memory(cast(rows, schema))
 
@@ -117,7 +125,7 @@ def filtered(dataset: ds.Dataset, where: ds.Expression, stored: pa.Schema) -> ds
 
 def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
     """Takes what files_dataset returned. pyarrow's own union would call nothing of ours, and forget each range of keys."""
-    parquet = _parquet()
+    parquet = parquet_format()
     fragments: list[ds.Fragment] = []
     for part in parts:
         if isinstance(part, _Files) and not part._origin:
@@ -127,7 +135,7 @@ def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) ->
     return (_Files if for_view else _GuardedFiles)(fragments, schema, parquet, UNUSED)
 
 
-def _parquet() -> ds.ParquetFileFormat:
+def parquet_format() -> ds.ParquetFileFormat:
     return ds.ParquetFileFormat(
         ds.ParquetReadOptions(coerce_int96_timestamp_unit="us"),
         ds.ParquetFragmentScanOptions(page_checksum_verification=True),
@@ -211,6 +219,25 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         filtered = super().filter(expression)
         filtered._origin = self, expression
         return filtered
+
+    def fenced(self, expression: ds.Expression, outside: Sequence[ds.Expression]) -> ds.Dataset:
+        """Is filter, for a dataset that fails if it is scanned without that, as pyarrow's UnionDataset would scan it.
+
+        It has a missing file for each kind of row that is left out, which the filter keeps a scan from opening.
+        """
+        fences = [self.format.make_fragment(_FENCE, UNUSED, partition_expression=rows) for rows in outside]
+        fences = [f for f in fences if not list(_Plain([f], self.schema, self.format).get_fragments(expression))]
+        if not fences or self._names_floats(expression):
+            return self.filter(expression)
+        whole = type(self).__new__(type(self))
+        _Plain.__init__(whole, [*fences, *self.get_fragments()], self.schema, self.format, self.filesystem)
+        filtered = whole.filter(expression)
+        filtered._origin = self, expression
+        return filtered
+
+    @property
+    def files(self) -> list[str]:
+        return [path for path in super().files if path != _FENCE]
 
     def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
         """pyarrow's own checks the schema, but would leave out this class."""

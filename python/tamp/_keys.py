@@ -3,7 +3,7 @@
 import itertools
 import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -35,6 +35,7 @@ class KeyRange:
         if self._min > self._max:
             raise ValueError(f"min_key is {min_key!r}, which is above max_key, {max_key!r}")
         self.filter = _bound(options.sort_by, low, at_least=True) & _bound(options.sort_by, high, at_least=False)
+        self.outside = [*_outside(options.sort_by, low, operator.lt), *_outside(options.sort_by, high, operator.gt)]
         # The columns of which the range has more than one value.
         alike = len(list(itertools.takewhile(bool, map(operator.eq, low, high))))
         self._ranged = options.sort_by[alike : max(len(low), len(high))]
@@ -70,6 +71,16 @@ def _scalars(options: Options, key: Key) -> list[pa.Scalar]:
         except (pa.ArrowException, TypeError, ValueError, OverflowError) as error:
             raise BadDataError(f"sort column {name!r} is {kind}, which cannot hold {value!r}: {error}") from error
     return scalars
+
+
+def _outside(
+    names: Sequence[str], values: Sequence[pa.Scalar], is_beyond: Callable[[Any, Any], pc.Expression]
+) -> Iterator[pc.Expression]:
+    """Yields each way in which a row can lie beyond one end."""
+    alike = pc.scalar(True)
+    for column, value in zip(map(pc.field, names), values, strict=False):
+        yield from (alike & is_beyond(column, value), alike & column.is_null())
+        alike &= column == value
 
 
 def _bound(names: Sequence[str], values: Sequence[pa.Scalar], *, at_least: bool) -> pc.Expression:

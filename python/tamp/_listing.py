@@ -100,6 +100,7 @@ class Selection:
         )
         if rows is not None:
             keys.check_order(snapshot._marked)
+            snapshot._outside = keys.outside
         snapshot._times = Times.of(files, options, self.min_window, self.max_window)
         snapshot._pruner, snapshot._condition = Pruner(nodes, spec, found), head.get("condition")
         if (

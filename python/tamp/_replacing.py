@@ -7,7 +7,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arguments import instance
-from ._dataset import files_dataset
+from ._columns import holds
+from ._dataset import files_dataset, parquet_format
+from ._errors import BadDataError
+from ._int96 import with_nanos
 from ._nodes import Message
 from ._opening import File
 from ._run import sort_keys, winners
@@ -44,6 +47,18 @@ class Replacement:
         if len(ends) > 1 and not self._cells and has_rows:
             raise ValueError("the snapshot is of several windows, so say which window the new rows go to")
         return _shared("window", {window for _, window in self._cells} or {end or 0 for end in ends}, has_rows)
+
+    def check_uncut(self, rows: pa.Schema) -> None:
+        """Refuses to store INT96 times as the snapshot showed them, if that has cut any."""
+        read = self._snapshot
+        stored = [field for field in rows if "INT96" in read._options.columns.get(field.name, "")]
+        names = [field.name for field in stored if not holds(field.type, lambda t: getattr(t, "unit", "") == "ns")]
+        for file in read.files if names else ():
+            if (name := with_nanos(read._store.opener.open(file, parquet_format()), names)) is not None:
+                raise BadDataError(
+                    f"column {name!r} is stored as INT96, with nanoseconds that the snapshot leaves out. To keep them, "
+                    "read the snapshot's files with pyarrow.parquet. To give them up, cast the column to timestamp[ns]"
+                )
 
     def note(self, partition: str, window: int, keys: list[pa.ChunkedArray]) -> None:
         """Takes the sort keys of some of the new rows, and looks for them among those that their cell had."""

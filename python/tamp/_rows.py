@@ -1,6 +1,5 @@
 """Takes the caller's rows in, so that what is stored is what they held."""
 
-import datetime as dt
 import sys
 from typing import Any
 
@@ -10,6 +9,7 @@ from ._columns import is_view, stores
 from ._errors import BadDataError
 from ._kernels import copied, without_unused_categories
 from ._run import without_views
+from ._sources import check_duckdb, check_objects, check_polars, for_arrow
 
 
 def as_table(rows: Any) -> pa.Table:
@@ -41,7 +41,7 @@ def _with_index(rows: Any) -> pa.Table:
         # An index that repeats a column, as set_index(drop=False) makes, needs no second copy.
         repeats = [_repeats_column(rows, level) for level in range(rows.index.nlevels)]
         return _uncut(rows, pa.Table.from_pandas(rows, preserve_index=not all(repeats)))
-    table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+    table = rows if isinstance(rows, pa.Table) else _exported(rows)
     # A relation of DuckDB's has a length, but may be a query of a stream.
     is_held = isinstance(rows, pa.Table | pa.RecordBatch | pa.ChunkedArray | pa.Array | dict | list) or hasattr(
         rows, "height"
@@ -66,17 +66,22 @@ def _with_index(rows: Any) -> pa.Table:
 
 
 def _uncut(frame: Any, table: pa.Table) -> pa.Table:
-    """Arrow gives a column of objects the type of its first value, with microseconds at most, and cuts the rest to fit."""
-    for i, (dtype, field) in enumerate(zip(frame.dtypes, table.schema, strict=False)):
-        if dtype.kind != "O" or not pa.types.is_temporal(field.type) or getattr(field.type, "unit", "") == "ns":
-            continue
-        for value in frame.iloc[:, i].dropna():
-            has_time = pa.types.is_date(field.type) and isinstance(value, dt.datetime) and value.time() != dt.time()
-            if has_time or getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0):
-                raise BadDataError(
-                    f"column {field.name!r} has objects that Arrow would cut to {field.type}, such as {value!r}; "
-                    "convert it with pandas.to_datetime or to_timedelta"
-                )
+    """The table has the frame's columns, and then any levels of its index."""
+    for i, field in enumerate(table.schema):
+        if stores(field.type, pa.types.is_temporal):
+            level = i - len(frame.columns)
+            check_objects(field, frame.iloc[:, i] if level < 0 else frame.index.get_level_values(level))
+    return table
+
+
+def _exported(rows: Any) -> pa.Table:
+    if not isinstance(rows, dict):
+        check_polars(rows)
+        check_duckdb(rows, table := pa.table(rows))
+        return table
+    table = pa.table(columns := {name: for_arrow(name, values) for name, values in rows.items()})
+    for field, values in zip(table.schema, columns.values(), strict=True):
+        check_objects(field, values)
     return table
 
 

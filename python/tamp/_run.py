@@ -12,9 +12,10 @@ import pyarrow.parquet as pq
 
 from ._bounds import float_form, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
-from ._converting import cast, converted
+from ._converting import cast, check_values, converted
 from ._describing import notes_of
 from ._errors import BadDataError
+from ._int96 import Mixed
 from ._kernels import taken, without_unused_categories
 from ._schemas import Fit
 from ._seal import sealed
@@ -90,6 +91,9 @@ class SortedRows:
         # A column with no type is left out, and so reads as null whatever type it gets later.
         typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
         self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
+        has_int96 = any("INT96" in options.columns[field.name] for field in typed)
+        is_mixed = has_int96 and not fit.settings["use_deprecated_int96_timestamps"]
+        self._mixed = Mixed(self._schema, options.columns) if is_mixed else None
         bounded = {name: options.columns[name] for name in fit.bounded}
         self._bounded = schema_of({name: text for name, text in bounded.items() if not text.startswith("INT96")})
 
@@ -105,8 +109,11 @@ class SortedRows:
 
     def _written(self, start: int, end: int) -> pa.Table:
         """A file must not have the categories of another's rows, where no deletion of those would find them."""
-        columns = converted(self._rows[start:end], self._schema).columns
-        return pa.Table.from_arrays(list(map(without_unused_categories, columns)), schema=self._schema)
+        columns = list(map(without_unused_categories, converted(self._rows[start:end], self._schema).columns))
+        for name, column in zip(self._schema.names, columns, strict=True):
+            check_values(name, column)
+        rows = pa.Table.from_arrays(columns, schema=self._schema)
+        return cast(rows, self._mixed.schema) if self._mixed else rows
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
@@ -117,7 +124,7 @@ class SortedRows:
             start, sink = end, pa.BufferOutputStream()
             with pq.ParquetWriter(
                 sink,
-                self._schema,
+                self._mixed.schema if self._mixed else self._schema,
                 compression="zstd",
                 write_page_checksum=True,
                 write_page_index=True,
@@ -130,8 +137,9 @@ class SortedRows:
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
                     writer.write_table(self._written(group, end), min(2 * step, _ROW_GROUP_ROWS))
+            data = self._mixed.relabelled(sink.getvalue()) if self._mixed else sink.getvalue()
             # The writer's own way to give the footer would hide the error of a failed write behind another.
-            footer = pq.read_metadata(pa.BufferReader(data := sink.getvalue()))
+            footer = pq.read_metadata(pa.BufferReader(data))
             _check_chunks(footer)
             keys = self._key(start), self._key(end - 1)
             yield Part(sealed(data, footer), end - start, *keys, self._bounds(self._rows[start:end]))

@@ -89,6 +89,8 @@ class Schemas:
         )
 
     def _ask(self, spec: Message, request: Message) -> Message:
+        if request.get("arrow_schema") and "INT96" in spec["format_options"]:
+            request = request | {"mixes_int96": True}
         answer = self._nodes.call("POST", table_path(spec["name"]) + "/schema", request)
         if answer["misfit"]:
             raise BadDataError(answer["misfit"])

@@ -6,12 +6,13 @@ from typing import Protocol
 import pyarrow as pa
 import pyarrow.dataset as ds
 
-from ._columns import schema_of
 from ._conditions import filter_of
 from ._dataset import files_dataset, filtered
 from ._errors import Error
 from ._forks import refuse_a_fork
+from ._int96 import passing, tested_by, with_nanos
 from ._joining import Times
+from ._marks import plain_schema
 from ._nodes import Message
 from ._opening import File
 from ._options import Options
@@ -46,7 +47,7 @@ class Snapshot(Reader):
     ) -> None:
         self.table = table
         self.version = version
-        self.schema = schema_of(options.columns)
+        self.schema = plain_schema(options)
         self._options = options
         self._whole_schema = whole_schema
         self._files = files
@@ -55,6 +56,7 @@ class Snapshot(Reader):
         self._hold = hold
         # The files reach beyond a range of keys.
         self._rows = rows
+        self._outside: list[ds.Expression] = []
         # Joined cells reach beyond a range of windows.
         self._times: Times | None = None
         self._closed = False
@@ -89,20 +91,27 @@ class Snapshot(Reader):
         if self._closed or lost:
             cause = "is closed" if self._closed else f"is no longer held ({lost})"
             raise Error(f"the snapshot {cause}, so its files may be gone. Take a new one")
-        where = self._condition and filter_of(self._condition, self.schema, schema)
-        if times := self._times:
-            where = times.filter(self.schema, schema) & (True if where is None else where)
+        condition, options = self._condition, self._options
+        where = windows = self._times and self._times.filter(self.schema, schema)
+        if condition:
+            where = filter_of(condition, self.schema, schema) & (True if windows is None else windows)
+        int96 = (
+            [name for name in tested_by(condition) if options.columns[name].startswith("INT96")] if condition else []
+        )
         opened: dict[File, ds.ParquetFileFragment] = {}
 
         @functools.lru_cache(2)
         def dataset(files: tuple[File, ...]) -> ds.Dataset:
-            cells = (
+            cells = [
                 [list(run) for _, run in groupby(cell, lambda file: file.position)]
                 for _, cell in groupby(files, lambda file: (file.partition, file.window))
-            )
-            rows = files_dataset(
-                cells, self._options, schema, self._store.opener, self._rows, for_view=for_view, opened=opened
-            )
+            ]
+            arguments = cells, options, schema, self._store.opener, self._rows
+            read = functools.partial(files_dataset, *arguments, for_view=for_view, opened=opened, outside=self._outside)
+            rows = read()
+            if condition and int96 and any(with_nanos(opened[file], int96) is not None for file in files):
+                rows = read(passing=functools.partial(passing, condition, self.schema, int96))
+                return rows if windows is None else rows.filter(windows)
             return rows if where is None else filtered(rows, where, self.schema)
 
         return lambda wanted: dataset(tuple(self._pruner.files_for(wanted) if wanted and self._pruner else self._files))

@@ -1,6 +1,7 @@
 """Writes an append's rows to the store, in its table's schema."""
 
 import base64
+from dataclasses import replace
 from urllib.parse import urlencode
 
 import pyarrow as pa
@@ -9,8 +10,11 @@ from ._cells import by_cell, tied
 from ._describing import described
 from ._errors import BadDataError, Error, RefusedError
 from ._flush import Append, in_parallel
+from ._foreseeing import adds_rows
 from ._lease import Grant
+from ._marks import has_marks, with_marks
 from ._nodes import Message, Nodes, table_path
+from ._options import Options
 from ._run import Part, SortedRows
 from ._schemas import Fit, Schemas
 from ._store import Stores, checksum
@@ -24,10 +28,14 @@ class Writer:
 
     def write(self, lease: Grant, spec: Message, append: Append) -> list[Message]:
         """Uploads one run for each cell that has rows."""
+        if append._replaces:
+            append._replaces.check_uncut(append.rows.schema)
+        if has_marks(append.rows.schema):
+            append = replace(append, rows=with_marks(append.rows, Options.of_table(spec), self._schemas.whole(spec)))
         schema = described(append.rows)
         fit = self._schemas.judge(spec, schema)
         runs = self._runs(lease, append, fit, "")
-        if not fit.is_due:
+        if not fit.is_due or not adds_rows(self._nodes, append, lease.granted["table_id"], runs):
             return runs
         # Last, so that rows that are refused leave no column behind.
         try:

@@ -134,7 +134,7 @@ func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) 
 		return answer, nil
 	}
 	written := after.For(rows)
-	if answer.DecimalsAsIntegers, answer.Int96, err = written.WriterOptions(); err != nil && !req.AsStored {
+	if answer.DecimalsAsIntegers, answer.Int96, err = written.WriterOptions(req.MixesInt96); err != nil && !req.AsStored {
 		return &tampv1.TableSchema{Misfit: err.Error()}, nil
 	}
 	answer.ArrowSchema, err = columns.EncodeArrow(written.Arrow(written.Metadata(), nil))

@@ -86,7 +86,9 @@ type DeclareSchemaRequest struct {
 	// With dry_run: stands in for the table's spec. The table need not exist. With nothing to declare, the answer has the whole schema.
 	Spec *TableSpec `protobuf:"bytes,8,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Up to eight columns whose bounds new files record, beside those of times. They replace any chosen before. For admins.
-	Bounds        *ColumnNames `protobuf:"bytes,400,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	Bounds *ColumnNames `protobuf:"bytes,400,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The writer can store INT96 timestamps beside others, as the columns' type texts say. The answer's int96 is then set only if all are INT96.
+	MixesInt96    bool `protobuf:"varint,410,opt,name=mixes_int96,json=mixesInt96,proto3" json:"mixes_int96,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *DeclareSchemaRequest) GetBounds() *ColumnNames {
 		return x.Bounds
 	}
 	return nil
+}
+
+func (x *DeclareSchemaRequest) GetMixesInt96() bool {
+	if x != nil {
+		return x.MixesInt96
+	}
+	return false
 }
 
 type ColumnNames struct {
@@ -341,7 +350,7 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\n" +
 	"\x1aproto/tamp/v1/schema.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"(\n" +
 	"\x10GetSchemaRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xae\x02\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xd0\x02\n" +
 	"\x14DeclareSchemaRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -351,7 +360,9 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\x04drop\x18\x06 \x03(\tR\x04drop\x12\x17\n" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12&\n" +
 	"\x04spec\x18\b \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12-\n" +
-	"\x06bounds\x18\x90\x03 \x01(\v2\x14.tamp.v1.ColumnNamesR\x06bounds\"#\n" +
+	"\x06bounds\x18\x90\x03 \x01(\v2\x14.tamp.v1.ColumnNamesR\x06bounds\x12 \n" +
+	"\vmixes_int96\x18\x9a\x03 \x01(\bR\n" +
+	"mixesInt96\"#\n" +
 	"\vColumnNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x84\x02\n" +
 	"\vTableSchema\x12\x16\n" +

@@ -88,6 +88,18 @@ func (m *DeclareSchemaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MixesInt96 {
+		i--
+		if m.MixesInt96 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Bounds != nil {
 		size, err := m.Bounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -369,6 +381,9 @@ func (m *DeclareSchemaRequest) SizeVT() (n int) {
 	if m.Bounds != nil {
 		l = m.Bounds.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MixesInt96 {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -808,6 +823,26 @@ func (m *DeclareSchemaRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MixesInt96", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MixesInt96 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,92 @@
+"""Finds what pyarrow, polars and DuckDB would change in silence as they make Arrow's columns of a caller's."""
+
+import datetime as dt
+import re
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._columns import plain, stores
+from ._converting import leaves_of
+from ._errors import BadDataError
+
+
+def _is_of(library: str, value: object) -> bool:
+    return any(kind.__module__.lstrip("_").partition(".")[0] == library for kind in type(value).__mro__)
+
+
+def for_arrow(name: str, values: Any) -> Any:
+    """Returns a column in a form that pyarrow takes whole."""
+    if _is_of("polars", values) and hasattr(values, "to_frame"):
+        check_polars(values.to_frame(str(name)))
+        return pa.chunked_array([values.to_arrow()])  # pyarrow would go through Python's values.
+    if _is_of("numpy", values) and values.ndim == 1:
+        if values.dtype.kind in "SU":  # It would end each at its first zero.
+            return pa.array(values.tolist(), pa.binary() if values.dtype.kind == "S" else pa.string())
+        if values.dtype.kind in "mM":  # It would take a unit of 10 s for one of 1 s.
+            return values.astype(re.sub(r"\[\d+", "[", str(values.dtype)), copy=False)
+    return list(values) if isinstance(values, Iterator) else values
+
+
+def check_polars(rows: Any) -> None:
+    """polars exports the addresses of objects."""
+
+    def has_objects(dtype: Any) -> bool:
+        parts = [dtype.inner] if hasattr(dtype, "inner") else [field.dtype for field in getattr(dtype, "fields", ())]
+        return bool(dtype.is_object()) or any(map(has_objects, parts))
+
+    if _is_of("polars", rows):
+        for name, dtype in (rows.to_frame() if hasattr(rows, "to_frame") else rows).collect_schema().items():
+            if has_objects(dtype):
+                raise BadDataError(
+                    f"column {name!r} is a polars Object, which Arrow cannot hold; make it text or bytes"
+                )
+
+
+def check_duckdb(rows: Any, table: pa.Table) -> None:
+    """Takes a relation, and what it was exported as."""
+    if not _is_of("duckdb", rows):
+        return
+    for name, column, kind in zip(table.column_names, table.columns, rows.types, strict=True):
+        words = re.sub(r"'[^']*'|\"[^\"]*\"", "", str(kind))
+        wide = (leaf for chunk in column.chunks for leaf in leaves_of(chunk) if leaf.type == pa.decimal128(38, 0))
+        has_wrapped = "UHUGEINT" in words and any((pc.min(leaf).as_py() or 0) < 0 for leaf in wide)
+        if has_wrapped or re.search(r"\b(TIME WITH TIME ZONE|BIT)($|[,)\[])", words):
+            raise BadDataError(f"column {name!r} is {kind}, whose values DuckDB changes for Arrow; cast it to VARCHAR")
+
+
+def check_objects(field: pa.Field, values: Any) -> None:
+    """Arrow gives objects the type of the first, with microseconds at most, and cuts the rest to fit."""
+    if isinstance(values, pa.Array | pa.ChunkedArray) or not stores(field.type, pa.types.is_temporal):
+        return
+    values = getattr(getattr(values, "dtype", None), "categories", values)
+    if str(getattr(values, "dtype", "object")) == "object":
+        _check_times(field.name, plain(field.type), values)
+
+
+def _check_times(name: str, kind: pa.DataType, values: Iterable[Any]) -> None:
+    if pa.types.is_struct(kind):
+        records = [value for value in values if isinstance(value, dict)]
+        for member in kind:
+            _check_times(name, member.type, (record.get(member.name) for record in records))
+    elif kind.num_fields:
+        _check_times(name, kind.field(0).type, (item for v in values if isinstance(v, Iterable) for item in v))
+    elif pa.types.is_temporal(kind):
+        for value in values:
+            if _is_cut(value, kind):
+                raise BadDataError(
+                    f"column {name!r} has objects that Arrow would cut to {kind}, such as {value!r}; "
+                    "give them one type, as by pandas.to_datetime or to_timedelta"
+                )
+
+
+def _is_cut(value: Any, kind: pa.DataType) -> bool:
+    nanos = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
+    if isinstance(nanos, float):  # It is pandas' NaT.
+        return False
+    if isinstance(value, dt.datetime | dt.time) and bool(value.tzinfo) != bool(getattr(kind, "tz", None)):
+        return True
+    has_time = pa.types.is_date(kind) and isinstance(value, dt.datetime) and value.time() != dt.time()
+    return bool(has_time or (nanos and getattr(kind, "unit", "") != "ns"))

@@ -1,0 +1,265 @@
+"""Random tables are written, read, filtered, merged, cut and written back, and must always equal a plain list of rows.
+
+SEEDS=100-500 in the environment tries those in place of the usual few.
+"""
+
+import datetime as dt
+import json
+import math
+import operator
+import os
+import uuid
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import test_random_schemas
+from random_rows import Drawer, Family
+from test_random_schemas import assert_same, of_duckdb, write_with_pyarrow
+
+import tamp
+from tamp._columns import holds, plain
+
+Row = dict[str, Any]
+Choice = Callable[[Row], bool]
+
+SEEDS = range(*map(int, os.environ.get("SEEDS", "0-10").split("-")))
+LEVELS = ["debug", "info", "warn", "error"]
+# More rows than a scan has in a batch. They sort first, and the model leaves them out.
+FILLER = 131_100
+TESTS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
+
+
+class HardDrawer(Drawer):
+    """Also draws matrices, and parts that have had only nulls."""
+
+    def _family(self, depth: int) -> Family:
+        pick, shape = self.pick, self.pick.random()
+        if shape < 0.15:
+            return Family(lambda: pa.list_(pa.list_(pick.choice([pa.int32(), pa.int64()]), 2), 3))
+        if shape < 0.3 and depth < 2:
+            return Family(lambda kind=pick.choice([pa.null(), pa.struct({"n": pa.null()})]): pa.list_(kind))
+        return super()._family(depth)
+
+    def _value(self, kind: pa.DataType, nulls: float, *, is_nested: bool = True) -> Any:
+        if pa.types.is_null(kind):
+            return None
+        # One null would make a matrix a list of any size.
+        has_matrix = holds(kind, lambda part: getattr(part, "list_size", 0) == 3)
+        return super()._value(kind, 0 if has_matrix else nulls, is_nested=is_nested)
+
+    def _array(self, kind: pa.DataType, count: int) -> pa.Array:
+        """pyarrow's cast to an extension would spoil the nulls beside it, so those are left out."""
+        if holds(kind, lambda part: isinstance(part, pa.BaseExtensionType)) and holds(kind, pa.types.is_null):
+            return pa.nulls(count)
+        return super()._array(kind, count)
+
+    def rows(self) -> pa.Table:
+        rows = self.batch(only_common=False)
+        small = [self.pick.randrange(4) for _ in range(len(rows))]
+        more = {
+            "tenant": pa.array(self.pick.choices("ab", k=len(rows))),
+            "level": pa.DictionaryArray.from_arrays(pa.array(small, pa.int8()), LEVELS, ordered=True),
+            "user": pa.array([uuid.UUID(int=n << 100).bytes for n in small], pa.binary(16)),
+            "tick": pa.array([1000 + n for n in small], pa.time64("ns")),
+            "small": pa.array(small),
+        }
+        for name, values in more.items():
+            rows = rows.append_column(name, values)
+        return rows[self.pick.randrange(len(rows)) // 2 :]
+
+
+def by_id(rows: Iterable[Row]) -> dict[int, Row]:
+    """Some readers show a time in UTC, with no zone."""
+
+    def in_utc(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {name: in_utc(member) for name, member in value.items()}
+        if isinstance(value, list):
+            return list(map(in_utc, value))
+        return value.replace(tzinfo=None) if isinstance(value, dt.datetime) else value
+
+    return dict(in_utc(test_random_schemas.by_id(rows)))
+
+
+def rank(name: str, row: Row) -> Any:
+    """Orders a column's values. Python's times have no nanoseconds, so two columns go by the number that they were made of."""
+    value = row.get("small" if name in ("level", "tick") and name in row else name)
+    return None if value is None else (1, 0) if isinstance(value, float) and math.isnan(value) else (0, value)
+
+
+def as_sql(value: Any) -> str:
+    if isinstance(value, dt.timedelta):
+        return f"'{int(value.total_seconds())}s'"
+    if isinstance(value, dt.datetime) and value.tzinfo:
+        value = value.astimezone(dt.UTC)
+    return f"x'{value.hex()}'" if isinstance(value, bytes) else str(value) if isinstance(value, bool) else f"'{value}'"
+
+
+class History:
+    def __init__(self, client: tamp.Client, command: Callable[..., str], seed: int, path: Path) -> None:
+        self.client, self.command, self.table, self.path = client, command, f"differential_{seed}", path
+        self.drawer, self.newest_wins = HardDrawer(seed), seed % 3 == 0
+        self.pick = self.drawer.pick
+        self.model: dict[int, Row] = {}
+        self.written: list[pa.Table] = []
+        rule = "--newest-wins" if self.newest_wins else "--append-only"
+        self.sort_by = ["id"] if seed % 4 == 1 else ["key", "id"]
+        order = "--format-options=" + json.dumps({"sort_by": self.sort_by})
+        self.run("table", "create", self.table, "--format=parquet", rule, order, "--partition-by=tenant")
+
+    def run(self, *arguments: str) -> str:
+        assert not (output := self.command(*arguments)).startswith("failed"), output
+        return output
+
+    def noted(self, rows: pa.Table) -> pa.Table:
+        self.written.append(rows)
+        self.model |= {row["id"]: row for row in rows.to_pylist()}
+        return rows
+
+    def append(self) -> None:
+        self.client.append(self.table, self.noted(self.drawer.rows()))
+
+    def flush(self) -> None:
+        def parts() -> Iterator[tamp.Append]:
+            reused = np.zeros(99, "i8")
+            for rows in self.drawer.rows(), self.drawer.rows():
+                reused[: len(rows)] = rows["id"]
+                yield tamp.Append(self.table, self.noted(rows).set_column(0, "id", pa.array(reused[: len(rows)])))
+
+        self.client.flush(parts())
+
+    def put(self) -> None:
+        rows = self.noted(self.drawer.rows().drop_columns("level"))  # Its order needs a dictionary page.
+        try:
+            if self.pick.random() < 0.3 and not pa.types.is_timestamp(rows["key"].type):
+                pq.write_table(rows, self.path, use_deprecated_int96_timestamps=True)
+            else:
+                write_with_pyarrow(rows, self.path, self.pick)
+        except pa.ArrowException:  # It cannot write a few nested types.
+            self.client.append(self.table, rows)
+        else:
+            self.run("put", self.table, str(self.path))
+
+    def fill(self) -> None:
+        """Puts the rows of one append beyond the first batch of their row group."""
+        rows = self.noted(self.drawer.rows())
+        some = pa.concat_tables([rows[:1]] * 300).combine_chunks()
+        filler = pa.concat_tables([some] * (FILLER // 300)).combine_chunks().set_column(0, "id", pa.arange(-FILLER, 0))
+        self.client.append(self.table, pa.concat_tables([filler, rows]))
+
+    def overwrite(self) -> None:
+        if self.newest_wins:
+            rows = self.pick.choice(self.written)[-2:]
+            self.client.append(self.table, self.noted(rows.append_column("again", pa.repeat(True, len(rows)))))
+
+    def condition(self) -> tuple[str, tamp.Predicate, Choice]:
+        with self.client.snapshot(self.table) as snapshot:
+            kinds = {field.name: plain(field.type) for field in snapshot.schema}
+        row, (sign, test) = self.pick.choice(list(self.model.values())), self.pick.choice(list(TESTS.items()))
+        names = [
+            n for n, kind in kinds.items() if row.get(n) is not None and not kind.num_fields and kind != "halffloat"
+        ]
+        name = self.pick.choice(sorted(names))
+        value, text = row[name], as_sql(row[name].encode() if isinstance(row[name], str) else row[name])
+        if name == "user":
+            value = uuid.UUID(bytes=value)
+        elif name == "tick":
+            value, text = pa.scalar(1000 + row["small"], kinds[name]), f"'00:00:00.00000100{row['small']}'"
+        return (
+            '"{}" {} {}'.format(name.replace('"', '""'), sign, text),
+            test(tamp.column(name), value),
+            lambda other: rank(name, other) is not None and test(rank(name, other), rank(name, row)),
+        )
+
+    def check(self, wanted: Choice = lambda row: True, **chosen: Any) -> None:
+        want = by_id(filter(wanted, self.model.values()))
+        with self.client.snapshot(self.table, **chosen) as snapshot, snapshot.duckdb() as db:
+            polars, pandas = snapshot.polars(), snapshot.pandas()
+            found = {
+                "dataset()": without_filler(snapshot.dataset().to_table()),
+                "a union": without_filler(tamp.union([snapshot]).dataset().to_table()),
+                "pandas()": without_filler(pa.table(pandas)),
+            }
+            # The others show maps and wide decimals in ways of their own.
+            odd = [
+                f.name
+                for f in snapshot.schema
+                if holds(f.type, lambda t: pa.types.is_map(t) or pa.types.is_decimal256(t))
+            ]
+            others = {
+                "polars()": polars.filter(polars["id"] >= 0).to_dicts(),
+                "duckdb()": of_duckdb(db.sql(f"FROM {self.table} WHERE id >= 0")),
+            }
+        for reader, rows in found.items():
+            assert_same(by_id(rows), want, f"{reader} of {chosen}")
+        for reader, rows in others.items():
+            got, some = (by_id(row | dict.fromkeys(odd) for row in side) for side in (rows, want.values()))
+            assert_same(got, some, f"{reader} of {chosen}")
+        if "min_key" not in chosen:
+            lines = self.run("scan", self.table, "--where", " AND ".join(["id >= 0", *chosen.values()])).split("\n")
+            assert sorted(json.loads(line)["id"] for line in lines if line) == sorted(want), chosen
+
+    def filter(self) -> None:
+        where, _, wanted = self.condition()
+        try:
+            self.check(wanted, where=where)
+        except tamp.RefusedError as refusal:
+            assert "categories have another order" in str(refusal)
+
+    def seek(self) -> None:
+        name, row = self.sort_by[0], self.pick.choice(list(self.model.values()))
+        if (least := rank(name, row)) and not least[0]:
+            self.check(lambda other: rank(name, other) is not None and rank(name, other) >= least, min_key=row[name])
+
+    def delete(self) -> None:
+        where, predicate, goes = self.condition()
+        print(where)
+        try:
+            self.client.delete_rows(self.table, predicate).wait(120)
+        except tamp.RefusedError as refusal:
+            assert "categories have another order" in str(refusal)
+        else:
+            self.model = {id: row for id, row in self.model.items() if not goes(row)}
+        self.check()
+
+    def merge(self) -> None:
+        self.run("table", "merge", self.table)
+        deadline = dt.datetime.now(dt.UTC) + dt.timedelta(minutes=2)
+        while True:
+            with self.client.snapshot(self.table) as snapshot:
+                if len({(f.partition, f.position) for f in snapshot.files}) == len(
+                    {f.partition for f in snapshot.files}
+                ):
+                    return
+            assert dt.datetime.now(dt.UTC) < deadline, self.run("jobs", "--failing")
+
+    def write_back(self) -> None:
+        with self.client.snapshot(self.table) as snapshot:
+            self.client.replace(snapshot, snapshot.dataset().to_table())
+
+
+def without_filler(rows: pa.Table) -> list[Row]:
+    """Goes by slices, since pyarrow's filter is under test."""
+    rows.validate(full=True)
+    return [rows.slice(at, 1).to_pylist()[0] for at in np.flatnonzero(rows["id"].to_numpy() >= 0)]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_table_is_its_list_of_rows(
+    client: tamp.Client, command: Callable[..., str], seed: int, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    if seed % 5 == 0:
+        request.getfixturevalue("relayed")
+    h = History(client, command, seed, tmp_path / "input.parquet")
+    writes = [h.fill if h.sort_by == ["id"] else h.append, h.flush, h.put]
+    changes = [h.overwrite, h.filter, h.filter, h.seek, h.delete, h.delete, h.merge, h.write_back]
+    for step in *h.pick.sample(writes, 3), h.check, *h.pick.sample(changes, len(changes)), h.check:
+        if not h.model and h.written:
+            h.append()
+        print(step.__name__)
+        step()
