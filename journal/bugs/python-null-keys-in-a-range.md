@@ -4,7 +4,7 @@
 
 **Cause.** Python went by the sort order, where nulls come last, and Go by comparison.
 
-**Fix.** A null passes no comparison in Python either.
+**Fix.** A null in the first sort column is in no range in Python either. Later columns keep the sort order, so that paging by tuples loses no row.
 
 **Cost.** A program that pages by `min_key` must ask for null keys by `where`.
 

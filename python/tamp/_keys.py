@@ -83,11 +83,14 @@ def _outside(
         alike &= column == value
 
 
-def _bound(names: Sequence[str], values: Sequence[pa.Scalar], *, at_least: bool) -> pc.Expression:
-    """Compares columns in turn, as a sort does. NaN is above every number, and a null passes no comparison."""
+def _bound(
+    names: Sequence[str], values: Sequence[pa.Scalar], *, at_least: bool, is_first: bool = True
+) -> pc.Expression:
+    """Compares columns in turn, as a sort does. NaN and null sort after every value, but a null in the first is in no range."""
     if not values:
         return pc.scalar(True)
     column, value = pc.field(names[0]), values[0]
     above = (column > value) | column.is_nan() if pa.types.is_floating(value.type) else column > value
+    above = above if is_first else above | column.is_null()
     beyond = above if at_least else column < value
-    return beyond | ((column == value) & _bound(names[1:], values[1:], at_least=at_least))
+    return beyond | ((column == value) & _bound(names[1:], values[1:], at_least=at_least, is_first=False))

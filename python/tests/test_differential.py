@@ -42,7 +42,8 @@ class HardDrawer(Drawer):
         if shape < 0.15:
             return Family(lambda: pa.list_(pa.list_(pick.choice([pa.int32(), pa.int64()]), 2), 3))
         if shape < 0.3 and depth < 2:
-            return Family(lambda kind=pick.choice([pa.null(), pa.struct({"n": pa.null()})]): pa.list_(kind))
+            item = pick.choice([pa.null(), pa.struct({"n": pa.null()})])
+            return Family(lambda: pa.list_(item))
         return super()._family(depth)
 
     def _value(self, kind: pa.DataType, nulls: float, *, is_nested: bool = True) -> Any:
@@ -113,7 +114,8 @@ class History:
         self.run("table", "create", self.table, "--format=parquet", rule, order, "--partition-by=tenant")
 
     def run(self, *arguments: str) -> str:
-        assert not (output := self.command(*arguments)).startswith("failed"), output
+        output = self.command(*arguments)
+        assert not output.startswith("failed"), output
         return output
 
     def noted(self, rows: pa.Table) -> pa.Table:
