@@ -42,7 +42,7 @@ def test_a_range_of_keys_gives_exactly_its_rows(client: tamp.Client, table: str,
     alike = [i for i, key in enumerate(keys) if key[0] == keys[low][0]]
     cases: list[tuple[dict[str, Any], list[int]]] = [
         ({"min_key": keys[low], "max_key": keys[high]}, ids[low : high + 1]),
-        ({"min_key": keys[low]}, ids[low:]),
+        ({"min_key": keys[low]}, ids[low : len(ids) - rows[first].null_count]),
         ({"max_key": keys[low][0]}, ids[: alike[-1] + 1]),
         ({"key": keys[low][0]}, ids[alike[0] : alike[-1] + 1]),
     ]
