@@ -277,6 +277,16 @@ func TestOnlyARefusedObjectIsAMatterOfPermission(t *testing.T) {
 	}
 }
 
+func TestSomeAnswersSayNothingOfAnObject(t *testing.T) {
+	for code, want := range map[string]bool{"": true, "NoSuchBucket": true, "InvalidAccessKeyId": true, "InvalidObjectState": false} {
+		s := through(t, &tampv1.Store{}, func(w http.ResponseWriter, r *http.Request, _ http.Handler) { refuse(w, r, http.StatusNotFound, code) })
+		_, err := get(t.Context(), s, "a", 0, 1)
+		if told, is := errors.AsType[*callError](err); !is || told.SparesObject() != want {
+			t.Error(err)
+		}
+	}
+}
+
 // The server takes 350 writes a second, and 600 writers would send it many times that. Time is virtual.
 func TestThrottlingIsWaitedOutAtNearlyTheAllowedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

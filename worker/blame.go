@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"syscall"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,6 +25,9 @@ const (
 
 	probeName = "store-probe"
 	probeByte = '?'
+	// A store that fails at random does not pass for one that refuses an input in so many rounds. Where they are
+	// slow, each failure has had several tries.
+	blameRounds, blamePatience = 12, 3 * time.Second
 )
 
 // errResultTooLarge has the job's next attempt write larger files, and so fewer.
@@ -46,9 +50,15 @@ type readError struct {
 
 func (e *readError) Unwrap() error { return e.error }
 
+// A sparingError can tell that it says nothing of the object that was asked for.
+type sparingError interface {
+	error
+	SparesObject() bool
+}
+
 // blameStore decides whether the store is down, or refuses just one input, as it does an archived object.
-// It is the input's fault if that read fails again between two reads of an object that this worker has
-// just written.
+// It is the input's fault if that read keeps failing between reads of an object that this worker has
+// just written, unless the store's answer is about something else.
 func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 	failed, ok := errors.AsType[*readError](outage)
 	if !ok {
@@ -62,9 +72,14 @@ func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 	if err != nil || !readsProbe() {
 		return t.scopeOutage(ctx, outage)
 	}
-	_, refusal := t.readByte(ctx, failed.path, failed.offset)
-	if refusal == nil || !readsProbe() {
-		return outage
+	var refusal error
+	for round, began := 0, time.Now(); round == 0 || round < blameRounds && time.Since(began) < blamePatience; round++ {
+		if _, refusal = t.readByte(ctx, failed.path, failed.offset); refusal == nil || !readsProbe() {
+			return outage
+		}
+	}
+	if told, is := errors.AsType[sparingError](refusal); is && told.SparesObject() {
+		return refusedTableError{outage}
 	}
 	return &BadInputError{failed.path, fmt.Errorf("the store serves other objects, but not this one: %w", refusal)}
 }

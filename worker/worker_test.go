@@ -35,6 +35,10 @@ const (
 
 var errDown = errors.New("503")
 
+type proxyError struct{ error }
+
+func (proxyError) SparesObject() bool { return true }
+
 // store serves input as every object, and keeps what is put.
 type store struct {
 	input   string
@@ -195,12 +199,13 @@ func TestFailureIsReleasedWithItsCause(t *testing.T) {
 		"nil file": {&store{}, func(context.Context, *worker.Task) (worker.Result, error) {
 			return worker.Result{Files: []*tampv1.File{nil}}, nil
 		}, failed, "nil file"},
-		"damaged input":   {&store{input: "hello"}, blameInput, badInput, "corrupt"},
-		"missing input":   {&store{getErr: fs.ErrNotExist}, copyInput, badInput, "not exist"},
-		"short input":     {&store{input: "hel"}, copyInput, badInput, "shorter"},
-		"outage":          {&store{getErr: errDown}, copyInput, storeDown, "503"},
-		"broken transfer": {&store{input: "hel", readErr: io.ErrUnexpectedEOF}, copyInput, storeDown, "EOF"},
-		"refused input":   {&store{getErr: errDown, servesOwn: true}, copyInput, badInput, "serves other objects"},
+		"damaged input":    {&store{input: "hello"}, blameInput, badInput, "corrupt"},
+		"missing input":    {&store{getErr: fs.ErrNotExist}, copyInput, badInput, "not exist"},
+		"short input":      {&store{input: "hel"}, copyInput, badInput, "shorter"},
+		"outage":           {&store{getErr: errDown}, copyInput, storeDown, "503"},
+		"broken transfer":  {&store{input: "hel", readErr: io.ErrUnexpectedEOF}, copyInput, storeDown, "EOF"},
+		"refused input":    {&store{getErr: errDown, servesOwn: true}, copyInput, badInput, "serves other objects"},
+		"a proxy's answer": {&store{getErr: proxyError{errDown}, servesOwn: true}, copyInput, storeDown, "503"},
 		"passing outage": {&store{input: "hel", readErr: errDown, servesOwn: true}, func(ctx context.Context, task *worker.Task) (worker.Result, error) {
 			ctx, cancel := context.WithTimeout(ctx, 0)
 			defer cancel()

@@ -29,7 +29,8 @@ _PASSING = {
 }
 # pyarrow tells only in words. It has its own names for the codes that it knows, and gives the status of the others.
 _PYARROWS = re.compile(
-    r"AWS Error (\w+)(?: \(HTTP status (-?\d+)\))? during (\w+) operation(?:: Unable to parse ExceptionName: (\w+))?"
+    r"AWS Error (\w+)(?: \(HTTP status (-?\d+)\))? during (\w+) operation"
+    r"(?:: Unable to parse ExceptionName: ([\w.]+)|(: No response body|: $))?"
 )
 
 _Result = TypeVar("_Result")
@@ -42,9 +43,10 @@ class _Refusal(NamedTuple):
 
     @property
     def is_throttling(self) -> bool:
-        """An answer to a HEAD has no code."""
-        says_so = self.code == "SlowDown" or "Throttling" in self.code
-        return says_so or self.status == 429 or (self.status, self.operation) == (503, "HeadObject")
+        """An answer to a HEAD has no code. Some stores' 429 says ServiceUnavailable, whose status pyarrow hides."""
+        says_so = self.code.startswith("SlowDown") or "Throttling" in self.code
+        may_be = (self.code, self.status) == ("ServiceUnavailable", 0)
+        return says_so or may_be or self.status == 429 or (self.status, self.operation) == (503, "HeadObject")
 
     def may_pass(self, *, changes: bool) -> bool:
         if self.code == "AccessDenied":
@@ -84,5 +86,6 @@ def _refusal_in(error: Exception) -> _Refusal | None:
         is_broken = isinstance(error, exceptions.ConnectionError | exceptions.HTTPClientError)
         return _Refusal(_BROKEN) if is_broken else None
     if isinstance(error, OSError) and (told := _PYARROWS.search(str(error))):
-        return _Refusal(told[4] or told[1].title().replace("_", ""), int(told[2] or 0), told[3])
+        status = 503 if told[1] == "SERVICE_UNAVAILABLE" and told[5] else int(told[2] or 0)
+        return _Refusal(told[4] or told[1].title().replace("_", ""), status, told[3])
     return None

@@ -18,12 +18,18 @@ import (
 // StartMinIO runs the minio program on PATH until the test ends, with the same keys and bucket as Start.
 func StartMinIO(t testing.TB) *Server {
 	t.Helper()
+	return StartMinIOIn(t, t.TempDir())
+}
+
+// StartMinIOIn is StartMinIO on dir.
+func StartMinIOIn(t testing.TB, dir string) *Server {
+	t.Helper()
 	address, held, err := port.Hold(0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer held.Close()
-	s := &Server{Dir: t.TempDir(), Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
+	s := &Server{Dir: dir, Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
 	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, s.Dir)
 	s.cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey,
 		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off")
@@ -36,7 +42,7 @@ func StartMinIO(t testing.TB) *Server {
 		t.Fatal(err)
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if err := client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}); err == nil {
+		if err := client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}); err == nil || minio.ToErrorResponse(err).Code == "BucketAlreadyOwnedByYou" {
 			return s
 		} else if time.Now().After(deadline) {
 			t.Fatalf("MinIO did not start: %v", err)
