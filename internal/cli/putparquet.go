@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -37,7 +38,7 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 	}
 	w.Place = parquet.Place{Partition: c.partition(), Window: c.Window}
 	if err := c.eachParquet(1, func(_ int, file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
-		return nil, err
+		return nil, c.unlessReplay(ctx, conn, err)
 	}
 	if w.MustDeclare() {
 		if err := c.eachParquet(conversionsAtOnce, func(_ int, file io.ReaderAt, size int64) error { return w.Check(ctx, file, size) }); err != nil {
@@ -59,6 +60,20 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, err
 	}
 	return slices.Concat(runs...), uploaded()
+}
+
+// unlessReplay is for files that do not fit the table. They may have done before a column was dropped, and be in it.
+func (c *putCmd) unlessReplay(ctx context.Context, conn *connection, misfit error) error {
+	if c.Producer == "" || errors.As(misfit, new(*fs.PathError)) {
+		return misfit
+	}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	if last, _ := conn.Sequence(ctx, c.Table, c.Producer); c.Sequence > last {
+		return misfit
+	}
+	reason := fmt.Sprintf("sequence %d of producer %q was committed before, and Tamp cannot tell whether with these rows, which do not fit the table now: %v", c.Sequence, c.Producer, misfit)
+	return &client.VerdictError{Kind: tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED, Reason: reason}
 }
 
 // eachParquet starts the files in order until one fails, and returns the failure of the earliest.

@@ -5,7 +5,6 @@ import os
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import Self
-from urllib.parse import urlencode
 
 import pyarrow as pa
 
@@ -15,7 +14,7 @@ from ._deleting import Deletion, delete_rows, deletions
 from ._describing import readers_metadata
 from ._downsampling import Aggregate, downsampling
 from ._errors import Error, NoVerdictError, RefusedError
-from ._flush import Append, Appended, FlushError, flush
+from ._flush import Append, Appended, FlushError, flush, last_sequence
 from ._follow import Follower
 from ._joining import joining
 from ._keys import Key
@@ -207,8 +206,7 @@ class Client:
 
     def sequence(self, table: str, producer: str) -> int:
         """Returns the last sequence that the producer committed, or 0."""
-        query = urlencode({"producer": name("producer", producer)})
-        return int(self._nodes.call("GET", f"{table_path(table)}?{query}")["sequence"])
+        return last_sequence(self._nodes, table, name("producer", producer))
 
     def append(
         self,

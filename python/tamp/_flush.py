@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import TypeVar
+from urllib.parse import urlencode
 
 import pyarrow as pa
 
@@ -14,7 +15,7 @@ from ._batches import ask_once, batch, refused
 from ._cells import Partitions, Windows, checked_cell
 from ._errors import BadDataError, ConflictError, Error, NoVerdictError, RefusedError, SequenceUsedError
 from ._lease import Grant
-from ._nodes import Message, Nodes
+from ._nodes import Message, Nodes, table_path
 from ._pool import REQUESTS_AT_ONCE, Pool
 from ._replacing import Replacement
 from ._rows import as_table, detached
@@ -100,6 +101,8 @@ def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Append
             if leased:
                 with _holding(nodes, {lease for _, lease in leased}) as held:
                     _commit(nodes, _upload(write, leased), held)
+                for part, _ in leased:
+                    _doubt_a_misfit(nodes, part)
         time.sleep(pause)
     return [part.outcome for part in parts if part.outcome]
 
@@ -208,6 +211,22 @@ def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[
         return part, lease, runs
 
     return [(part, lease, runs) for part, lease, runs in in_parallel(upload, leased) if part.outcome is None]
+
+
+def _doubt_a_misfit(nodes: Nodes, part: _Part) -> None:
+    """Rows that no longer fit the table, as after a column was dropped, may be the replay of some that did."""
+    append, misfit = part.append, part.outcome
+    if isinstance(misfit, BadDataError) and append.producer:
+        with contextlib.suppress(Error):
+            if append.sequence <= last_sequence(nodes, append.table, append.producer):
+                part.outcome = SequenceUsedError(
+                    f"sequence {append.sequence} of {append.producer!r} was committed before, and Tamp cannot tell "
+                    f"whether with these rows, which do not fit the table now: {misfit}"
+                )
+
+
+def last_sequence(nodes: Nodes, table: str, producer: str) -> int:
+    return int(nodes.call("GET", f"{table_path(table)}?{urlencode({'producer': producer})}")["sequence"])
 
 
 def in_parallel(upload: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:

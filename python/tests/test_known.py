@@ -54,3 +54,23 @@ def test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash() -> None:
     with serving() as store:
         store.objects["/b/k"], store.checksums["/b/k"], store.algorithm = one_row, "3yBROm0K+E4=", "xxhash64"
         assert store.open(tamp.File("b/k", len(one_row), 1, "", 0)).to_table()["k"].to_pylist() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only glibc's on_exit is told the status")
+def test_a_fork_exits_without_glibc(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1]})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    code = f"""
+import os, signal, sys, threading, time, tamp, tamp._exit, types
+tamp._exit.ctypes = types.SimpleNamespace(CDLL=lambda _: None)
+with tamp.Client() as client, client.snapshot("{table}") as snapshot:
+    snapshot.dataset().to_table()
+    if not (child := os.fork()):
+        signal.alarm(10)
+        for _ in range(200):  # They take over the stacks of the parent's threads.
+            threading.Thread(target=time.sleep, args=(999,), daemon=True).start()
+        sys.exit(7)
+    print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+"""
+    assert int(run_apart(code)) == 7

@@ -11,6 +11,7 @@ import threading
 import uuid
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import tamp
@@ -238,3 +239,15 @@ def test_a_union_that_fails_closes_what_its_generator_made(client, table):
     with pytest.raises(tamp.RefusedError):
         tamp.union(made.append(client.snapshot(name)) or made[-1] for name in (table, "absent"))
     assert made[0]._hold.closed
+
+
+def test_a_replay_after_a_column_was_dropped_is_told_that_its_sequence_is_used(client, table, command, tmp_path):
+    client.create_table(table, ROWS.schema, sort_by=["k"])
+    client.append(table, ROWS, producer="p", sequence=1)
+    client.drop_columns(table, ["v"])
+    with pytest.raises(tamp.SequenceUsedError):
+        client.append(table, ROWS, producer="p", sequence=1)
+    with pytest.raises(tamp.BadDataError):
+        client.append(table, ROWS, producer="p", sequence=2)
+    pq.write_table(ROWS, path := str(tmp_path / "rows.parquet"))
+    assert "was committed before" in command("put", table, path, "--producer", "p", "--sequence", "1")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -12,7 +13,11 @@ import (
 // program declares what it can do, by names that are called capabilities, and gets no lease that needs any other.
 
 // needs are the capabilities without which a table gives no lease. An empty one is met by every program.
-type needs struct{ ofWriters, ofWorkers string }
+type needs struct {
+	ofWriters, ofWorkers string
+	// published says that files must be fit for Iceberg's engines.
+	published bool
+}
 
 // needsOf is the one place that says what a table needs. Where several rules apply it names the latest, so a capability
 // includes the earlier ones of its format. It is part of how entries are applied: a released level's answers may not change.
@@ -42,6 +47,11 @@ func (c *Catalog) noteNeeds(t *Table, before needs) {
 	now := t.cached.needs
 	if now.ofWriters != before.ofWriters && now.ofWriters != "" {
 		c.closeIngests(t)
+	}
+	if now.published && !before.published && c.Level() >= wire.Level4 {
+		// Their files would escape the check of publishing. The revision stops tokens that a client has yet to spend.
+		c.closeIngests(t)
+		t.optionsRevision = t.revision
 	}
 	if now.ofWorkers == before.ofWorkers {
 		return

@@ -12,7 +12,7 @@ func init() {
 	usual := needsOf
 	needsOf = func(spec *tampv1.TableSpec) needs {
 		if spec.GetPolicy().GetWeight() == 999 {
-			return needs{"f+new", "f+new"}
+			return needs{ofWriters: "f+new", ofWorkers: "f+new"}
 		}
 		return usual(spec)
 	}

@@ -18,7 +18,7 @@ const parquetFormat = "parquet"
 // Tied cells need writers and workers that know of them. Those also write the table's field ids, which a published one needs.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
 	if tiesOf(spec) != (ties{}) || spec.GetIceberg() != nil && spec.GetFormat() == parquetFormat {
-		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells"}
+		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells", published: spec.GetIceberg() != nil}
 	}
 	if mergesConvert(spec) {
 		return needs{ofWorkers: "parquet+schema"}
@@ -81,4 +81,8 @@ func (c *Catalog) noteOptions(t *Table, options string, extended bool) {
 	} else if options != t.spec.GetFormatOptions() && t.spec.GetFormat() != parquetFormat {
 		t.optionsRevision = t.revision
 	}
+}
+
+func hasDroppedColumns(spec *tampv1.TableSpec) bool {
+	return spec.GetFormat() == parquetFormat && strings.Contains(spec.GetSchema(), `"dropped":[`)
 }

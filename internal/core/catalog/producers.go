@@ -92,6 +92,17 @@ func (p producer) compare(sequence uint64, replay summary) (difference string, a
 	return readSummary(new(runstore.NewReader(packed))).compare(replay)
 }
 
+// countAlike returns how many recent commits have a replay's sizes and checksums. If several do, their format may
+// store a CRC32C in each block, which gives all files of one layout the same.
+func (p producer) countAlike(replay summary) (count int) {
+	for r := runstore.NewReader(p.recent); r.More(); {
+		if s := readSummary(&r); s.has&summaryRuns != 0 && s.runs == replay.runs {
+			count++
+		}
+	}
+	return count
+}
+
 // judgeSequence returns nil if a result has no producer or is its producer's next, and otherwise the answer.
 func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	name, sequence := req.Producer, req.Sequence
@@ -107,13 +118,22 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	case sequence == p.sequence+1:
 		return nil
 	}
-	difference, alike := p.compare(sequence, c.summaryOf(req))
+	replay := c.summaryOf(req)
+	difference, alike := p.compare(sequence, replay)
+	if difference != "" && c.Level() >= wire.Level4 && hasDroppedColumns(l.table.spec) {
+		// A replay must leave out a column that its original may have had.
+		replay.has &^= summaryDigest | summaryColumnDigest
+		difference, _ = p.compare(sequence, replay)
+	}
 	if difference != "" && !l.table.anyExpired(req.Runs) {
 		return c.refuseForGood(l, req, invalid("sequence %d of producer %q was committed with %s, so this is no replay and nothing was added. "+
 			"Give new rows the next sequence, %d, and each writer a name of its own", sequence, name, difference, p.sequence+1))
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
+	}
+	if alike && replay.has&summaryKeys != 0 && l.table.spec.GetFormat() != parquetFormat {
+		alike = p.countAlike(replay) <= 1
 	}
 	v := repeatVerdict(alike, wholeFingerprint(req))
 	c.closeLease(l, v)

@@ -17,6 +17,7 @@ const (
 	minuteSeconds = 60
 	hourSeconds   = 60 * minuteSeconds
 	daySeconds    = 24 * hourSeconds
+	weekSeconds   = 7 * daySeconds
 )
 
 // windowSeconds is the length that the table declares of its windows, or 0.
@@ -34,7 +35,7 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.
 	if start > end || start == end && t.cached.windowSeconds == 0 || namedByEnd || (Cell{Window: start}).Untimed() != 0 {
 		return cells, false
 	}
-	cells.MinWindow = new(start - 8*max(daySeconds, t.windowSeconds()))
+	cells.MinWindow = new(start - 8*max(daySeconds, cmp.Or(t.windowSeconds(), 2*daySeconds)))
 	return cells, true
 }
 
@@ -52,6 +53,9 @@ func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
 	}
 	start := filter.GetMinWindow()
 	before, length := im.windowBefore(start, around)
+	if (length == 0 || before <= start-length) && im.windowSeconds() == 0 {
+		before, length = im.stepBefore(start, around)
+	}
 	if length == 0 || before <= start-length {
 		return nil
 	}
@@ -92,6 +96,38 @@ func (im *Image) windowBefore(time int64, cells *tampv1.Cells) (before, length i
 		return before, 0
 	}
 	return before, length
+}
+
+// stepBefore is windowBefore for the other lengths that an undeclared table may have, which take more evidence: windows
+// that are all whole weeks apart, or all on one grid with at least two gaps of one step.
+func (im *Image) stepBefore(time int64, cells *tampv1.Cells) (before, length int64) {
+	windows, first, onGrid := map[int64]bool{}, int64(0), false
+	before = math.MinInt64
+	im.runsIn(cells, func(run *Run) bool {
+		if len(windows) == 0 {
+			first = run.Window
+		}
+		if windows[run.Window], length = true, gcd(length, run.Window-first); run.Window < time {
+			before = max(before, run.Window)
+		}
+		onGrid = run.Window == time || length != 0 && (time-first)%length == 0
+		return !onGrid
+	})
+	steps := 0
+	for window := range windows {
+		if windows[window+length] {
+			steps++
+		}
+	}
+	switch {
+	case onGrid, length == 0:
+		return before, 0
+	case steps >= 2:
+		return before, length
+	case length%weekSeconds == 0:
+		return before, weekSeconds
+	}
+	return before, 0
 }
 
 func gcd(a, b int64) int64 {

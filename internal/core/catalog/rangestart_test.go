@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -29,6 +31,13 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 		"any times":                      {windows: []int64{30, 60}, start: 31, inside: accepted},
 		"no times":                       {windows: []int64{hour - midnight, 2*hour - midnight}, start: hour + 1 - midnight, inside: accepted},
 		"declared days of another zone":  {retention: "window_seconds: 86400", windows: []int64{5 * hour}, start: day, inside: 5 * hour},
+		"weeks":                          {windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
+		"the latest week":                {windows: []int64{-13 * day, -6 * day}, start: 0, inside: -6 * day},
+		"the start of a week":            {windows: []int64{-14 * day, -7 * day}, start: 0, inside: accepted},
+		"six hours":                      {windows: []int64{0, 6 * hour, 12 * hour}, start: 15 * hour, inside: 12 * hour},
+		"days of another zone":           {windows: []int64{-43 * hour, -19 * hour, 5 * hour}, start: 0, inside: -19 * hour},
+		"ten seconds":                    {windows: []int64{10, 20, 30}, start: 25, inside: 20},
+		"days with gaps":                 {windows: []int64{-7 * day, -2 * day}, start: 0, inside: accepted},
 		"declared weeks":                 {retention: "window_seconds: 604800", windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
 		"shorter than they are declared": {retention: "window_seconds: 86400", windows: []int64{hour, 2 * hour}, start: 3 * hour, inside: accepted},
 		"named by their end":             {retention: "window_seconds: 0", windows: []int64{hour, 2 * hour}, start: hour + 1, inside: accepted},
@@ -52,4 +61,15 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T) {
+	const firstDay = 1_799_366_400
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 1}", fmt.Sprintf(`commit {#2@0 runs {window: %d file(2, a, 1, a, z)}}`, firstDay))
+	var wrong error
+	if noon := (&tampv1.ListFilesRequest{MinWindow: new(int64(firstDay + daySeconds/2))}); c.Table("t").ImageFor(noon).CheckRangeStart(noon) == nil {
+		wrong = errors.New("a listing from noon leaves out a table's only day")
+	}
+	known.Bug(t, wrong)
 }

@@ -23,6 +23,8 @@ type summary struct {
 	// Of each run's cell, its turn in that cell, and its digests or else its files' checksums. Only this can show that two
 	// results are alike, and it cannot show that they differ: the same rows can be written in other bytes, or other runs.
 	runs uint32
+	// Of what files with no digests say of their rows. A format that stores CRC32Cs of its own gives other rows the same checksum.
+	keys uint32
 }
 
 type summaryFlags uint64
@@ -33,7 +35,12 @@ const (
 	// Level 1 has neither of these.
 	summaryCells summaryFlags = 16
 	summaryRuns  summaryFlags = 32
+	// This needs level 4.
+	summaryKeys summaryFlags = 64
 )
+
+// Every file that ends with its own CRC32C has this checksum, which so says nothing of it.
+const checksumOfSealedFile = 0x48674bc7
 
 type summaryHash struct {
 	flag  summaryFlags
@@ -41,8 +48,8 @@ type summaryHash struct {
 }
 
 // hashes are in the order in which they are packed.
-func (s *summary) hashes() [4]summaryHash {
-	return [...]summaryHash{{summaryDigest, &s.digest}, {summaryColumnDigest, &s.columnDigest}, {summaryCells, &s.cells}, {summaryRuns, &s.runs}}
+func (s *summary) hashes() [5]summaryHash {
+	return [...]summaryHash{{summaryDigest, &s.digest}, {summaryColumnDigest, &s.columnDigest}, {summaryCells, &s.cells}, {summaryRuns, &s.runs}, {summaryKeys, &s.keys}}
 }
 
 func (c *Catalog) summaryOf(req *wire.Result) summary {
@@ -69,7 +76,26 @@ func (c *Catalog) summaryOf(req *wire.Result) summary {
 		s.has, s.runs = s.has|summaryRuns, uint32(runs)
 	}
 	s.has, s.cells = s.has|summaryCells, uint32(cells)
+	if s.has == summaryCells|summaryRuns && c.Level() >= wire.Level4 {
+		s.addKeys(req.Runs)
+	}
 	return s
+}
+
+// addKeys is for a summary that goes by checksums.
+func (s *summary) addKeys(runs string) {
+	s.has |= summaryKeys
+	var f File
+	for run := range runstore.Each(runs) {
+		hash := mix(xxhash.Sum64String(run.Partition), uint64(run.Window))
+		for _, r := run.Open(); r.More(); {
+			if r.Next(&f); f.Checksum == checksumOfSealedFile {
+				s.has &^= summaryRuns
+			}
+			hash = mix(hash, xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
+		}
+		s.keys += uint32(hash)
+	}
 }
 
 // contentOf hashes a run by the digests that are named, or if there are none, by its files' bytes.
@@ -142,5 +168,5 @@ func (s summary) compare(replay summary) (difference string, alike bool) {
 	case both&summaryCells != 0 && replay.cells != s.cells:
 		return "other cells to add to or to replace than these", false
 	}
-	return "", both&summaryRuns != 0 && replay.has == s.has && replay.runs == s.runs
+	return "", both&summaryRuns != 0 && (replay.has^s.has)&^summaryKeys == 0 && replay.runs == s.runs && (both&summaryKeys == 0 || replay.keys == s.keys)
 }
