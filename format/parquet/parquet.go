@@ -51,7 +51,10 @@ func (parquetFormat) Capabilities() []string {
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
 
 // codec is a [format.FileMerger].
-type codec struct{ table *columns.Schema }
+type codec struct {
+	table     *columns.Schema
+	published bool
+}
 
 // recentSchemas saves a worker parsing a table's columns for each job. Tables with the same ones share an entry.
 var recentSchemas [16]atomic.Pointer[loadedSchema]
@@ -78,7 +81,7 @@ func newCodec(table *tampv1.TableSpec) (*codec, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &codec{table: options}, nil
+	return &codec{table: options, published: table.GetIceberg() != nil}, nil
 }
 
 func (*codec) Extension() string { return ".parquet" }
@@ -145,7 +148,7 @@ func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*c
 		admitted, err = c.table.Admit(own, columns.Stored)
 	}
 	if err == nil {
-		err = checkPublished(table, admitted.Numbered(), own)
+		err = checkPublished(table, admitted.Numbered(), own, in)
 	}
 	if err == nil {
 		described, err = read(c, in)

@@ -133,9 +133,10 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 		return nil, err
 	}
 	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.table.NewestWins}, readers: make([]column.Reader, len(runs))}
+	portable := c.published
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), writer: &p.writer}
-		c.plan = column.Plan{Leaf: &leaf.stored, Categories: leaf.categories, ReadAsDictionary: leaf.isCategorical(), OnlyCodes: leaf.isPolarsCategorical()}
+		c.plan = column.Plan{Leaf: &leaf.stored, Categories: leaf.categories, ReadAsDictionary: leaf.isCategorical(), OnlyCodes: leaf.isPolarsCategorical(), Portable: portable}
 		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
 		p.columns = append(p.columns, c)
 	}

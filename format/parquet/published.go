@@ -1,11 +1,13 @@
 package parquet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,19 +18,34 @@ func CheckPublished(ctx context.Context, table *tampv1.TableSpec, file io.Reader
 	if err != nil {
 		return err
 	}
-	_, own, err := openNew(ctx, file, size)
+	in, own, err := openNew(ctx, file, size)
 	if err != nil {
 		return err
 	}
-	return checkPublished(table, c.table, own)
+	return checkPublished(table, c.table, own, in)
 }
 
-func checkPublished(spec *tampv1.TableSpec, table, file *columns.Schema) error {
+func checkPublished(spec *tampv1.TableSpec, table, file *columns.Schema, in *input) error {
 	if spec.GetIceberg() == nil {
 		return nil
 	}
-	if err := table.IcebergReads(file); err != nil {
+	err := cmp.Or(table.IcebergReads(file), in.checkPortable())
+	if misread := file.MisreadAsRequired(); err == nil && misread != nil {
+		err = fmt.Errorf("the field %q may not be null in a struct that may, which some Iceberg engines filter wrongly", misread[0].Name)
+	}
+	if err != nil {
 		return unfitError{fmt.Errorf("the table is published, and unless the file is converted, %w", err)}
+	}
+	return nil
+}
+
+func (in *input) checkPortable() error {
+	for group := range in.groups {
+		for _, leaf := range in.leaves {
+			if err := column.CheckPortable(in.chunk(group, leaf)); err != nil {
+				return fmt.Errorf("column %q has %w, which some Iceberg engines misread or cannot read", leaf.path, err)
+			}
+		}
 	}
 	return nil
 }

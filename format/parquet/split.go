@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/quarrystone/tamp/format"
@@ -47,7 +48,8 @@ type share struct {
 // split returns the small files of each cell, as runs in the order of their rows' arrival.
 func (c *conversion) split(given Cell) (map[Cell][][]*input, error) {
 	p, runs := c.pass, map[Cell][][]*input{}
-	if _, err := p.survey(c.in); err != nil {
+	readers, err := p.survey(c.in)
+	if err != nil {
 		return nil, err
 	}
 	// The columns that place a row are read twice, each time by a cursor of their own.
@@ -57,11 +59,17 @@ func (c *conversion) split(given Cell) (map[Cell][][]*input, error) {
 		tied[i] = cursor{leaf: t.leaf, reader: new(column.Reader)}
 	}
 	step := min(max(sliceBytes/c.in.bytesPerRow(), 1), int64(sizes.groupRows))
-	release, err := c.reserve(min(step, c.in.rows) * (3*c.in.bytesPerRow() + sliceBytesPerRow))
+	memory := readers.inTurn + min(step, c.in.rows)*(3*c.in.bytesPerRow()+sliceBytesPerRow)
+	// Pages leave little garbage, so they may also take the room that is kept for that. Their file then runs alone.
+	if limit := c.task.MemoryLimit(); memory-readers.inTurn*2/3 <= limit {
+		memory = min(memory, limit)
+	}
+	release, err := c.reserve(memory)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	defer p.dropPages(readers)
 	for left := c.in.rows; left > 0; left -= step {
 		rows := int(min(left, step))
 		s := &slice{cells: slices.Repeat([]Cell{given}, rows), sums: make([]uint64, rows)}
@@ -92,6 +100,15 @@ func (c *conversion) split(given Cell) (map[Cell][][]*input, error) {
 		}
 	}
 	return runs, nil
+}
+
+// dropPages frees what a pass has read, which no reservation will cover any longer.
+func (p *pass) dropPages(held need) {
+	clear(p.readers)
+	p.unsorted, p.sorted, p.writer, p.buffers, p.columns, p.keys, p.sorter = column.Vector{}, column.Vector{}, column.Writer{}, nil, nil, nil, sorter{}
+	if held.inTurn > readerAllowance {
+		runtime.GC() // The next file's pages should take their place, and not come on top.
+	}
 }
 
 func (c *conversion) readSlice(from *cursor, v *column.Vector, rows int) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -134,6 +135,9 @@ func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) erro
 	for _, file := range fresh {
 		group.Go(func() error {
 			err := parquet.CheckPublished(ctx, snapshot.Table.Spec, task.ReaderAt(ctx, file), int64(file.Bytes))
+			if err == nil && strings.ContainsAny(file.Path, "#?%") {
+				err = fmt.Errorf("engines take its path for a URI, in which #, ? and %% have other meanings: %w", worker.ErrUnfit)
+			}
 			if err != nil {
 				if err = fmt.Errorf("%q: %w", file.Path, err); !errors.Is(err, worker.ErrUnfit) {
 					return err

@@ -92,6 +92,9 @@ func (s *Schema) CheckIcebergAfter(before *Schema) error {
 	if err := s.CheckIceberg(); err != nil {
 		return err
 	}
+	if err := s.CheckIcebergNames(); err != nil && before.CheckIcebergNames() == nil {
+		return err
+	}
 	if err := s.IcebergReads(before); err != nil {
 		return fmt.Errorf(`%w; keep the column as it is, or change it between "tamp table alter --no-iceberg" and "--iceberg", which rewrites its files`, err)
 	}

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,5 +139,71 @@ func TestACommitThatCannotBeJudgedIsUnknown(t *testing.T) {
 	r.token = client.NewSecret()
 	if _, text := r.ask("/t", commit); !strings.Contains(text, unknown) {
 		t.Errorf("a credential that is no longer known was told %s", text)
+	}
+}
+
+func TestOnlyOneOfManyCreationsAtOnceSucceeds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{})
+	for i := range 5 {
+		var created atomic.Int32
+		var rivals sync.WaitGroup
+		for range 8 {
+			rivals.Go(func() {
+				status, text := r.ask("", fmt.Sprintf(`{"name":"n%d","schema":{"type":"struct","fields":[{"id":1,"name":"id","type":"long"}]}}`, i))
+				if status == http.StatusOK {
+					created.Add(1)
+				} else if status != http.StatusConflict {
+					t.Error(text)
+				}
+			})
+		}
+		if rivals.Wait(); created.Load() != 1 {
+			t.Errorf("%d requests made one table", created.Load())
+		}
+	}
+}
+
+func TestALoadSharesNoManifestOfAShorterEdition(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{})
+	first := r.load()["main"]
+	_, err := r.admin.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Iceberg: &tampv1.IcebergChange{KeepMs: 86_400_000}})
+	if r.check(err); r.load()["main"] == first {
+		t.Error("a load that must last for a day got the manifests of an hour")
+	}
+}
+
+func TestOnlyACallerThatMaySeeBackupsPlansATag(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{Tags: new(uint32(100))})
+	backup, err := r.admin.CreateBackup(t.Context())
+	r.check(err)
+	refs := r.load()
+	for refs[backup] == 0 {
+		time.Sleep(100 * time.Millisecond)
+		refs = r.load()
+	}
+	scoped := r
+	scoped.token = client.NewSecret()
+	r.check(r.admin.CreateLimitedCredential(t.Context(), "scoped", tampv1.Role_ROLE_READER, "t", scoped.token))
+	for _, test := range []struct {
+		caller rig
+		ref    string
+		want   int
+	}{{r, backup, http.StatusOK}, {scoped, "main", http.StatusOK}, {scoped, backup, http.StatusForbidden}} {
+		if status, text := test.caller.ask("/t/plan", fmt.Sprintf(`{"snapshot-id":%d}`, refs[test.ref])); status != test.want {
+			t.Errorf("a plan of %s got %d, not %d: %s", test.ref, status, test.want, text)
+		}
+	}
+}
+
+func TestNoFieldOfAStructThatMayBeNullIsCalledRequired(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{})
+	status, text := r.ask("", `{"name":"n","schema":{"type":"struct","fields":[{"id":1,"name":"id","type":"long"},
+		{"id":2,"name":"geo","type":{"type":"struct","fields":[{"id":3,"name":"lat","required":true,"type":"double"}]}}]}}`)
+	if status != http.StatusOK || !strings.Contains(text, `"name":"lat","required":false`) {
+		t.Error(text)
 	}
 }

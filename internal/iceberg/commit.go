@@ -68,10 +68,10 @@ func (s *Server) commit(r *request) error {
 		return err
 	}
 	wanted, err := body.change(metadata.UUID(found))
-	if err == nil && wanted.schema != nil {
+	if err == nil && (wanted.schema != nil || wanted.appends != nil) {
 		before := found
-		if err = addColumns(r, found, wanted.schema); err == nil {
-			found, err = r.table()
+		if found, err = declareColumns(r, found, wanted.schema); err == nil && found.GetId() != before.GetId() {
+			err = errDropped
 		}
 		if err != nil && wanted.appends != nil {
 			return refuseAppends(r.Context(), r.caller, before, wanted.appends, err)
@@ -167,24 +167,30 @@ func (s *snapshot) checkAppend(earlier []snapshot) error {
 	return nil
 }
 
-func addColumns(r *request, table *tampv1.Table, wanted *metadata.Type) error {
+// declareColumns gives a table the schema that an engine wants or, if that is nil, the one by which it has written its files.
+func declareColumns(r *request, table *tampv1.Table, wanted *metadata.Type) (*tampv1.Table, error) {
 	shape, err := metadata.ShapeOf(table.GetSpec())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	after, err := shape.WithColumns(wanted)
-	if err != nil {
-		return unsupported("the schema was not changed, or has changed since it was loaded: %v", err)
-	} else if after == shape.Schema {
-		return nil
+	after := shape.Schema
+	if wanted != nil {
+		if after, err = shape.WithColumns(wanted); err != nil {
+			return nil, unsupported("the schema was not changed, or has changed since it was loaded: %v", err)
+		}
+	}
+	if after == shape.Schema && !shape.Looser {
+		return table, nil
 	}
 	request := &tampv1.DeclareSchemaRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), Columns: &tampv1.TableSpec{}, AsStored: true}
 	request.Columns.FormatOptions, request.Columns.Schema = after.Texts()
 	ctx, cancel := bounded(r.Context())
 	defer cancel()
 	answer, err := r.caller.DeclareSchema(ctx, request)
-	if answer.GetMisfit() != "" {
-		return unsupported("the schema was not changed: %s", answer.GetMisfit())
+	if err != nil {
+		return nil, err
+	} else if answer.GetMisfit() != "" {
+		return nil, unsupported("the schema was not changed: %s", answer.GetMisfit())
 	}
-	return err
+	return r.table()
 }

@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"time"
@@ -48,7 +49,9 @@ func (s *Server) createTable(r *request) error {
 	table, err := r.caller.GetTable(ctx, name)
 	exists := err == nil
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
-		table, err = r.caller.CreateTable(ctx, spec)
+		if table, err = r.caller.CreateTable(ctx, spec); err == nil {
+			exists, err = hasOtherCreator(ctx, r.caller, table)
+		}
 	}
 	if exists || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
 		return &failure{http.StatusConflict, "AlreadyExistsException", "Tamp has a table of that name"}
@@ -56,6 +59,24 @@ func (s *Server) createTable(r *request) error {
 		return err
 	}
 	return s.answerWithTable(r, table, time.Now())
+}
+
+// creator is a producer whose one commit, of no rows, decides which of several requests has made a table.
+const creator = "iceberg-creator"
+
+func hasOtherCreator(ctx context.Context, c *caller, table *tampv1.Table) (bool, error) {
+	for {
+		ingest, _, err := claim(ctx, c, table, nil)
+		if err != nil {
+			return false, err
+		}
+		_, err = ingest.CommitSequence(ctx, creator, 1)
+		if ingest.Close(); client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+			return true, nil
+		} else if !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+			return false, err
+		}
+	}
 }
 
 // home returns the location of every namespace. Some engines need one, to propose a new table's.

@@ -138,6 +138,7 @@ func (s *Server) begin(ctx context.Context, next, old *view, head *tampv1.Listin
 	switch {
 	case old.snapshot == nil:
 	case metadata.UUID(old.table) != metadata.UUID(next.table), !old.bucket.Location.SameObjects(next.bucket.Location),
+		old.edition.GetKeepMs() < next.edition.GetKeepMs(), // Its manifests would go too soon.
 		old.shape.Key != next.shape.Key, old.shape != next.shape && next.shape.IcebergReads(old.shape.Schema) != nil:
 		return errChanged
 	case next.began.Sub(old.storeChecked) < storeCheckInterval:

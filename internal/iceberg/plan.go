@@ -58,6 +58,12 @@ func (s *Server) plan(r *request) error {
 
 // planSnapshot reads manifests, since the coordinators know only a table's newest version.
 func (s *Server) planSnapshot(ctx context.Context, c *caller, scan manifests.Scan, visit func(manifests.File) error) error {
+	if manifests.IsTag(scan.Snapshot) {
+		// The cluster says who may see backups.
+		if _, err := newestBackups(ctx, c, 1); err != nil {
+			return err
+		}
+	}
 	bucket, root, err := s.storeOf(ctx, c)
 	if err != nil {
 		return err

@@ -93,7 +93,8 @@ var errChanged = errors.New("the table was replaced, taken over or altered durin
 
 // checkListing judges the first part of a listing.
 func checkListing(head *tampv1.Listing, edition *manifests.Edition) error {
-	if head.GetTable().GetId() != edition.GetTableId() || head.GetTable().GetIncarnation() != edition.GetIncarnation() {
+	if head.GetTable().GetId() != edition.GetTableId() || head.GetTable().GetIncarnation() != edition.GetIncarnation() ||
+		head.GetTable().GetSpec().GetIceberg().GetKeepMs() > edition.GetKeepMs() {
 		return errChanged
 	}
 	return checkPublished(head.GetTable())

@@ -113,7 +113,7 @@ func listTag(ctx context.Context, c *caller, v *view, id string) (*manifests.Sna
 			if !v.reads(part.GetTable()) {
 				return errChanged
 			}
-			if builder, err = manifests.NewBuilder(ctx, v.bucket, v.edition, v.shape, part.GetTable().GetVersion()); err != nil {
+			if builder, err = manifests.NewTagBuilder(ctx, v.bucket, v.edition, v.shape, part.GetTable().GetVersion()); err != nil {
 				return err
 			}
 		}
@@ -135,7 +135,7 @@ func (v *view) reads(past *tampv1.Table) bool {
 
 // renewed copies to the view's edition those of a snapshot's manifests that can no longer be shared.
 func renewed(ctx context.Context, v *view, old *manifests.Snapshot) (*manifests.Snapshot, error) {
-	builder, err := manifests.NewBuilder(ctx, v.bucket, v.edition, v.shape, uint64(old.Sequence-1))
+	builder, err := manifests.NewTagBuilder(ctx, v.bucket, v.edition, v.shape, uint64(old.Sequence-1))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,14 @@ import (
 )
 
 // A snapshot's id is its edition's number and then a count, so any process can find its manifest list.
-const countBits = 22
+const (
+	countBits = 22
+	// tagBit is set in the count of a backup's snapshot.
+	tagBit = 1 << (countBits - 1)
+)
+
+// IsTag reports whether a snapshot is of a backup.
+func IsTag(snapshot int64) bool { return snapshot&tagBit != 0 }
 
 // An Edition is one that this process was granted, and so the only one to write in.
 type Edition struct {
@@ -29,7 +36,7 @@ func (e *Edition) use() time.Duration { return time.Duration(e.GetUseMs()) * tim
 // that what is written in it can be shared by later snapshots.
 func (e *Edition) Serves(table *tampv1.Table, asked time.Time) bool {
 	return e != nil && e.GetTableId() == table.GetId() && e.GetIncarnation() == table.GetIncarnation() &&
-		e.GetKeepMs() == table.GetSpec().GetIceberg().GetKeepMs() && asked.Before(e.Asked.Add(e.use()/4)) && e.snapshots.Load() < 1<<(countBits-1)
+		e.GetKeepMs() == table.GetSpec().GetIceberg().GetKeepMs() && asked.Before(e.Asked.Add(e.use()/4)) && e.snapshots.Load() < tagBit/2
 }
 
 // Path returns a new one in its folder.
@@ -39,7 +46,7 @@ func (e *Edition) Path(suffix string) string {
 
 func (e *Edition) nextSnapshot() (int64, error) {
 	count := e.snapshots.Add(1)
-	if e.GetNumber() >= 1<<(63-countBits) || count >= 1<<countBits {
+	if e.GetNumber() >= 1<<(63-countBits) || count >= tagBit {
 		return 0, errors.New("the edition has no more ids for snapshots")
 	}
 	return int64(e.GetNumber())<<countBits | count, nil

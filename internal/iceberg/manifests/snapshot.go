@@ -94,6 +94,13 @@ func NewBuilder(ctx context.Context, bucket Bucket, edition *Edition, shape *met
 	return b, err
 }
 
+// NewTagBuilder is NewBuilder for a table as a backup has it.
+func NewTagBuilder(ctx context.Context, bucket Bucket, edition *Edition, shape *metadata.Shape, version uint64) (*Builder, error) {
+	b, err := NewBuilder(ctx, bucket, edition, shape, version)
+	b.snapshot |= tagBit
+	return b, err
+}
+
 // Add takes the next part.
 func (b *Builder) Add(part *tampv1.Listing) error {
 	b.replaced, b.changed = append(b.replaced, part.GetReplaced()...), b.changed || len(part.GetReplaced())+len(part.GetRuns()) > 0

@@ -31,6 +31,8 @@ type Shape struct {
 	SchemaJSON json.RawMessage
 	// Key is the same for two shapes if manifests that were written for one are good for the other.
 	Key string
+	// Looser says that some field may be null here that may not in the table's own schema, as an earlier release left it.
+	Looser bool
 
 	// These are nil unless that half of a cell is tied, and the table has its first columns.
 	partition, window *columns.Field
@@ -42,14 +44,18 @@ type Shape struct {
 
 // ShapeOf takes the spec of a published table.
 func ShapeOf(spec *tampv1.TableSpec) (*Shape, error) {
-	schema, err := columns.Load(spec)
+	var schema *columns.Schema
+	own, err := columns.Load(spec)
+	if err == nil {
+		schema, err = own.ForIceberg()
+	}
 	if err == nil {
 		err = schema.CheckIceberg()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the schema of table %q cannot be published: %w", spec.GetName(), err)
 	}
-	s := &Shape{Schema: schema, keyLayout: schema.KeyLayout(), Key: fmt.Sprint(schema.Ties)}
+	s := &Shape{Schema: schema, Looser: schema != own, keyLayout: schema.KeyLayout(), Key: fmt.Sprint(schema.Ties)}
 	if schema.PartitionBy != "" {
 		s.partition = schema.Column(schema.PartitionBy)
 	}

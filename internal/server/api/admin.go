@@ -31,7 +31,10 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 			return nil, badRequest(err)
 		}
 	}
-	if err := checkPublished(req.Spec); err != nil {
+	if err := checkPublished(req.Spec, req.GetSpec().GetRestoring() == ""); err != nil {
+		return nil, err
+	}
+	if _, err := loosen(req.Spec); err != nil {
 		return nil, err
 	}
 	// The door may send a command more than once, so every one names the drop that it follows.

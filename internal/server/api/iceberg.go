@@ -27,7 +27,7 @@ func (s *Service) BeginEdition(ctx context.Context, req *tampv1.BeginEditionRequ
 }
 
 // checkPublished refuses a spec that is published, and that some engine would misread.
-func checkPublished(spec *tampv1.TableSpec) error {
+func checkPublished(spec *tampv1.TableSpec, isNew bool) error {
 	if spec.GetIceberg() == nil {
 		return nil
 	}
@@ -41,6 +41,8 @@ func checkPublished(spec *tampv1.TableSpec) error {
 		err = errors.New(`slashes divide its name into namespaces, and none may be empty, "." or ".."; give it another name`)
 	case len(levels) == 2 && levels[0] == "default":
 		err = fmt.Errorf("engines would take it for the table %q; give it another name", levels[1])
+	case err == nil && isNew:
+		err = cmp.Or(schema.CheckIceberg(), schema.CheckIcebergNames())
 	case err == nil:
 		err = schema.CheckIceberg()
 	}
@@ -50,7 +52,25 @@ func checkPublished(spec *tampv1.TableSpec) error {
 	return nil
 }
 
-// checkPublishedChange is checkPublished for what a request makes of a table.
+// loosen changes a spec that has passed checkPublished, if engines would misread some field as required, and reports whether it did.
+func loosen(spec *tampv1.TableSpec) (bool, error) {
+	if spec.GetIceberg() == nil || spec.GetRestoring() != "" {
+		return false, nil
+	}
+	own, err := schemaOf(spec)
+	if err != nil {
+		return false, err
+	}
+	loose, err := own.ForIceberg()
+	if err != nil {
+		return false, badRequest(err)
+	} else if loose != own {
+		spec.FormatOptions, spec.Schema = loose.Texts()
+	}
+	return loose != own, nil
+}
+
+// checkPublishedChange is checkPublished for what a request makes of a table. It may add to the request.
 func checkPublishedChange(before *tampv1.TableSpec, req *tampv1.AlterTableRequest) error {
 	if req.GetIceberg().GetOff() || before.GetIceberg() == nil && req.GetIceberg() == nil {
 		return nil
@@ -61,8 +81,18 @@ func checkPublishedChange(before *tampv1.TableSpec, req *tampv1.AlterTableReques
 	after := proto.CloneOf(before)
 	after.Iceberg = &tampv1.Iceberg{}
 	after.FormatOptions, after.Schema = cmp.Or(req.FormatOptions, before.FormatOptions), cmp.Or(req.Schema, before.Schema)
-	if err := checkPublished(after); err != nil || before.GetIceberg() == nil {
+	if err := checkPublished(after, before.GetIceberg() == nil); err != nil {
 		return err
+	}
+	if req.Iceberg != nil || req.FormatOptions != "" {
+		if changed, err := loosen(after); err != nil {
+			return err
+		} else if changed {
+			req.FormatOptions, req.Schema = after.FormatOptions, after.Schema
+		}
+	}
+	if before.GetIceberg() == nil {
+		return nil
 	}
 	had, err := schemaOf(before)
 	if err != nil {

@@ -115,6 +115,9 @@ func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) 
 		return nil, err
 	}
 	after, rows, err := declared(before, req)
+	if err == nil && spec.GetIceberg() != nil {
+		after, err = after.ForIceberg()
+	}
 	if err == nil && after != before && spec.GetIceberg() != nil {
 		err = after.CheckIcebergAfter(before)
 	}

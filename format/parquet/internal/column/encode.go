@@ -47,7 +47,7 @@ func (p *Plan) followInputs() {
 func (p *Plan) onlyCodes() bool { return p.OnlyCodes || p.Categories != nil }
 
 func (p *Plan) allows(encoding footer.Encoding) bool {
-	if p.ReadAsDictionary && encoding != footer.Plain && encoding != footer.RLEDictionary {
+	if p.ReadAsDictionary && encoding != footer.Plain && encoding != footer.RLEDictionary || p.Portable && !isPortableEncoding(encoding, p.Leaf.Type) {
 		return false
 	}
 	// Inputs may store a decimal in other ways than the output does.

@@ -36,6 +36,8 @@ type Plan struct {
 	ReadAsDictionary, OnlyCodes bool
 	// DictionaryRoom is a size that a dictionary of texts may reach however seldom its entries have been used so far.
 	DictionaryRoom int
+	// Portable keeps to the codecs and encodings that all of Iceberg's engines read.
+	Portable bool
 
 	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
 	encoding, fallback footer.Encoding
@@ -99,7 +101,7 @@ type Writer struct {
 func (w *Writer) Start(plan *Plan, sink Sink) {
 	plan.chunks++
 	w.plan, w.leaf, w.sink, w.rows, w.hashes = plan, plan.Leaf, sink, 0, w.hashes[:0]
-	w.chunk = &Chunk{Metadata: footer.ColumnMetaData{Type: w.leaf.Type, Codec: plan.Inputs.usualCodec()}}
+	w.chunk = &Chunk{Metadata: footer.ColumnMetaData{Type: w.leaf.Type, Codec: plan.codec()}}
 	w.resetPage()
 	w.statistics.reset(w.leaf)
 	if !plan.decided {

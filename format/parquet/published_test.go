@@ -1,0 +1,69 @@
+package parquet_test
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	pq "github.com/parquet-go/parquet-go"
+
+	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+func TestAPublishedTableGetsOnlyCodecsAndEncodingsThatAllEnginesRead(t *testing.T) {
+	type plain struct {
+		K int64 `parquet:"k"`
+	}
+	type split struct {
+		K int64   `parquet:"k"`
+		V float64 `parquet:"v,split"`
+	}
+	type deltas struct {
+		K int64   `parquet:"k"`
+		V [4]byte `parquet:"v,delta"`
+	}
+	for name, file := range map[string][]byte{
+		"LZ4": fileWith(t, []plain{{1}}, pq.Compression(&pq.Lz4Raw)), "Brotli": fileWith(t, []plain{{1}}, pq.Compression(&pq.Brotli)),
+		"split": fileWith(t, []split{{1, 2}}), "deltas": fileWith(t, []deltas{{K: 1}}),
+	} {
+		tb := newTable("k")
+		check := func(data []byte) error {
+			return parquet.CheckPublished(t.Context(), tb.spec, bytes.NewReader(data), int64(len(data)))
+		}
+		tb.mustPut(t, file)
+		tb.spec.Iceberg = &tampv1.Iceberg{}
+		tb.mustPut(t, file)
+		if err := check(tb.store.Object(tb.runs[0].Files[0].Path)); !errors.Is(err, worker.ErrUnfit) {
+			t.Errorf("%s: of a file from before, publishing says %v", name, err)
+		}
+		if err := errors.Join(check(tb.store.Object(tb.runs[1].Files[0].Path)), check(tb.merge(t, 1)[0])); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestASortReservesMemoryForItsPages(t *testing.T) {
+	type row struct {
+		K int64  `parquet:"k"`
+		V string `parquet:"v,plain"`
+	}
+	rows, text := make([]row, 96), strings.Repeat("a", 1<<20)
+	for i := range rows {
+		rows[i] = row{int64(-i), text}
+	}
+	tb, file := newTable("k"), fileWith(t, rows, pq.Compression(&pq.Snappy), pq.PageBufferSize(1<<30))
+	// This has room for a slice of the rows, and not for their page beside it.
+	w, err := parquet.NewWriter(tb.spec, worker.NewBudget(136<<20).Within(worker.NewTask(&tampv1.Lease{Table: tb.spec}, tb.store, nil)))
+	if err == nil {
+		w.Sorts, err = true, w.Admit(t.Context(), bytes.NewReader(file), int64(len(file)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := w.Check(t.Context(), bytes.NewReader(file), int64(len(file))); err == nil || !strings.Contains(err.Error(), "of memory") {
+		t.Error(err)
+	}
+}

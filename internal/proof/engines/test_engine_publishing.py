@@ -1,0 +1,71 @@
+"""What a table had before it was published, or gets afterwards, is read rightly."""
+
+import contextlib
+import socket
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.exceptions import CommitFailedException
+from readers import catalog, cli, client, planning_catalog, publish, sql
+from test_engine_tables import store
+
+GEO = pa.struct([pa.field("lat", pa.float64(), nullable=False)])
+
+
+@pytest.mark.parametrize("published", ["first", "with_the_column", "last"])
+def test_a_required_field_of_a_null_struct_is_null(name: str, published: str, tmp_path: Path) -> None:
+    rows = pa.table({"id": [1, 2], "geo": pa.array([{"lat": 51.5}, None], GEO)})
+    client.create_table(name, rows.schema.remove(1) if published == "first" else rows.schema, sort_by=["id"])
+    if published != "last":
+        cli("table", "alter", name, "--iceberg")
+    pq.write_table(rows, path := str(tmp_path / "rows.parquet"))
+    cli("put", name, path)
+    client.append(name, rows)
+    cli("table", "alter", name, "--iceberg")
+    table = catalog().load_table(("default", name))
+    table.append(rows)
+    for where, wanted in {"geo.lat IS NULL": [2] * 3, "geo.lat IS NOT NULL": [1] * 3}.items():
+        assert table.scan(where).to_arrow()["id"].to_pylist() == wanted
+        assert [row["id"] for row in sql(f"SELECT id FROM {name} WHERE {where}")] == wanted
+
+
+def test_a_planned_count_has_its_filter(name: str) -> None:
+    rows = pa.table({"id": range(100)})
+    publish(name, rows.schema)
+    client.append(name, rows)
+    table = planning_catalog().load_table(("default", name))
+    assert table.scan("id < 5", snapshot_id=table.current_snapshot().snapshot_id).count() == 5
+
+
+def test_a_file_whose_path_is_no_uri_is_rewritten(name: str) -> None:
+    rows = pa.table({"id": [1]}, pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})]))
+    pq.write_table(rows, f"tamp/{name}/batch#1.parquet", filesystem=store())
+    cli("table", "create", name, "--format", "parquet", "--format-options", '{"sort_by": ["id"]}')
+    cli("import", "--prefix", name, "--table", name)
+    cli("resume", name)
+    cli("table", "alter", name, "--iceberg")
+    assert catalog().load_table(("default", name)).scan().to_arrow().num_rows == 1
+
+
+def test_polars_takes_the_stores_endpoint_from_a_loads_config(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    rows = pa.table({"id": [1]})
+    publish(name, rows.schema)
+    client.append(name, rows)
+    table = catalog().load_table(("default", name))
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{nobody.getsockname()[1]}")
+        assert pl.scan_iceberg(table, storage_options=table.config).collect().rows() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its request is that of an append, which never conflicts")
+def test_known_bug_two_upserts_that_match_no_row_insert_twice(name: str) -> None:
+    rows = pa.table({"id": [1], "v": ["a"]})
+    publish(name, rows.schema)
+    for table in [catalog().load_table(("default", name)) for _ in range(2)]:
+        with contextlib.suppress(CommitFailedException):
+            table.upsert(rows, join_cols=["id"])
+    assert len(cli("scan", name).splitlines()) == 1
