@@ -32,6 +32,7 @@ type Entry struct {
 	// The clock by which runs age. It is shard time, except that it goes on while the shard is idle.
 	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// When its leader made it, in Unix ms by the store's clock, or 0 if it did not know. It changes no state.
+	// From level 4, one that does not know gives a guess: the time by its own clock, negated.
 	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -104,31 +103,28 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64, known Name) (c *catalo
 			err = s.checkGap(ctx, resumed, timeMs)
 		}
 		if err == nil {
-			c, _, err = s.load(ctx, g, func(link readLink) int { return link.entriesUntil(timeMs) })
+			c, err = s.loadUntil(ctx, g, timeMs)
 		}
 		return err
 	})
 	return c, err
 }
 
-// entriesUntil counts the entries that were made no later than a time.
-//
-// A leader that has yet to hear from the store leaves its entries undated. They are dated back from the next that is, by the
-// age clock. That stands still while the whole shard is down, so they may pass for later than they were, but never for earlier.
-func (l readLink) entriesUntil(timeMs int64) int {
-	knownMs, knownAgeMs := l.Header.GetTimeMs(), l.Header.GetAgeMs()
-	for i, data := range slices.Backward(l.entries) {
-		entry, err := wire.ReadEntry(data)
-		ageMs := max(entry.AgeMs, entry.TimeMs)
-		if entry.UnixMs != 0 {
-			knownMs, knownAgeMs = entry.UnixMs, ageMs
-		}
-		// Applying it reports the error.
-		if err != nil || knownMs-max(0, knownAgeMs-ageMs) <= timeMs {
-			return i + 1
-		}
+// loadUntil replays the way to a goal up to a time.
+func (s *search) loadUntil(ctx context.Context, g goal, timeMs int64) (*catalog.Catalog, error) {
+	p, err := s.pathTo(ctx, g)
+	if err != nil {
+		return nil, err
 	}
-	return 0
+	earlier, err := s.Header(ctx, p.Checkpoint.Name())
+	if err != nil {
+		return nil, err
+	}
+	c, _, err := s.load(ctx, g, func(link readLink) (entries int) {
+		entries, earlier = link.entriesUntil(timeMs, earlier), link.Header
+		return entries
+	})
+	return c, err
 }
 
 // goalAt goes back from a whole link, a checkpoint at a time, to a path that starts no later than a time and ends no earlier.

@@ -26,18 +26,30 @@ func (s *Shipper) nowMs() int64 {
 	return c.theirs.Add(s.env.Now().Sub(c.askedAt)).UnixMilli()
 }
 
-// entryTimeMs gives 0 if the machine has slept, or its clock has jumped, since the store was asked. That may be long ago in an idle shard.
+// entryTimeMs gives the store's time, or else this machine's as a guess: the store has yet to answer, or the machine has
+// slept or its clock has jumped since it did. That may be long ago in an idle shard.
 func (s *Shipper) entryTimeMs() int64 {
 	c, now := s.clock.Load(), s.env.Now()
+	if c == nil {
+		return guess(now)
+	}
 	passed := now.Sub(c.askedAt)
 	if byWallClock := now.Round(0).Sub(c.askedAt); (byWallClock - passed).Abs() >= nearEnough {
-		return 0
+		return guess(now)
 	}
 	return c.theirs.Add(passed).UnixMilli()
 }
 
+// guess is as in wire.Entry.
+func guess(now time.Time) int64 { return min(0, -now.UnixMilli()) }
+
+// lendClock has the replica date its entries, from the first that it makes as a leader.
+func (s *Shipper) lendClock(ctx context.Context) error {
+	return s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
+}
+
 func (s *Shipper) setClock(ctx context.Context, v view, at site) error {
-	if c := s.clock.Load(); c != nil && c.tenure == v.GetTenure() && v.dated && s.since(c.askedAt) < setClockEvery && s.entryTimeMs() != 0 {
+	if c := s.clock.Load(); c != nil && c.tenure == v.GetTenure() && v.dated && s.since(c.askedAt) < setClockEvery && s.entryTimeMs() > 0 {
 		return nil
 	}
 	theirs, err := at.store.Now(ctx, at.Prefix())
@@ -49,5 +61,5 @@ func (s *Shipper) setClock(ctx context.Context, v view, at site) error {
 		clock.theirs = clock.askedAt
 	}
 	s.clock.Store(&clock)
-	return s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
+	return s.lendClock(ctx)
 }

@@ -24,6 +24,9 @@ func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error
 		return nil
 	}
 	waited := s.since(s.start.at)
+	if s.id == catalog.ClusterShard {
+		waited = s.since(s.unhinderedAt) // The head would show a link from before this replica led.
+	}
 	left := min(s.cfg.Watch, max(2*v.shipEvery(), leastWatch)) - waited
 	switch {
 	case s.id == catalog.ClusterShard && left > 0:

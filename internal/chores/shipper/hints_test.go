@@ -34,3 +34,17 @@ func TestACopyWithoutItsShardZeroStillSeesThatItsOriginalRuns(t *testing.T) {
 		wantPhase(c, chainstate.Open)
 	})
 }
+
+func TestAFailoverDoesNotBeginTheWatchAgain(t *testing.T) {
+	inCluster(t, onebox.Options{Members: 3}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		image := c.Image()
+		c.Stop()
+		c = image.Start(c.T).Table(c.Name)
+		files := c.Ingest(1)
+		time.Sleep(5 * time.Second)
+		c.Crash(c.Leader(0))
+		time.Sleep(5 * time.Second)
+		wantRestorable(c, files...)
+	})
+}

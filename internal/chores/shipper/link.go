@@ -98,7 +98,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 	}
 	if n := len(d.entries); n > 0 {
 		last, _ := wire.ReadEntry(d.entries[n-1]) // It has been applied.
-		d.header.TimeMs = cmp.Or(last.UnixMs, d.header.TimeMs)
+		d.header.TimeMs = cmp.Or(max(last.UnixMs, 0), d.header.TimeMs)
 	}
 	return err
 }

@@ -83,7 +83,9 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	v, at, head, err := s.readOwnHead(ctx, tenure)
 	if err != nil {
 		// An original could write no link in that time either.
-		s.start.at = s.env.Now()
+		if s.start.at = s.env.Now(); !errors.Is(err, errNewTenure) {
+			s.unhinderedAt = s.start.at
+		}
 		return err
 	}
 	if err := s.setClock(ctx, v, at); err != nil {

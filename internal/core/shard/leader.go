@@ -242,7 +242,9 @@ func (l *leader) cut() *proposal {
 	var bytes int
 	requests, l.carried, bytes = l.fit(requests)
 	if len(requests) > 0 && l.outbox.StoreClock != nil {
-		entry.UnixMs = l.outbox.StoreClock()
+		if entry.UnixMs = l.outbox.StoreClock(); entry.UnixMs < 0 && l.catalog.Level() < wire.Level4 {
+			entry.UnixMs = 0
+		}
 	}
 	data, work := wire.BeginEntry(slices.Grow(l.spareData, bytes), entry), 0
 	for i := range requests {
