@@ -5,7 +5,6 @@
 | What happened | Cause | Now | Test |
 | --- | --- | --- | --- |
 | A move went to a copy that lacked an upload which waited for a salvage. | It looked only for the files of tables and backups. | It is refused, unless the present store lacks that upload too. | `TestAMoveLeavesNoUploadBehindThatWaitsForASalvage` |
-| An import checked its objects in the old store, and committed in the new. | The request did not say which store it had checked. | From level 4 it does, and is refused in another. | `TestAnImportIsRefusedIfTheStoreHasMovedSinceItsCheck` |
 | The manual's copy of the root lacked imported files. | They lie outside it. | It says to copy them. | None |
 
 **Cost.** None that was seen.
