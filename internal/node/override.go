@@ -91,13 +91,9 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 		return err
 	}
 	for _, h := range m.hosted() {
-		var donor uint64
-		var refusal error
-		if err := h.call(ctx, func(time.Duration) { donor, refusal = h.shard.Replica().OverrideDonor() }); err != nil {
+		donor, err := h.awaitOverrideDonor(ctx)
+		if err != nil {
 			return err
-		}
-		if refusal != nil {
-			return fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, refusal)
 		}
 		if donor == 0 {
 			continue
@@ -109,6 +105,20 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 		visit(state.(*shard.State).Current())
 	}
 	return nil
+}
+
+// awaitOverrideDonor gives members that are starting some time to reply. Each loads its shards one by one, so
+// status may have ceased to name one that some shard has yet to hear from.
+func (h *shardHost) awaitOverrideDonor(ctx context.Context) (donor uint64, err error) {
+	const tries, rest = 100, 100 * time.Millisecond
+	var refusal error
+	for range tries {
+		if err := h.call(ctx, func(time.Duration) { donor, refusal = h.shard.Replica().OverrideDonor() }); err != nil || refusal == nil {
+			return donor, err
+		}
+		time.Sleep(rest)
+	}
+	return 0, fmt.Errorf("%w: shard %d: %w", ErrConflict, h.id, refusal)
 }
 
 // preview returns the state that a member's whole log makes.

@@ -78,3 +78,13 @@ func TestFailedStartQuotesTheLogAndLeavesNothing(t *testing.T) {
 		t.Errorf("left behind: %v", left)
 	}
 }
+
+func TestTheEndOfAChildIsToldWithItsSignal(t *testing.T) {
+	cluster, err := local.Start(t.Context(), local.Config{Nodes: 1, MetadataOnly: true})
+	must(t, err)
+	defer cluster.Close()
+	node := cluster.Nodes[0]
+	if node.Kill(); !strings.Contains(node.Ending(), "n1 ended (signal: killed)") {
+		t.Error(node.Ending())
+	}
+}

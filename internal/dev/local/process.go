@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +34,7 @@ func IsChild() bool { return os.Getenv(ChildVariable) != "" }
 func ExitWithParent() {
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // An error, too, means that the pipe is gone.
+		fmt.Fprintln(os.Stderr, "the parent process has ended")
 		os.Exit(1)
 	}()
 }
@@ -97,7 +99,16 @@ func (p *Process) Err() error {
 	if r.err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s ended (%w); its log ends:\n%s", p.Name, r.err, p.LogTail())
+	return p.ending(r.err)
+}
+
+// Ending waits for the latest run to end, and gives its exit status or signal, and the end of the log.
+func (p *Process) Ending() string {
+	return cmp.Or(p.Err(), p.ending(errors.New("exit status 0"))).Error()
+}
+
+func (p *Process) ending(how error) error {
+	return fmt.Errorf("%s ended (%w); its log ends:\n%s", p.Name, how, p.LogTail())
 }
 
 // Start runs the process, unless it is running, and waits until it accepts connections if it has an address.
@@ -111,7 +122,7 @@ func (p *Process) Start(ctx context.Context) error {
 		}
 		select {
 		case <-p.Done():
-			return fmt.Errorf("%s ended before it listened on %s; its log ends:\n%s", p.Name, p.Address, p.LogTail())
+			return fmt.Errorf("before it listened on %s, %s", p.Address, p.Ending())
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not listening on %s: %w", p.Name, p.Address, context.Cause(ctx))
 		case <-time.After(10 * time.Millisecond):

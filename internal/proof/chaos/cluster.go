@@ -201,5 +201,5 @@ func mustRun(p *local.Process) error {
 	if p.Running() {
 		return nil
 	}
-	return found(0, "process ended", "%s ended by itself; its log ends:\n%s", p.Name, p.LogTail())
+	return found(0, "process ended", "with no fault, %s", p.Ending())
 }
