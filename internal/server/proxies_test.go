@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -86,7 +87,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).Flush()
 	_, _ = io.Copy(w, answer.Body)
 	for _, name := range []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"} {
-		w.Header()[http.TrailerPrefix+name] = append(answer.Header[name], answer.Trailer[name]...)
+		w.Header()[http.TrailerPrefix+name] = slices.Concat(answer.Header[name], answer.Trailer[name])
 	}
 }
 
