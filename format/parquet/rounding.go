@@ -56,7 +56,10 @@ func (p *pass) checkRounding(target *schema, inputs []*input) error {
 func (in *input) mayHaveNulls(leaf *node) bool {
 	a := newAdapter(in.schema, leaf)
 	for group := range in.groups {
-		if !a.hasValues || !in.isTamps || in.chunk(group, a.source).Statistics.NullCount != 0 {
+		if !a.hasValues || !in.isTamps {
+			return true
+		}
+		if known := &in.chunk(group, a.source).Statistics; known.NullCount != 0 || len(known.MinValue) == 0 {
 			return true
 		}
 	}

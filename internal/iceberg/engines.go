@@ -29,8 +29,7 @@ func (r *request) checkEngine(spec *tampv1.TableSpec) error {
 	for _, c := range shape.Columns {
 		c.Walk(func(path string, f *columns.Field) {
 			if f.Nullable && err == nil {
-				err = badRequest("column %q may be null, and a filter of iceberg-go 0.7 skips a row group in which exactly half of it is: upgrade to 0.8. "+
-					"A program that filters by no such column may send a User-Agent of its own, with rest.WithHeaders", path)
+				err = badRequest("column %q may be null, and a filter of iceberg-go 0.7 skips a row group in which exactly half of it is: upgrade to 0.8", path)
 			}
 		})
 	}

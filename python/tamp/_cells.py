@@ -13,7 +13,7 @@ from ._columns import plain
 from ._converting import column_as, floor_divided
 from ._errors import BadDataError
 from ._kernels import taken
-from ._run import without_views
+from ._run import reorderable
 from ._schemas import Fit
 from ._sources import for_arrow
 
@@ -95,7 +95,7 @@ def by_cell(rows: pa.Table, partition: Partitions, window: Windows) -> Iterator[
     )
     groups = cells.group_by(["partition", "window"], use_threads=False).aggregate([("row", "list")])
     # One take for all the cells, since each take joins a table's chunks first.
-    rows, start = taken(without_views(rows), pc.list_flatten(groups["row_list"])), 0
+    rows, start = taken(reorderable(rows), pc.list_flatten(groups["row_list"])), 0
     for name, number, members in zip(groups["partition"], groups["window"], groups["row_list"], strict=True):
         yield name.as_py(), number.as_py(), rows.slice(start, len(members))
         start += len(members)

@@ -6,10 +6,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._bounds import scale_of
-from ._columns import INT96_BYTES, holds, items_of, plain, retyped
+from ._columns import INT96_BYTES, holds, items_of, plain, retyped, stores
 from ._describing import categories_of
 from ._errors import BadDataError
 from ._kernels import without_nulls
+
+# A column of this size may need offsets of 64 bits.
+LARGE_BYTES = 2**31 - 2
+_LARGE_TEXTS = pa.large_string(), pa.large_binary()
 
 
 def converted(rows: pa.Table, schema: pa.Schema) -> pa.Table:
@@ -22,10 +26,21 @@ def converted(rows: pa.Table, schema: pa.Schema) -> pa.Table:
 
 
 def column_as(column: pa.ChunkedArray, field: pa.Field) -> pa.ChunkedArray:
-    chunks = [_as(chunk, field, field.name) for chunk in column.chunks]
+    chunks = [_as(piece, field, field.name) for chunk in column.chunks for piece in _pieces(chunk)]
     for chunk in chunks:
         _check_required(field.name, field, chunk)
     return pa.chunked_array(chunks, field.type)
+
+
+def _pieces(values: pa.Array) -> Iterator[pa.Array]:
+    """Offsets of 32 bits reach 2 GiB, and a slice keeps those of the whole."""
+    if values.get_total_buffer_size() < LARGE_BYTES or not stores(values.type, _LARGE_TEXTS.__contains__):
+        yield values
+    elif len(values) < 2 or holds(values.type, pa.types.is_dictionary) or values.nbytes < LARGE_BYTES:
+        yield pa.concat_arrays([values])
+    else:
+        for half in values[: len(values) // 2], values[len(values) // 2 :]:
+            yield from _pieces(half)
 
 
 def cast(rows: pa.Table, schema: pa.Schema) -> pa.Table:

@@ -9,10 +9,11 @@ import pyarrow.compute as pc
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
-from . import _seal, _thrift
+from . import _thrift
 from ._columns import INT96_BYTES, Columns, parts_of, plain, retyped, schema_of
 from ._conditions import filter_of
 from ._converting import leaves_of
+from ._mending import with_footer
 from ._nodes import Message
 
 _SECONDS = pa.decimal128(38, 9)
@@ -86,8 +87,7 @@ class Mixed:
         for entry in metadata[_FILE_ENTRIES][1][1]:
             if entry[_ENTRY_KEY][1] == b"ARROW:schema":
                 entry[_ENTRY_VALUE] = _thrift.BINARY, base64.b64encode(self._shown.serialize())
-        data = file.to_pybytes()
-        return pa.py_buffer(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(metadata))
+        return with_footer(file, metadata)
 
 
 def _leaf_types(schema: pa.Schema) -> list[pa.DataType]:

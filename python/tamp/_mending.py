@@ -8,12 +8,13 @@ import pyarrow.compute as pc
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
-from . import _thrift
+from . import _seal, _thrift
 from ._columns import holds, is_unusual_json, is_view, parts_of, plain, stores
 
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
 _FILE_ROWS, _COLUMN_INDEX = 3, 6  # The index's length follows its offset.
+_VALUES, _NULL_COUNT = 5, 3
 
 
 def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
@@ -107,6 +108,22 @@ def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool, rows: i
             chunk.pop(_COLUMN_INDEX, None)
             chunk.pop(_COLUMN_INDEX + 1, None)
     return _thrift.as_footer(metadata)
+
+
+def without_half_null_counts(file: pa.Buffer) -> pa.Buffer:
+    """iceberg-go 0.7 takes a chunk of which exactly half is null for all null, unless it has no statistics."""
+    metadata, changed = _thrift.of_footer(pq.read_metadata(pa.BufferReader(file))), False
+    for group in metadata[_FILE_GROUPS][1][1]:
+        for chunk in (chunk[_CHUNK_METADATA][1] for chunk in group[_GROUP_CHUNKS][1][1]):
+            if _STATISTICS in chunk and 2 * chunk[_STATISTICS][1].get(_NULL_COUNT, (0, 0))[1] == chunk[_VALUES][1]:
+                del chunk[_STATISTICS]
+                changed = True
+    return with_footer(file, metadata) if changed else file
+
+
+def with_footer(file: pa.Buffer, metadata: _thrift.Struct) -> pa.Buffer:
+    data = file.to_pybytes()
+    return pa.py_buffer(data[: -_seal.footer_bytes(data)] + _thrift.as_footer(metadata))
 
 
 def local_copy(pieces: Iterable[bytes]) -> pa.Buffer:

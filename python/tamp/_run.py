@@ -12,11 +12,12 @@ import pyarrow.parquet as pq
 
 from ._bounds import float_form, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
-from ._converting import cast, check_values, converted
+from ._converting import LARGE_BYTES, cast, check_values, converted
 from ._describing import notes_of
 from ._errors import BadDataError
 from ._int96 import Mixed
 from ._kernels import taken, without_unused_categories
+from ._mending import without_half_null_counts
 from ._schemas import Fit
 from ._seal import sealed
 
@@ -79,7 +80,7 @@ def winners(keys: Sequence[pa.ChunkedArray], versions: pa.ChunkedArray | None) -
 
 class SortedRows:
     def __init__(self, rows: pa.Table, fit: Fit) -> None:
-        options, rows = fit.options, without_views(rows)
+        options, rows = fit.options, reorderable(rows)
         deciding = converted(rows, pa.schema(map(fit.schema.field, filter(None, [*options.sort_by, options.version]))))
         self.keys = sort_keys(deciding, options.columns, options.sort_by)
         self._declared = [options.columns[name] for name in options.sort_by]
@@ -91,6 +92,7 @@ class SortedRows:
         # A column with no type is left out, and so reads as null whatever type it gets later.
         typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
         self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
+        self._is_published = fit.spec.get("iceberg") is not None
         has_int96 = any("INT96" in options.columns[field.name] for field in typed)
         is_mixed = has_int96 and not fit.settings["use_deprecated_int96_timestamps"]
         self._mixed = Mixed(self._schema, options.columns) if is_mixed else None
@@ -138,11 +140,30 @@ class SortedRows:
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
                     writer.write_table(self._written(group, end), min(2 * step, _ROW_GROUP_ROWS))
             data = self._mixed.relabelled(sink.getvalue()) if self._mixed else sink.getvalue()
+            data = without_half_null_counts(data) if self._is_published else data
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data))
             _check_chunks(footer)
             keys = self._key(start), self._key(end - 1)
             yield Part(sealed(data, footer), end - start, *keys, self._bounds(self._rows[start:end]))
+
+
+def reorderable(rows: pa.Table) -> pa.Table:
+    """Arrow joins a column's chunks to reorder it, so a large one needs long offsets."""
+    rows = without_views(rows)
+    if all(column.num_chunks < 2 for column in rows.columns):
+        return rows
+    pairs = zip(rows.schema, rows.columns, strict=True)
+    fields = [retyped(field, _with_long_offsets) if column.nbytes >= LARGE_BYTES else field for field, column in pairs]
+    return cast(rows, pa.schema(fields, rows.schema.metadata))
+
+
+def _with_long_offsets(kind: pa.DataType) -> pa.DataType:
+    if pa.types.is_list(kind):
+        return pa.large_list(kind.value_field)
+    return (
+        pa.large_string() if kind in (pa.string(), pa.json_()) else pa.large_binary() if kind == pa.binary() else kind
+    )
 
 
 def without_views(rows: pa.Table) -> pa.Table:

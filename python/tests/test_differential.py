@@ -187,12 +187,7 @@ class History:
                 "a union": without_filler(tamp.union([snapshot]).dataset().to_table()),
                 "pandas()": without_filler(pa.table(pandas)),
             }
-            # The others show maps and wide decimals in ways of their own.
-            odd = [
-                f.name
-                for f in snapshot.schema
-                if holds(f.type, lambda t: pa.types.is_map(t) or pa.types.is_decimal256(t))
-            ]
+            odd = [field.name for field in snapshot.schema if holds(field.type, is_shown_otherwise)]
             others = {
                 "polars()": polars.filter(polars["id"] >= 0).to_dicts(),
                 "duckdb()": of_duckdb(db.sql(f"FROM {self.table} WHERE id >= 0")),
@@ -243,6 +238,11 @@ class History:
     def write_back(self) -> None:
         with self.client.snapshot(self.table) as snapshot:
             self.client.replace(snapshot, snapshot.dataset().to_table())
+
+
+def is_shown_otherwise(kind: pa.DataType) -> bool:
+    """polars or DuckDB gives these in a type of its own."""
+    return bool(pa.types.is_map(kind) or pa.types.is_decimal256(kind) or kind == pa.duration("ns"))
 
 
 def without_filler(rows: pa.Table) -> list[Row]:

@@ -19,6 +19,8 @@ from test_marks import CONFLICTS
 from test_types import merged
 
 import tamp
+from tamp._converting import column_as
+from tamp._run import reorderable
 
 Command = Callable[..., str]
 KEYS = pa.schema({"k": pa.int64()})
@@ -70,6 +72,15 @@ def test_a_put_refuses_values_that_their_type_does_not_allow(
     wide = pa.array([0, -1000], pa.decimal128(4)).view(pa.decimal128(3))
     for values, cause in (LATIN, "not UTF-8"), (wide, "over 3 digits"):
         assert cause in put(command, table, pa.table(of(values)), tmp_path)
+
+
+def test_over_2_gib_of_text_can_be_sorted_and_converted() -> None:
+    """An append of it would take 5 GiB. These zeros take none, since they are never copied whole."""
+    zeros, offsets = pa.py_buffer(np.zeros(2**31 + 1, "u1")), pa.py_buffer(np.array([0, 2**30, 2**31, 2**31 + 1]))
+    texts = pa.Array.from_buffers(pa.large_binary(), 3, [None, offsets, zeros])
+    assert column_as(pa.chunked_array([texts[2:]]), pa.field("v", pa.binary())).to_pylist() == [b"\0"]
+    chunked = pa.table({"v": pa.chunked_array([texts[:1].cast(pa.binary())] * 3)})
+    assert reorderable(chunked)["v"].type == pa.large_binary()
 
 
 WHOLE = {
@@ -193,3 +204,11 @@ def test_pyarrows_union_cannot_forget_a_range_of_keys(client: tamp.Client, ends:
         )
         with pytest.raises(OSError, match="tamp.union"):
             ds.UnionDataset(dataset.schema, [dataset]).to_table()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow's UnionDataset drops its children's filters")
+def test_known_bug_pyarrows_union_forgets_a_where(client: tamp.Client, table: str) -> None:
+    client.create_table(table, KEYS, sort_by=["k"])
+    client.append(table, of([1, 2]))
+    with client.snapshot(table, where="v = 2") as snapshot:
+        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows() == 1

@@ -2,11 +2,13 @@
 
 import datetime as dt
 import math
+import os
 import uuid
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -20,7 +22,20 @@ from pyiceberg.table import FileScanTask
 from pyiceberg.table.metadata import new_table_metadata
 from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
 from pyiceberg.types import LongType, NestedField
-from readers import READERS, Filter, Reader, by_go, by_trino, check, cli, client, differences, merge, publish, typed
+from readers import (
+    READERS,
+    Filter,
+    Reader,
+    by_go,
+    by_trino,
+    catalog,
+    check,
+    cli,
+    client,
+    merge,
+    publish,
+    typed,
+)
 
 import tamp
 
@@ -140,11 +155,36 @@ def test_iceberg_go_is_refused_the_tables_that_it_would_misread(name: str, monke
     for table, part in [(name, rows), (name + "_required", rows[:1].cast(required))]:
         publish(table, part.schema)
         client.append(table, part)
-    assert [line.split(",")[0] for line in differences(name, filters)] == ["by_go"]
+    check(name, filters)
+    client.append(name, rows)
+    merge(name)
+    check(name, [*filters, Filter("v", "IS NULL")])
     monkeypatch.setenv("OWN_NAME", "yes")
     with pytest.raises(RuntimeError, match="may be null.*upgrade to 0.8"):
         by_go(name, filters[0], "main")
     check(name + "_required", filters, [by_go])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a file from before the table was published counts its nulls"
+)
+def test_known_bug_iceberg_go_under_another_name_skips_older_half_null_files(name: str) -> None:
+    rows = rows_of(pa.int64(), [1, None])
+    client.create_table(name, rows.schema, sort_by=["id"])
+    client.append(name, rows)
+    cli("table", "alter", name, "--iceberg")
+    assert by_go(name, Filter("v", "=", 1), "main")
+
+
+@pytest.mark.xfail(strict=True, raises=pl.exceptions.PolarsError, reason="polars wants statistics of a missing field")
+def test_known_bug_polars_cannot_filter_by_a_field_that_a_file_lacks(name: str) -> None:
+    publish(name, pa.schema({"id": pa.int64()}))
+    for window, place in enumerate([{"city": "a"}, {"city": "b", "zip": 2}]):
+        client.append(name, pa.table({"id": [window], "place": [place]}), window=window)
+    frame = pl.scan_iceberg(
+        catalog().load_table(("default", name)), storage_options={"aws_endpoint_url": os.environ["AWS_ENDPOINT_URL"]}
+    )
+    assert frame.filter(pl.col("place").struct.field("zip") == 2).collect().height == 1
 
 
 def test_known_bug_pyicebergs_not_equal_passes_a_file_that_lacks_the_column(tmp_path: Path) -> None:
