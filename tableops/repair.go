@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -98,8 +99,12 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 			return ReplaceReport{}, fmt.Errorf("nothing was changed: %q is not in the run of %q. Replace one run at a time", given.Path, o.Copies[0].Path)
 		}
 	}
-	if run, err = quarantinedPart(ctx, conn, o.Table, run, copies); err != nil {
+	isSetApart, err := narrowToQuarantined(ctx, conn, o.Table, run, copies)
+	if err != nil {
 		return ReplaceReport{}, err
+	}
+	if !isSetApart && !slices.ContainsFunc(o.Copies, func(given Copy) bool { return !hasBytesOf(given.Local, fileIn(run, given.Path)) }) {
+		return o.putBack(ctx, conn, table, run)
 	}
 	return o.replace(ctx, conn, table.Spec, run, copies)
 }
@@ -119,6 +124,9 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, spec *tam
 	for i, old := range run.Files {
 		if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err == nil {
 			err = checkCopy(ctx, store, spec, old, files[i])
+		}
+		if err == nil && copies[old.Path] != "" && spec.Format == parquet.Name && !sameBytes(old, files[i]) {
+			err = checkFit(ctx, store, spec, run, files[i])
 		}
 		if err != nil {
 			return ReplaceReport{}, fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
@@ -168,9 +176,9 @@ func findFile(ctx context.Context, conn *connection, table, path string) (*tampv
 	return nil, nil, fmt.Errorf(`nothing was changed: table %q has no live file %q. See "tamp files"`, table, path)
 }
 
-// quarantinedPart returns the files of a run that must be written afresh. In a large run only the bad file is
-// quarantined, and it can be replaced alone.
-func quarantinedPart(ctx context.Context, conn *connection, table string, run *tampv1.Run, copies map[string]string) (*tampv1.Run, error) {
+// narrowToQuarantined leaves a run with the files that must be written afresh. In a large run only the bad file is
+// quarantined, and it can be replaced alone. It reports whether any of the copies is of a quarantined file.
+func narrowToQuarantined(ctx context.Context, conn *connection, table string, run *tampv1.Run, copies map[string]string) (isSetApart bool, _ error) {
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	failing, err := conn.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})
@@ -178,12 +186,47 @@ func quarantinedPart(ctx context.Context, conn *connection, table string, run *t
 		if state := status.GetState(); state != tampv1.JobState_JOB_STATE_QUARANTINED && state != tampv1.JobState_JOB_STATE_SUSPECTED {
 			continue
 		}
-		part := status.GetJob().GetInputs()[0]
-		if len(copies) == 1 && len(part.GetFiles()) == 1 && copies[part.GetFiles()[0].GetPath()] != "" {
-			return part, nil
+		if files := status.GetJob().GetInputs()[0].GetFiles(); slices.ContainsFunc(files, func(f *tampv1.File) bool { return copies[f.GetPath()] != "" }) {
+			if len(copies) == 1 && len(files) == 1 {
+				run.Files = files
+			}
+			return true, nil
 		}
 	}
-	return run, err
+	return failing.GetMore(), err
+}
+
+func hasBytesOf(local string, old *tampv1.File) bool {
+	source, err := os.Open(local)
+	if err != nil {
+		return false
+	}
+	defer source.Close()
+	checksum, err := worker.Checksum(source)
+	size, seekErr := source.Seek(0, io.SeekCurrent)
+	return err == nil && seekErr == nil && sameBytes(old, &tampv1.File{Checksum: &checksum, Bytes: uint64(size)})
+}
+
+// putBack stores exact copies at their files' own paths. No merge may ever read such a file, and so quarantine it.
+func (o ReplaceOptions) putBack(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run) (ReplaceReport, error) {
+	store, err := conn.openStore()
+	if err != nil {
+		return ReplaceReport{}, err
+	}
+	defer store.Close()
+	report := ReplaceReport{Version: table.Version}
+	for _, given := range o.Copies {
+		file := fileIn(run, given.Path)
+		source, err := os.Open(given.Local)
+		if err == nil {
+			err = errors.Join(store.Put(ctx, file.Path, source, int64(file.Bytes)), source.Close())
+		}
+		if err != nil {
+			return ReplaceReport{}, err
+		}
+		report.Files = append(report.Files, file)
+	}
+	return report, nil
 }
 
 var plainExtension = regexp.MustCompile(`^\.[A-Za-z0-9]{1,16}$`)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
@@ -19,10 +20,6 @@ import (
 func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
 	if f, notBuiltIn := builtin.Of(spec); notBuiltIn == nil {
 		err := verify.Contents(ctx, store, f, spec, file)
-		if err == nil && spec.Format == parquet.Name {
-			// A digest leaves out what the stored values mean, such as a decimal's scale.
-			_, err = newInspector(store, spec).inspect(ctx, file.Path, int64(file.Bytes), nil)
-		}
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return bad.Err
 		}
@@ -34,13 +31,44 @@ func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, 
 	return nil
 }
 
+// checkFit holds a Parquet copy to its cell and to the table's columns as they are. A digest leaves out what the stored
+// values mean, such as a sign or a decimal's scale, and columns of only nulls.
+func checkFit(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, run *tampv1.Run, file *tampv1.File) error {
+	inspector, size := newInspector(store, spec), int64(file.Bytes)
+	if _, err := inspector.inspect(ctx, file.Path, size, func(object io.ReaderAt) error { return parquet.CheckRun(ctx, spec, object, size, run) }); err != nil {
+		return err
+	}
+	has, err := columns.Load(spec)
+	if err != nil || len(has.Columns) == 0 {
+		return err
+	}
+	needs, err := columns.LoadDeclaration(inspector.widened())
+	if err != nil {
+		return err
+	}
+	for _, needed := range needs.Columns {
+		switch declared := has.Column(needed.Name); {
+		case declared == nil:
+			return fmt.Errorf("it has column %q, which the table lacks", needed.Name)
+		case declared.Text() != needed.Text():
+			return fmt.Errorf("its column %q does not have the table's type, %s", needed.Name, declared.Text())
+		}
+	}
+	if needs.Evolved && !has.Evolved {
+		return errors.New(`its columns do not have just the types that "tamp table schema" shows`)
+	}
+	return nil
+}
+
 // doubtAbout says why a copy that has passed checkCopy could still hold other rows, or nothing if it cannot.
 func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
 	_, notBuiltIn := builtin.Of(spec)
 	// A digest says nothing of types, so in Parquet it shows little unless the table declares them.
 	declared, err := columns.Parse(spec.FormatOptions)
 	typed := spec.Format != parquet.Name || err == nil && len(declared.Columns) > 0
-	switch {
+	switch schema, err := columns.Load(spec); {
+	case spec.Format == parquet.Name && err == nil && schema.Evolved && !sameBytes(old, file):
+		return "its bytes differ, and the table's files have several types, which a digest does not show"
 	case notBuiltIn == nil && typed && (old.Digest != nil || old.ColumnDigest != nil):
 		return ""
 	case old.Checksum == nil:

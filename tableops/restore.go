@@ -146,6 +146,9 @@ func (r *tableRestore) find(ctx context.Context, backupName string) (err error) 
 		backupName = cmp.Or(backupOf(r.table), backupName)
 	}
 	r.from, err = r.vault.Find(ctx, backupName)
+	if errors.Is(err, backup.ErrNoBackup) && r.table != nil && r.table.Spec.Restoring == "" {
+		return markf(ErrNameTaken, "table %q exists, and any restore of it has ended; besides, %w", r.name, err)
+	}
 	return err
 }
 
@@ -280,6 +283,9 @@ func (r *tableRestore) create(ctx context.Context, image *catalog.Image, produce
 	}
 	pause := remote.AlterationOf(r.table)
 	pause.MergingPaused = new(true)
+	if seconds := image.UntiedWindowSeconds(); seconds != 0 {
+		pause.Retention = &tampv1.Retention{WindowSeconds: seconds} // It stays off.
+	}
 	if r.table, err = r.conn.AlterTable(ctx, pause); err != nil {
 		return err
 	}

@@ -443,8 +443,10 @@ type TableHeader struct {
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
 	// Only in a checkpoint's root or on a shelf, in place of the records: the packed roots and totals of the table's queues.
-	StoredQueues     []byte               `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
-	Retention        *v1.Retention        `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	StoredQueues []byte        `protobuf:"bytes,53,opt,name=stored_queues,json=storedQueues,proto3" json:"stored_queues,omitempty"`
+	Retention    *v1.Retention `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	// From level 4: the length of windows that was given when the retention was turned off.
+	WindowSeconds    uint64               `protobuf:"varint,36,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	Joining          *v1.Joining          `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	DownsamplingLeft *v1.DownsamplingLeft `protobuf:"bytes,405,opt,name=downsampling_left,json=downsamplingLeft,proto3" json:"downsampling_left,omitempty"`
 	Forced           []*ForcedMerge       `protobuf:"bytes,12,rep,name=forced,proto3" json:"forced,omitempty"`
@@ -669,6 +671,13 @@ func (x *TableHeader) GetRetention() *v1.Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *TableHeader) GetWindowSeconds() uint64 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
 }
 
 func (x *TableHeader) GetJoining() *v1.Joining {
@@ -1168,7 +1177,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xf2\v\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x99\f\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1196,7 +1205,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +
-	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
+	"\tretention\x18\v \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12%\n" +
+	"\x0ewindow_seconds\x18$ \x01(\x04R\rwindowSeconds\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
 	"\x11downsampling_left\x18\x95\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12.\n" +
 	"\x06forced\x18\f \x03(\v2\x16.tamp.wire.ForcedMergeR\x06forced\x12#\n" +

@@ -639,6 +639,13 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.WindowSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowSeconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ImportBegan != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportBegan))
 		i--
@@ -1412,6 +1419,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.ImportBegan != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportBegan))
+	}
+	if m.WindowSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowSeconds))
 	}
 	if m.Kept != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kept))
@@ -3214,6 +3224,25 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportBegan |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowSeconds", wireType)
+			}
+			m.WindowSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WindowSeconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

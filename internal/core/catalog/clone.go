@@ -66,7 +66,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 			c.ledger.set(f.GetPath(), e)
 		}
 		t.importedRuns, t.borrowed = t.importedRuns+1, true
-		if old.deletions != nil {
+		if old.deletions.GetLast() > 0 {
 			t.lastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
 		}
 		c.addRuns(t, rules.PackImported(run), imported)
@@ -79,12 +79,13 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	c.cloneDeletions(t, old)
 	t.mergingPaused, t.importing, t.importName = old.mergingPaused, old.importing, old.importName
 	c.setRetention(t, old.retention)
+	t.unretainedWindowSeconds = old.unretainedWindowSeconds
 	return err
 }
 
 // cloneDeletions keeps the open ones, paused.
 func (c *Catalog) cloneDeletions(t, old *Table) {
-	if old.deletions == nil {
+	if old.deletions.GetLast() == 0 {
 		return
 	}
 	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows

@@ -23,6 +23,11 @@ const (
 // Retention returns how long the table keeps its windows, or nil.
 func (t *tableState) Retention() *tampv1.Retention { return t.retention }
 
+// UntiedWindowSeconds returns the length of windows that was given with the table's retention, or 0.
+func (t *tableState) UntiedWindowSeconds() uint64 {
+	return cmp.Or(t.retention.GetWindowSeconds(), t.unretainedWindowSeconds)
+}
+
 func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 	if r.GetSeconds() == 0 {
 		t.retention = nil
@@ -38,6 +43,9 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
 	c.setRetention(t, r)
+	if t.unretainedWindowSeconds = 0; t.retention == nil && c.Level() >= wire.Level4 {
+		t.unretainedWindowSeconds = r.GetWindowSeconds()
+	}
 	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (t.cutoff() <= t.lowestWindow && !t.Tidying()) {
 		return
 	}

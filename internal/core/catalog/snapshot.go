@@ -188,7 +188,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Retention: t.retention, Joining: t.joining, DownsamplingLeft: t.unfolded, Forced: t.forced, RecentAlters: t.recentAlters,
 		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
 		WritesSum: t.writesSum, IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
-		Level1Version: uint64(t.emptied.level1), ImportBegan: uint64(t.importBegan),
+		Level1Version: uint64(t.emptied.level1), ImportBegan: uint64(t.importBegan), WindowSeconds: t.unretainedWindowSeconds,
 	}
 }
 

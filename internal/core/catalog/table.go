@@ -85,6 +85,8 @@ type tableState struct {
 	recentAlters []uint64
 	// When a dropped table is forgotten, or 0 while anything is left of it.
 	forgetMs int64
+	// The length of windows, if the table declares one and has no retention.
+	unretainedWindowSeconds uint64
 }
 
 // cachedSpec repeats what every commit needs of a table's spec, which is two pointers away.
