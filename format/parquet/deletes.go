@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/core/predicate"
@@ -87,7 +89,53 @@ func (j *job) findsDeletedRow(s *schema) (bool, error) {
 			}
 		}
 	}
+	return j.findsUnusedCategory(p)
+}
+
+// findsUnusedCategory reports whether a tested column's dictionary has a value that no row has. Arrow's writers store all of a
+// column's categories in each file, so that may be a deleted row's. Ordered categories are part of the column's type, and stay.
+func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
+	defer survive(&err)
+	tested := map[string]bool{}
+	for _, filter := range j.task.Job.GetRewrite().GetDeletes() {
+		if filter.GetCondition() != nil {
+			for _, test := range predicate.Tests(filter.GetCondition()) {
+				tested[test.GetColumn()] = true
+			}
+		}
+	}
+	for _, in := range j.inputs {
+		for name := range tested {
+			leaf := in.column(name)
+			if leaf == nil || !leaf.isLeaf() || !leaf.isCategorical() || leaf.hasOrderedCategories() {
+				continue
+			}
+			j.task.Progress()
+			if found, err := (&pass{ctx: j.ctx, maxItems: p.maxItems}).hasUnusedEntry(in, leaf); found || err != nil {
+				return found, err
+			}
+		}
+	}
 	return false, nil
+}
+
+func (p *pass) hasUnusedEntry(in *input, leaf *node) (bool, error) {
+	unused := map[uint64]bool{}
+	for group := range in.groups {
+		entries, _, err := column.ReadDictionary(&leaf.stored, in.data, in.chunk(group, leaf))
+		if err != nil {
+			return false, in.blame(err)
+		}
+		for _, entry := range entries {
+			unused[xxhash.Sum64(entry)] = true
+		}
+	}
+	err := p.visit(in, leaf, func(v *column.Vector) {
+		for _, text := range v.Texts {
+			delete(unused, text.Hash)
+		}
+	})
+	return err == nil && len(unused) > 0, err
 }
 
 // add makes as few tests as it can of some deletes whose order does not matter.
