@@ -3,6 +3,7 @@ package tableops_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,12 @@ func TestADeletionFollowsATableThroughRestoresUnderAnyNames(t *testing.T) {
 		first.As = newName()
 		if _, err := cluster.Restore(ctx, first); strings.Count(fmt.Sprint(err), "deletion 1") != 1 {
 			t.Errorf("%v: a second restore gives %v", line, err)
+		}
+		settings := must(cluster.Client.Status(ctx)).Settings
+		from := tableops.Backups{Store: settings.Store, Root: settings.Root, StoreOptions: cluster.StoreOptions}
+		report := must(tableops.ExportWithoutCluster(ctx, from, io.Discard, tableops.ExportOptions{Tables: line[:1], Backup: first.Backup, Unpaused: true}))
+		if len(report.Undone) != 1 || len(report.Undone[0].Deletions) != 1 {
+			t.Errorf("%v: an export with no cluster names %v", line, report.Undone)
 		}
 	}
 }

@@ -2,11 +2,11 @@ package tableops
 
 import (
 	"context"
+	"maps"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -42,15 +42,24 @@ func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
 	}
 }
 
-// readDeletions goes by the heads of a backup's chain. It reads a shard's again unless the last table was of that shard.
+// readDeletions goes by the heads of a backup's chain. It reads every shard's, since a table's copies may be in any.
 func readDeletions(vault *backup.Vault, in backup.Info) presentDeletions {
-	var byTable map[catalog.TableID]*tampv1.DeletionList
+	byTable := map[catalog.TableID]*tampv1.DeletionList{}
+	var copies []*tampv1.TableCopy
 	var read uint32
-	return func(ctx context.Context, past *catalog.Image) (_ *tampv1.DeletionList, err error) {
-		if shard := rules.ShardOfTableID(past.ID()); byTable == nil || shard != read {
-			byTable, err = vault.PresentDeletions(ctx, in, shard)
-			read = shard
+	return func(ctx context.Context, past *catalog.Image) (*tampv1.DeletionList, error) {
+		for ; read < in.Shards; read++ {
+			ofShard, err := vault.PresentDeletions(ctx, in, read)
+			if err != nil {
+				return nil, err
+			}
+			maps.Copy(byTable, ofShard)
+			copies = append(copies, ofShard[catalog.AllCopies].GetCopies()...)
 		}
-		return byTable[past.ID()], err
+		list := byTable[past.ID()]
+		if wasDropped := len(list.GetCopies()) > 0; wasDropped {
+			catalog.AddCopies(list, past.Spec().GetName(), past.ID(), copies)
+		}
+		return list, nil
 	}
 }

@@ -18,6 +18,6 @@ A model that read the code found that "erased" also ignored the uploads of write
 | A lineage in the spec | It would travel to other clusters, where ids mean nothing, and a repeated creation would differ. |
 | Remembering the dropped successor itself | Its deadline would keep an idle shard ticking for a day. |
 
-**Cost.** Listing a restored table's deletions reads its source's shard too, and a restore of a dropped table reads every shard. Other names need level 4. A cluster's restore, a clone and an export with no cluster read one shard at a time, and name only the deletions of copies in the source's own shard.
+**Cost.** Listing a restored table's deletions reads its source's shard too, and a restore of a dropped table reads every shard. Other names need level 4. A cluster's restore and a clone read one shard at a time, so they also name the deletions of a copy whose source, in another shard, still exists.
 
 **Test.** `TestADeletionFollowsATableThroughRestoresUnderAnyNames`, `TestAForgottenSuccessorsDeletionsAreNamedForAsLongAsTheBackup`, `TestRowsAreNotErasedWhileALostWritesUploadMayHaveThem`, `TestARestoreNamesADeletionThatWasCancelledPartWay`.

@@ -81,3 +81,14 @@ func TestADeletionWaitsForALoadThatOutlastsThePublishing(t *testing.T) {
 		t.Errorf("it is %v", d)
 	}
 }
+
+func TestGoingBackNamesTheDeletionsOfACopyFromAnotherShard(t *testing.T) {
+	t.Parallel()
+	head := &backedUp{Catalog: New(0, 1, nil)}
+	past := head.fork(t)
+	applyLines(t, head.Catalog, `create_table {spec {name: "t" format: "f" restoring: "restore 2026-01-02T15:04:05Z 65"}}`, `alter_table {table: "t" id: 64 restored: true}`)
+	head.act(t, "delete")
+	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 {
+		t.Errorf("it names %v", undone)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -63,12 +64,31 @@ func (c *Catalog) listDeletions(t *Table, nowMs int64, copies func() []*tampv1.T
 	return list
 }
 
-// AllDeletions returns the list of each table that has had any, or whose successors have.
+// AllCopies is the key under which AllDeletions has the shard's copies.
+const AllCopies TableID = 0
+
+// AllDeletions returns the list of each table that has had any, or was dropped. That of a dropped one has it as its one copy.
 func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
-	all, copies := map[TableID]*tampv1.DeletionList{}, c.Copies()
+	all := map[TableID]*tampv1.DeletionList{AllCopies: {Copies: c.Copies()}}
 	for t := range c.TablesAfter(0) {
-		if list := c.listDeletions(t, 0, func() []*tampv1.TableCopy { return copies }); list.SizeVT() > 0 {
-			all[t.table] = list
+		if t.dropped || t.deletions.GetLast() > 0 {
+			all[t.table] = c.listDeletions(t, 0, all[AllCopies].GetCopies)
+		}
+		if t.dropped {
+			all[t.table].Copies = []*tampv1.TableCopy{{Id: uint64(t.table)}}
+		}
+	}
+	return all
+}
+
+// undoneInCopies returns the deletions of the tables that were restored after this past state from another shard's. Going back
+// drops those, and brings their sources back.
+func (c *Catalog) undoneInCopies(present []*tampv1.TableCopy) (all []*tampv1.UndoneDeletions) {
+	fromElsewhere := map[uint64]bool{}
+	for _, made := range present {
+		fromElsewhere[made.Id] = TableID(made.Id) > c.LastTable() && made.Source != 0 && (rules.ShardOfTableID(TableID(made.Source)) != c.shard || fromElsewhere[made.Source])
+		if fromElsewhere[made.Id] {
+			all = append(all, &tampv1.UndoneDeletions{Table: made.Table, Deletions: slices.DeleteFunc(slices.Clone(made.Deletions), tookNothing), Unlisted: made.Unlisted})
 		}
 	}
 	return all
@@ -76,13 +96,14 @@ func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
 
 // UndoneByGoingBack returns those of the present deletions that a restore or a clone of this past state would undo. Those that were open then stay so.
 func (c *Catalog) UndoneByGoingBack(present map[TableID]*tampv1.DeletionList) (all []*tampv1.UndoneDeletions) {
-	room := maxUndoneNamed
+	var found []*tampv1.UndoneDeletions
 	for _, id := range slices.Sorted(maps.Keys(present)) {
-		old := c.peek(id)
-		if old == nil {
-			continue
+		if old := c.peek(id); old != nil {
+			found = append(found, old.undoneAmong(present[id]))
 		}
-		undone := old.undoneAmong(present[id])
+	}
+	room := maxUndoneNamed
+	for _, undone := range append(found, c.undoneInCopies(present[AllCopies].GetCopies())...) {
 		named := min(room, len(undone.Deletions))
 		undone.Deletions, undone.Unlisted = undone.Deletions[:named], undone.Unlisted+uint64(len(undone.Deletions)-named)
 		if room -= named; named > 0 || undone.Unlisted > 0 {
