@@ -136,6 +136,7 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 // ping's interval costs one timer. A slower one has the node's status asked for beside it, which tells a slow
 // call from a dead node. Those answers wait behind a large response on a slow link, so its bytes count too. alive is false
 // if the node gave no sign of life in this try. A node that has given none is left after listingDoubtLimit, if next is set and answers a ping.
+// If next is set, one that calls itself unfit is left too.
 func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration, next *node) (alive bool, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -145,7 +146,8 @@ func (n *node) guard(ctx context.Context, call try, patience, linger time.Durati
 			for start := time.Now(); ctx.Err() == nil; sleep(ctx, pingInterval) {
 				if state, err := n.Status(ctx, &tampv1.StatusRequest{}); err == nil || refusalOf(err) != nil {
 					statuses.Add(1)
-					if err == nil && !state.GetReady() && !state.GetServing() && responses.Load() == 0 && time.Since(start) >= linger {
+					worse := !state.GetReady() && !state.GetServing() || state.GetUnfit() != "" && next != nil
+					if err == nil && worse && responses.Load() == 0 && time.Since(start) >= linger {
 						end(errElsewhere)
 					}
 				}
