@@ -38,8 +38,14 @@ type input struct {
 type inputKey struct{}
 
 func trackInput(next *runtime.ServeMux) http.Handler {
-	var bodies bodyReader
+	// Polls and followers hold their room while they wait, so the calls that a lease depends on have their own.
+	var ofLeases, others bodyReader
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		bodies := &others
+		switch r.URL.Path {
+		case "/v1/commit", "/v1/renew", "/v1/release", "/v1/batch":
+			bodies = &ofLeases
+		}
 		body, release, err := bodies.read(r, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })
 		if err == nil {
 			defer release()
