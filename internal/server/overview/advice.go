@@ -211,7 +211,8 @@ func (c *cluster) warn() {
 	}
 	if n := t.QuarantinedRuns; n > 0 {
 		warn(`Quarantined for a bad file: %s. See "tamp jobs --failing".`, english.Plural(int(n), "run", ""))
-	} else if n := t.FailingJobs; n > 0 {
+	}
+	if n := t.FailingJobs; n > 0 {
 		warn(`Failing again and again: %s. See "tamp jobs --failing".`, english.Plural(int(n), "job", ""))
 	}
 	if n := t.StalledRetentions; n > 0 {

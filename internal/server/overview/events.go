@@ -88,7 +88,9 @@ func missingFrom(list, warnings []string) []string {
 }
 
 var (
-	afterSubject = regexp.MustCompile(`[:;,.] |\.$`)
+	afterSubject = regexp.MustCompile(`[:;.] |\.$|, ([^a]|a[^n]|an[^d])`) // A comma ends it too, unless "and" follows.
+	// The shards that a trouble has reached change while it lasts.
+	inShards = regexp.MustCompile(` in (\d+ shards|shards? \d+((,|,? and) \d+)*)$`)
 	// A shard's number and a member's name are not quantities.
 	quantity = regexp.MustCompile(`\b\d[\d.]*(%| ?[KMGT]i?B| ?days?| ?hours?)`)
 )
@@ -98,7 +100,7 @@ func subjectOf(warning string) string {
 	if end := afterSubject.FindStringIndex(warning); end != nil {
 		warning = warning[:end[0]]
 	}
-	return strings.TrimSpace(quantity.ReplaceAllString(warning, "…"))
+	return strings.TrimSpace(quantity.ReplaceAllString(inShards.ReplaceAllString(warning, ""), "…"))
 }
 
 func sameStanding(a, b *tampv1.Standing) bool {
