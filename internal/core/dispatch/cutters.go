@@ -1,21 +1,14 @@
 package dispatch
 
 import (
-	"time"
-
 	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Full runs, and jobs with cut keys, are only for cutters: workers that honour cut keys. When another worker's claim
 // meets such work, it is set aside, and offered to cutters alone. Each claim of a cutter then brings a little of it
 // back. So a fleet without cutters looks at it once, and a fleet of cutters never sets anything aside.
-
-// A merge that waits for cuts is given up once no cutter has asked for this long.
-const cutterPatience = 10 * time.Minute
 
 // cellsForCutters is where a format has cells whose full runs were passed over.
 type cellsForCutters struct {
@@ -69,32 +62,9 @@ func (f *cellsForCutters) setAside(table catalog.TableID, cells cellRange) {
 	a.next = new(cells.with(a.next))
 }
 
-// setCutsAside notes a table that leaves the queue while it has jobs with cut keys.
-func (d *Dispatcher) setCutsAside(t *table) {
-	if d.dueCut(t) != nil {
-		t.listForCutters()
-		d.waitingForCutters = append(d.waitingForCutters, t)
-	}
-}
-
-// giveUpWithoutCutters ends merges whose cuts no worker is left to do, which frees their smaller runs. It follows
-// the planning of an entry's grants, so that it takes no lease from a cutter that has just come.
-func (d *Dispatcher) giveUpWithoutCutters() {
-	for _, t := range d.waitingForCutters {
-		w := d.dueCut(t)
-		if w == nil || d.now-t.format.cutterSeen < cutterPatience || t.unsettled > 0 || w.Merge().HasRunningPart() {
-			continue
-		}
-		delete(d.retries.due, w.ID)
-		cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: uint64(w.ID)}
-		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
-	}
-	d.waitingForCutters = nil
-}
-
 // noteCutter brings some work back for a cutter's claim. It returns its table, or nil.
 func (d *Dispatcher) noteCutter(f *format) *table {
-	f.cutterSeen = d.now
+	f.cutterSeen, f.hadCutter = d.now, true
 	if len(f.forCutters) == 0 {
 		return d.bringCellBack(f)
 	}

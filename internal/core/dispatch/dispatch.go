@@ -90,6 +90,7 @@ type plans struct {
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
 	waitingForCutters []*table
+	cutterWaits       []cutterWait // In order.
 
 	waited time.Duration
 	misses int
@@ -103,8 +104,9 @@ type format struct {
 	granted int // To the first table of the queue, in this turn.
 	// What this shard adds to its tags to compare them with those of other shards.
 	offset time.Duration
-	// When a worker that honours cut keys last asked for a job.
+	// When a worker that honours cut keys last asked for a job. Until one has, it is when the leader met the format.
 	cutterSeen time.Duration
+	hadCutter  bool
 	forCutters []*table
 	cellsForCutters
 	forRewriters []*asideRewrites
@@ -127,9 +129,9 @@ type table struct {
 	share
 	cells
 	waiting waitingJobs
-	// It is among its format's tables that have jobs for cutters.
-	listedAside bool
-	rosterPlace int
+	// It is among its format's tables that have jobs for cutters, and it has a cutterWait.
+	listedAside, awaitsCutter bool
+	rosterPlace               int
 	scans
 	search
 	backlog   *backlog // Nil if it has none.

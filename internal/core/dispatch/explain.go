@@ -92,6 +92,10 @@ func (d *Dispatcher) explainReady(t *table, found *findings) {
 	case ok && c.job != nil && kindOfRewrite(c.job.Job) != 0:
 		found.add(tampv1.FindingKind_FINDING_KIND_READY, "A job is ready, and waits for a free slot of a worker that declares %q.", c.job.Needs())
 		(*found)[len(*found)-1].Capability = c.job.Needs()
+	case ok && c.job != nil && c.job.HasCutKeys() && t.listedAside:
+		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
+			"A large merge waits for a worker that honours cut keys. If none asks within %v, it is planned again without cuts.",
+			roundUp(max(0, t.format.cutterSeen+cutterPatience-d.now)))
 	case ok && c.needsCuts():
 		found.add(tampv1.FindingKind_FINDING_KIND_READY,
 			"A job is ready, and waits for a free slot of a worker that honours cut keys, since it has runs of %s or more.",

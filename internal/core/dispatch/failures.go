@@ -173,6 +173,7 @@ func (d *Dispatcher) forgetWorkers() {
 	maps.DeleteFunc(f.workers, func(_ string, w *failingWorker) bool { return now-w.failedAt >= failureMemory })
 	maps.DeleteFunc(f.lostAt, func(_ string, at time.Duration) bool { return now-at >= lossMemory })
 	for _, format := range d.formats {
+		format.forgetClaims(now)
 		maps.DeleteFunc(format.witnesses, func(_ string, w *witness) bool { return now-w.at >= lossMemory })
 	}
 }

@@ -131,7 +131,7 @@ func (d *Dispatcher) planNextRound() {
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
 		p, runs := plannerOf(m), m.Runs()
-		if f := d.formatOf(m.Table); state.GetRounds() == 0 && !f.lastClaimCuts && d.now-f.cutterSeen >= cutterPatience {
+		if state.GetRounds() == 0 && d.beginsUncut(m) {
 			p.mayCut = false // A chore has started it, and knows nothing of the workers.
 		}
 		if !state.GetEnding() {

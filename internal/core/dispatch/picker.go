@@ -280,8 +280,8 @@ func roomForSpace(free []seenRun, closed bool, full uint64) catalog.Weight {
 	return catalog.Weight{Bytes: first.Bytes/2 - min(first.Bytes/2, newer.Bytes), Rows: first.Rows/2 - min(first.Rows/2, newer.Rows)}
 }
 
-// settle applies the rules for a forced or a quiet cell to each stretch between its dividing runs. It gives up at a
-// run that a job holds, since that job's end brings the cell up again.
+// settle applies the rules for a forced or a quiet cell to each stretch between its dividing runs. What would merge
+// with the output of a job is left until that job's end brings the cell up again.
 func (p *picker) settle(quiet bool) []seenRun {
 	t, width := p.table, widest(p.policy())
 	forced := t.Forced(catalog.Place{Cell: p.cell.Cell})
@@ -308,7 +308,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 		}
 		switch {
 		case r.held:
-			return nil
+			return p.settleAboveJobs()
 		case r.divides:
 			if runs := p.settleStretch(stretch, forced, fromOldest); runs != nil {
 				return runs
@@ -324,6 +324,29 @@ func (p *picker) settle(quiet bool) []seenRun {
 		return runs
 	}
 	return toTidy
+}
+
+// settleAboveJobs returns a quiet cell's newest runs, if trimming would leave out the output of the jobs that run under them.
+// A table that is only pressed has jobs enough.
+func (p *picker) settleAboveJobs() []seenRun {
+	if !p.quiet(p.table, p.cell) {
+		return nil
+	}
+	runs := p.look(math.MaxInt64, 2*widest(p.policy()))
+	free := len(runs)
+	for free > 0 && !runs[free-1].held && !runs[free-1].divides && !p.table.Forced(runs[free-1].Place) {
+		free--
+	}
+	held := free
+	for held > 0 && runs[held-1].held {
+		held--
+	}
+	chosen := p.trim(runs[free:])
+	touchesJob := held < free && len(chosen) == len(runs)-free
+	if touchesJob && !p.table.Outweighs(weightOf(runs[held:free]), weightOf(chosen), 2) || !p.worthwhile(chosen) {
+		return nil
+	}
+	return chosen
 }
 
 func (p *picker) settleStretch(stretch []seenRun, forced, fromOldest bool) []seenRun {

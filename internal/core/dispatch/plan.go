@@ -147,7 +147,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		}
 		f := d.formats[i]
 		f.lastClaimCuts = by.cuts
-		f.noteRoom(d.now, by.memoryBytes)
+		f.noteRoom(d.now, by)
 		if by.cuts {
 			by.broughtBack = d.noteCutter(f)
 		}

@@ -138,6 +138,8 @@ type waitingJob struct {
 	kind  jobKind
 	since time.Duration
 	slot  int
+	// Its merge was found too large to do without cuts.
+	needsCutter bool
 	// Set if it waits there, and not with its table.
 	among *choosyJobs
 	// The job's, when it began to wait.
