@@ -182,6 +182,7 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 			}
 			// A shard that reads its chain stops, rightly, and may do so before any client has seen the loss.
 			w.after(3*time.Second, raise(&w.cutOffs))
+			w.skipFirstLooks()
 			restart()
 		})
 		w.play()
@@ -189,6 +190,16 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 			t.Errorf("seed %d lost acknowledged commits, and got: %v", seed, w.err)
 		}
 	}
+}
+
+// skipFirstLooks plants a bug: replicas serve after a cold start without having read the store.
+func (w *world) skipFirstLooks() {
+	for _, g := range w.groups {
+		for _, h := range w.hostsOf(g) {
+			h.shard.Outbox().LookedInEpoch = h.shard.Catalog().UnprovenEpoch()
+		}
+	}
+	w.after(ms, w.skipFirstLooks)
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
