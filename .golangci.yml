@@ -3,7 +3,7 @@ version: "2"
 run:
   build-tags: [interop]
   allow-parallel-runners: true
-  timeout: 10m
+  timeout: 30m
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused
