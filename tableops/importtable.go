@@ -218,13 +218,14 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 		done(filesIn(batch))
 		return nil
 	})
-	if err != nil || t.altered || t.retention != nil || t.Retention == nil {
+	if err != nil || t.altered || t.retention != nil || t.Retention == nil && t.WindowSeconds == 0 {
 		return err
 	}
 	return t.retain(ctx, conn)
 }
 
 // retain keeps the manifest's cutoff. The cluster refuses an old one, so an old export loses no rows unasked.
+// The length of windows is given in any case.
 func (t *importing) retain(ctx context.Context, conn *connection) error {
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
@@ -232,10 +233,16 @@ func (t *importing) retain(ctx context.Context, conn *connection) error {
 	if err != nil {
 		return err
 	}
-	table, err = conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention})
-	t.retention = table.GetRetention()
-	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
-		return nil
+	request := &tampv1.AlterTableRequest{Table: t.Name, Id: t.id, Revision: table.GetRevision(), Retention: t.Retention}
+	if t.Retention != nil {
+		retained, err := conn.AlterTable(ctx, request)
+		if t.retention = retained.GetRetention(); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST) {
+			return err
+		}
+	}
+	if t.WindowSeconds != 0 && table.GetRetention() == nil {
+		request.Retention = &tampv1.Retention{WindowSeconds: t.WindowSeconds}
+		_, err = conn.AlterTable(ctx, request)
 	}
 	return err
 }

@@ -42,6 +42,8 @@ type Table struct {
 	Retention *tampv1.Retention
 	Joining   *tampv1.Joining
 	Sequences []*tampv1.Sequence
+	// WindowSeconds is the length that a retention gives, even one that is off.
+	WindowSeconds uint64
 	// WasRunning is set if the retention is paused only because the manifest is a backup's.
 	WasRunning bool
 	// Borrowed is as in an ImportRequest.
@@ -246,7 +248,8 @@ func (r *reader) addState(line *Line) error {
 	if err != nil {
 		return err
 	}
-	if line.GetRetention() != nil {
+	t.WindowSeconds = cmp.Or(line.GetRetention().GetWindowSeconds(), t.WindowSeconds)
+	if line.GetRetention().GetSeconds() != 0 {
 		t.Retention, t.WasRunning = line.GetRetention(), line.GetWasRunning()
 	}
 	t.Joining = cmp.Or(line.GetJoining(), t.Joining)

@@ -64,6 +64,8 @@ func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *
 	if r := proto.CloneOf(table.GetRetention()); r != nil {
 		r.Paused = r.Paused || pause
 		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})
+	} else if seconds := table.GetUnretainedWindowSeconds(); seconds != 0 {
+		err = w.write(&Line{Table: name, Retention: &tampv1.Retention{WindowSeconds: seconds}})
 	}
 	if table.GetJoining() != nil {
 		err = w.write(&Line{Table: name, Joining: table.GetJoining()})

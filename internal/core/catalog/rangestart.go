@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -22,7 +23,7 @@ const (
 
 // windowSeconds is the length that the table declares of its windows, or 0.
 func (t *tableState) windowSeconds() int64 {
-	return cmp.Or(t.cached.windowSeconds, int64(t.retention.GetWindowSeconds()))
+	return cmp.Or(t.cached.windowSeconds, int64(t.UntiedWindowSeconds()))
 }
 
 // cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
@@ -43,6 +44,9 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.
 func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
 	if filter.GetSequences() && !filter.GetCopiesJoining() && im.spec.GetDownsampling() != nil {
 		return errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
+	}
+	if filter.GetSequences() && !filter.GetCopiesJoining() && strings.Contains(im.spec.GetSchema(), `"dropped":[`) {
+		return errors.New("the table has dropped columns, and a copy of it by this program would bring them back: upgrade it")
 	}
 	if err := im.checkJoinedCells(filter); err != nil {
 		return err

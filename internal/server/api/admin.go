@@ -34,6 +34,9 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	if err := checkPublished(req.Spec, req.GetSpec().GetRestoring() == ""); err != nil {
 		return nil, err
 	}
+	if err := s.checkRestorer(ctx, req.Spec); err != nil {
+		return nil, err
+	}
 	if _, err := loosen(req.Spec); err != nil {
 		return nil, err
 	}

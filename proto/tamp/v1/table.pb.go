@@ -403,6 +403,8 @@ type Table struct {
 	HeldByBackupUnixMs uint64 `protobuf:"varint,100,opt,name=held_by_backup_unix_ms,json=heldByBackupUnixMs,proto3" json:"held_by_backup_unix_ms,omitempty"`
 	// Unset if the table keeps every window.
 	Retention *Retention `protobuf:"bytes,15,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Without a retention: the length of windows that was given when that was turned off, or by a restore.
+	UnretainedWindowSeconds uint64 `protobuf:"varint,25,opt,name=unretained_window_seconds,json=unretainedWindowSeconds,proto3" json:"unretained_window_seconds,omitempty"`
 	// Unset if the table has never joined windows.
 	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Unset if downsampling is off, or its files are not yet counted.
@@ -605,6 +607,13 @@ func (x *Table) GetRetention() *Retention {
 	return nil
 }
 
+func (x *Table) GetUnretainedWindowSeconds() uint64 {
+	if x != nil {
+		return x.UnretainedWindowSeconds
+	}
+	return 0
+}
+
 func (x *Table) GetJoining() *Joining {
 	if x != nil {
 		return x.Joining
@@ -725,7 +734,7 @@ type Retention struct {
 	// Windows below this are dropped, and writes to them are invalid. Whoever sets retention gives the
 	// first cutoff: the time now, less seconds and window_seconds. The shard's leader then moves it on.
 	Cutoff int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// How long a window is, if it is named by its start. The period then counts from the window's end.
+	// How long a window is, if it is named by its start. The period then counts from the window's end. It may be given with the retention off.
 	WindowSeconds uint64 `protobuf:"varint,3,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	// The cutoff stands still. A restore or an override sets this, since it may bring back a retention that had been
 	// lengthened or turned off. Setting the retention again resumes it.
@@ -1429,7 +1438,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xff\t\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xbb\n" +
+	"\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1453,7 +1463,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0eunneeded_files\x18\x15 \x01(\x04R\runneededFiles\x12\x1a\n" +
 	"\bborrowed\x18\x18 \x01(\bR\bborrowed\x122\n" +
 	"\x16held_by_backup_unix_ms\x18d \x01(\x04R\x12heldByBackupUnixMs\x120\n" +
-	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12+\n" +
+	"\tretention\x18\x0f \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12:\n" +
+	"\x19unretained_window_seconds\x18\x19 \x01(\x04R\x17unretainedWindowSeconds\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
 	"\x11downsampling_left\x18\x90\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +

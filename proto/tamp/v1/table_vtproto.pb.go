@@ -368,6 +368,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
+	if m.UnretainedWindowSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnretainedWindowSeconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Borrowed {
 		i--
 		if m.Borrowed {
@@ -1249,6 +1256,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.Borrowed {
 		n += 3
+	}
+	if m.UnretainedWindowSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnretainedWindowSeconds))
 	}
 	if m.Incarnation != 0 {
 		n += 6
@@ -2584,6 +2594,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Borrowed = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnretainedWindowSeconds", wireType)
+			}
+			m.UnretainedWindowSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnretainedWindowSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
