@@ -15,8 +15,8 @@ import (
 // that table: the source's files still have the rows that are deleted from the copy, and another restore would bring them back.
 // So each shard lists its copies, and keeps a forgotten one's deletions for as long as any backup from before.
 
-// Of a forgotten copy's deletions, only the latest are described.
-const maxBygoneDeletions = 16
+// Of a copy's deletions, only the latest are described.
+const maxCopysDeletions = 16
 
 var copies = registerRecord("copies", func(_ *Catalog, all *wire.Copies) error {
 	if !slices.IsSortedFunc(all.All, func(a, b *wire.Copy) int { return cmp.Compare(a.GetShown().GetId(), b.GetShown().GetId()) }) {
@@ -56,10 +56,7 @@ func (c *Catalog) noteForgottenCopy(t *Table) {
 	if c.Level() < wire.Level4 || !listed && (t.deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.table) {
 		return
 	}
-	shown := &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(c.sourceOf(t.table))}
-	deletions := t.shownDeletions()
-	shown.Deletions = slices.Clone(deletions[max(0, len(deletions)-maxBygoneDeletions):])
-	shown.Unlisted = t.deletions.GetLast() - uint64(len(shown.Deletions))
+	shown := t.asCopyOf(c.sourceOf(t.table))
 	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
 	copies.set(c, &wire.Copies{All: slices.DeleteFunc(all, c.isPastCopy)})
 }
@@ -87,13 +84,20 @@ func (t *tableState) shownDeletions() (all []*tampv1.Deletion) {
 	return all
 }
 
+func (t *tableState) asCopyOf(source TableID) *tampv1.TableCopy {
+	latest := t.shownDeletions()
+	latest = slices.Clone(latest[max(0, len(latest)-maxCopysDeletions):])
+	return &tampv1.TableCopy{
+		Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(source), Deletions: latest, Unlisted: t.deletions.GetLast() - uint64(len(latest)),
+	}
+}
+
 // Copies returns the shard's tables that were restored from others, with their deletions.
 func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
 	for _, listed := range copies.get(c).GetAll() {
 		shown := listed.Shown
 		if t := c.peek(TableID(shown.Id)); t != nil {
-			shown = &tampv1.TableCopy{Id: shown.Id, Table: shown.Table, Source: shown.Source, Deletions: t.shownDeletions()}
-			shown.Unlisted = t.deletions.GetLast() - uint64(len(shown.Deletions))
+			shown = t.asCopyOf(TableID(shown.Source))
 		}
 		if !c.isPastCopy(listed) {
 			all = append(all, shown)
@@ -116,18 +120,14 @@ func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tam
 	for _, d := range list.OfSuccessors {
 		named[d.Request] = true
 	}
-	var unlisted uint64
 	for ; len(line) > 0; line = line[1:] {
 		made := line[0]
-		line, unlisted = append(line, bySource[made.Id]...), unlisted+made.Unlisted
+		line = append(line, bySource[made.Id]...)
 		delete(bySource, made.Id)
-		for _, d := range made.Deletions {
-			if !named[d.Request] {
-				list.OfSuccessors = append(list.OfSuccessors, d)
-			}
+		if !slices.ContainsFunc(made.Deletions, func(d *tampv1.Deletion) bool { return named[d.Request] }) {
+			list.OfSuccessors, list.Unlisted = append(list.OfSuccessors, made.Deletions...), list.Unlisted+made.Unlisted
 		}
 	}
-	list.Unlisted = max(list.Unlisted, unlisted)
 }
 
 // Remains says where a table came from, and if it was dropped, what keeps its files in the store.

@@ -57,7 +57,7 @@ func (c *Catalog) listDeletions(t *Table, nowMs int64, copies func() []*tampv1.T
 	later, _ := slices.BinarySearch(dropped, t.table+1)
 	for _, id := range append(slices.Clip(dropped[later:]), c.byName[t.spec.GetName()]) {
 		if successor := c.peek(id); successor != nil {
-			list.OfSuccessors = append(list.OfSuccessors, c.Deletions(successor, nowMs)...)
+			list.OfSuccessors = append(list.OfSuccessors, successor.shownDeletions()...)
 		}
 	}
 	AddCopies(list, t.spec.GetName(), t.table, copies())

@@ -27,11 +27,11 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 	// Ids can recur after a loss of history, and so form a circle.
 	for source, seen := own.Source, []uint64{0, own.Id}; len(list.Deletions) > 0 && !slices.Contains(seen, source); {
 		answer, err := s.askAboutCopies(ctx, &tampv1.ListDeletionsRequest{Table: req.Table, RemainsOf: source})
-		if err != nil {
-			return nil, err
+		if seen = append(seen, source); err != nil {
+			// Whoever waits for a deletion to be done needs only the table's own shard.
+			catalog.AlsoKeptBy(list.Deletions, &tampv1.TableCopy{KeptBy: "perhaps the table that this was restored from, whose shard does not answer"})
 		}
-		seen = append(seen, source)
-		for _, remains := range answer.Copies {
+		for _, remains := range answer.GetCopies() {
 			catalog.AlsoKeptBy(list.Deletions, remains)
 			source = remains.Source
 		}
