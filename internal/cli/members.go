@@ -97,12 +97,25 @@ func (f *moveFlags) report(ctx context.Context, out *console, cl *connection, de
 	if err != nil {
 		return err
 	}
+	if err := checkNotUndone(decided, status.Placement); err != nil {
+		return err
+	}
 	var nodes []string
 	for _, m := range status.Members {
 		nodes = append(nodes, m.Address)
 	}
 	fmt.Fprintf(out.stdout, "Done: the cluster has %s. Running clients learn of them by themselves. Start new ones with:\n  --cluster %s\n",
 		words.Plural(uint64(len(nodes)), "member"), words.Printable(strings.Join(nodes, ",")))
+	return nil
+}
+
+// checkNotUndone fails if a later command has kept a member that was leaving.
+func checkNotUndone(decided, settled *tampv1.Placement) error {
+	for _, m := range decided.GetMembers() {
+		if m.IsLeaving() && !settled.Member(m.Id).IsRemoved() {
+			return fmt.Errorf("the removal of %s was taken back, so it is still a member: keep it running, and keep its data folder", words.Printable(m.Name))
+		}
+	}
 	return nil
 }
 
