@@ -28,6 +28,7 @@ func init() {
 		// Where rows hide others, all of a key's must go in one commit.
 		inPlace: func(t *Table) bool { return !t.NewestWins() },
 		terms:   (*Merge).lastDeletion,
+		tests:   (*Merge).testsOfDeletions,
 		wanted: func(m *Merge) func(Position, *File) bool {
 			cell := m.Span().Cell
 			deletions := m.Table.deletionsIn(cell, m.lastDeletion())

@@ -84,7 +84,15 @@ func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
 	const bulkRuns = 256
 	added := 0
 	for run := range runstore.Each(packed) {
-		c.addRun(t, run, from)
+		// A slab keeps the pages beside it in memory, so it is not worth having beside large ones.
+		if large := c.pager.LargeGets(); c.pager.Full() {
+			c.pager.Aside(func() {
+				c.addRun(t, run, from)
+				t.runs.FlushCell(t.home(run.Cell))
+			})
+		} else if c.addRun(t, run, from); c.pager.LargeGets() != large {
+			t.runs.FlushCell(t.home(run.Cell))
+		}
 		added++
 		if added%(4*bulkRuns) == 0 {
 			t.runs.FlushAll() // The next cells reuse these slabs, which are in the cache.

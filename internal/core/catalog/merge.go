@@ -23,9 +23,10 @@ import (
 // nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
 // a valid listing, so a merge can be given up at any time.
 type Merge struct {
-	Table *Table
-	saved *wire.SavedMerge
-	jobs  []*Job // The parts of this round that have not committed, by rising id.
+	Table  *Table
+	saved  *wire.SavedMerge
+	jobs   []*Job     // The parts of this round that have not committed, by rising id.
+	judged *judgement // No part of the replicated state.
 }
 
 func init() {

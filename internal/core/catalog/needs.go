@@ -114,7 +114,7 @@ func (c *Catalog) needsOfAdding(t *Table, packed string) {
 
 // needsOfEnd is for a cell's next run. It has a Try of its own, so that the reads for many cells overlap.
 func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
-	if cell = t.home(cell); !t.runs.HasSlab(cell) {
+	if cell = t.home(cell); !t.runs.HasSlab(cell) && !c.pager.Full() {
 		c.pager.Try(func() { t.runs.Touch(endOf(cell)) })
 	}
 }
@@ -171,8 +171,8 @@ func (c *Catalog) needsOfDropTable(req *tampv1.DropTableRequest) {
 type tidyPause struct{ logging, applying bool }
 
 // PauseTidying holds back further steps. A leader applies those that it has logged, since all else would wait behind them.
-func (c *Catalog) PauseTidying(paused, leads bool) {
-	c.tidyPaused = tidyPause{paused, paused && !leads}
+func (c *Catalog) PauseTidying(paused, appliesLogged bool) {
+	c.tidyPaused = tidyPause{paused, paused && !appliesLogged}
 }
 
 func (c *Catalog) needsOfTidy(id uint64) {

@@ -21,6 +21,8 @@ type rewriteKind struct {
 	admits func(t *Table, cell Cell) bool
 	// wanted returns a test of the files that the merge must rewrite.
 	wanted func(m *Merge) func(Position, *File) bool
+	// tests, if set, returns how many comparisons that may take for one file.
+	tests func(m *Merge) int
 	// inPlace reports whether each of those can be rewritten by itself. Otherwise it is packed with its island, and parts in place only cut.
 	inPlace func(t *Table) bool
 	// terms returns a number that fixes what an attempt does, from its grant to its commit.
@@ -108,7 +110,7 @@ func (m *Merge) Rewrites() (rewrites, inPlace bool) {
 // Islands is [Islands] for some of the merge's runs, with the files marked that a rewrite wants. The merge may be nil.
 func (m *Merge) Islands(runs []Run) []Island {
 	if kind := m.rewrite(); kind != nil {
-		return islandsOf(runs, kind.wanted(m))
+		return islandsOf(runs, m.unlessJudged(kind.wanted(m)))
 	}
 	return Islands(runs)
 }

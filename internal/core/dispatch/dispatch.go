@@ -89,6 +89,7 @@ type plans struct {
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
 	idleMerges        []catalog.JobID
+	costlyMerges      []catalog.JobID // Their files are judged first, a few at a time.
 	waitingForCutters []*table
 	cutterWaits       []cutterWait // In order.
 

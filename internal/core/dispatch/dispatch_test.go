@@ -95,7 +95,7 @@ func (r *rig) plan(worker string) *wire.Grant {
 	for {
 		r.SetTime(r.now)
 		g := r.Plan(claim, 1)
-		more := r.endReads() || len(r.coldCells)+len(r.reading)+len(r.decisions) > 0 || r.looking() || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters)+r.formats[0].aside.Len() > 0)
+		more := r.judgeSome() || r.endReads() || len(r.coldCells)+len(r.reading)+len(r.decisions) > 0 || r.looking() || (r.cuts && len(r.formats) > 0 && len(r.formats[0].forCutters)+r.formats[0].aside.Len() > 0)
 		if r.decide(); g != nil || !more {
 			return g
 		}

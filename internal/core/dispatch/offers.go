@@ -68,7 +68,7 @@ func (d *Dispatcher) Offers() (offers []*wire.Offer, more bool) {
 			offers = d.appendLimitedOffers(offers, f)
 		}
 	}
-	return offers, d.looking()
+	return offers, d.judgeSome() || d.looking()
 }
 
 // appendLimitedOffers adds those of a format's jobs that only some workers may have.

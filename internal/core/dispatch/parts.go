@@ -128,6 +128,10 @@ func (d *Dispatcher) planNextRound() {
 		if m == nil || !m.BetweenRounds() {
 			continue
 		}
+		if m.IsCostlyToPlan() {
+			d.costlyMerges = append(d.costlyMerges, m.ID())
+			continue
+		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
 		p, runs := plannerOf(m), m.Runs()
@@ -141,12 +145,23 @@ func (d *Dispatcher) planNextRound() {
 			d.noteSinking(d.table(m.Table), runs)
 		}
 		for _, run := range runs {
-			files += int(run.Facts().Files)
+			files += int(run.Facts().Files) * m.TestsPerFile()
 		}
 		bytes += round.SizeVT()
 		step := &wire.MergeStep{Table: uint64(m.Table.ID()), Merge: uint64(m.ID()), Round: round}
 		d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 	}
+}
+
+// judgeSome takes a step towards planning a costly merge, and reports whether there was any.
+func (d *Dispatcher) judgeSome() bool {
+	if len(d.costlyMerges) == 0 {
+		return false
+	}
+	if m := d.catalog.Merge(d.costlyMerges[0]); m == nil || !m.BetweenRounds() || m.JudgeSome() {
+		d.idleMerges, d.costlyMerges = append(d.idleMerges, d.costlyMerges[0]), d.costlyMerges[1:]
+	}
+	return true
 }
 
 // round returns the cuts that are needed or, if there are none, the packs.

@@ -15,6 +15,9 @@ import (
 	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
+// LargeItemBytes is more than any index takes, or any page of several runs.
+const LargeItemBytes = 32 << 10
+
 // A Pager belongs to one goroutine. The zero Pager has no disk.
 type Pager struct {
 	writer   *segment.Writer
@@ -34,6 +37,9 @@ type Pager struct {
 
 	gets          int // Since the last Try began.
 	stalls, reads uint64
+	largeGets     uint64
+	// askedBytes is the size of the items that were asked for since the last sweep, and limit is from SetLimit.
+	askedBytes, limit uint64
 }
 
 type heldItem struct {
@@ -119,6 +125,9 @@ type cold struct{}
 
 // Get returns an item. If it stalls and the read fails, it panics with a ReadError.
 func (p *Pager) Get(r segment.Ref) string {
+	if r.Length > LargeItemBytes {
+		p.largeGets++
+	}
 	if p.aside {
 		return p.View().ReadOnce(r)
 	}
@@ -165,6 +174,7 @@ func (p *Pager) ask(r segment.Ref) {
 	if !p.asked[r] {
 		p.asked[r], p.wanted = true, append(p.wanted, r)
 		p.reads++
+		p.askedBytes += uint64(r.Length)
 	}
 }
 
@@ -223,11 +233,20 @@ func (p *Pager) Reading() int { return len(p.asked) }
 // Rotate ends a sweep. It lets go of the items that have had no use since the one before.
 func (p *Pager) Rotate() {
 	p.held.DeleteFunc(func(h heldItem) bool { return h.sweep != p.sweep })
-	p.sweep, p.heldBytes = p.sweep+1, 0
+	p.sweep, p.heldBytes, p.askedBytes = p.sweep+1, 0, 0
 }
 
 // HeldBytes returns the size of the items that have been used since the last sweep.
 func (p *Pager) HeldBytes() uint64 { return p.heldBytes }
+
+// SetLimit says when the Pager is Full. With 0 it never is.
+func (p *Pager) SetLimit(bytes uint64) { p.limit = bytes }
+
+// Full reports that so much is held or on its way that a command which needs yet more should read it Aside.
+func (p *Pager) Full() bool { return p.limit != 0 && max(p.heldBytes, p.askedBytes) > p.limit }
+
+// LargeGets counts those of items over LargeItemBytes.
+func (p *Pager) LargeGets() uint64 { return p.largeGets }
 
 // AddDirty counts memory that only a Put can free. The number is negative once it has.
 func (p *Pager) AddDirty(bytes int) { p.dirtyBytes += bytes }

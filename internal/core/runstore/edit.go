@@ -116,7 +116,7 @@ func (p *PackedFiles) Record(at Place, bytes uint64, facts *Facts) string {
 
 // Put makes a record the run at a place, or takes that run out if the record is empty. The list may keep the record's memory.
 func (l *List) Put(at Place, record string) {
-	l.flushCell(at.Cell)
+	l.FlushCell(at.Cell)
 	old, found := l.pages.pageFor(at)
 	if !found || old.last != at || len(record) <= MaxPageBytes || len(firstRecord(old.data).s) < len(old.data) {
 		l.Splice(at, at, record)

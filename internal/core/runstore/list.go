@@ -96,7 +96,7 @@ func (l *List) Digest() uint64 { return l.sum }
 // InCell yields the live runs of one cell, from a position on. The Run is reused.
 func (l *List) InCell(at Place) func(yield func(*Run) bool) {
 	return func(yield func(*Run) bool) {
-		l.flushCell(at.Cell)
+		l.FlushCell(at.Cell)
 		at.Position = max(at.Position, l.MarkedThrough(at.Cell)+1)
 		for run := range l.inPages(at) {
 			if run.Cell != at.Cell || !yield(run) {
@@ -309,7 +309,9 @@ func (l *List) insert(slabs []slabRuns) {
 		old := make([]page, 0, 1)
 		rest, found := l.pages.pageFor(slabs[0].first)
 		isLast := !found || rest.last.Less(slabs[0].first)
-		if found {
+		if len(rest.data) > pager.LargeItemBytes && len(firstRecord(rest.data).s) == len(rest.data) {
+			rest.data = "" // One large run stays where it is, and the new pages go beside it.
+		} else if found {
 			old = append(old, rest)
 			Prefetch(rest.data)
 			rest.check()

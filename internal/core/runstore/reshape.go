@@ -12,7 +12,7 @@ const (
 // push adds a page after the last.
 func (t *tree) push(p page) { t.replace(p.last, []page{p}) }
 
-// replace puts some pages, or none, in the stead of the one that ends at a place. If all end before it, they are added.
+// replace puts some pages, or none, in the stead of the one that ends at a place. If none ends there, they are added.
 func (t *tree) replace(last Place, pages []page) {
 	with := make([]node, 0, 4)
 	for _, p := range pages {
@@ -41,6 +41,9 @@ func (t *tree) replaceAmong(nodes []node, height int, last *Place, with []node) 
 	n := &nodes[i]
 	if height == 0 && n.last.before(last) {
 		return append(nodes, with...)
+	}
+	if height == 0 && last.before(&n.last) {
+		return slices.Insert(nodes, i, with...)
 	} else if height == 0 {
 		t.drop(n)
 		return slices.Replace(nodes, i, i+1, with...)

@@ -20,7 +20,7 @@ func TestSomeCellsAreReadInOrderWhetherTheirRunsAreInSlabsOrPages(t *testing.T) 
 		record := string(AppendRecord(nil, at, 1, &Facts{}, []File{{Name: "f", Blob: strings.Repeat("b", r.IntN(500))}}))
 		list.SlabFor(pool, 1, at.Cell, false).Add(nil, new(firstRecord(record)).Rest(), at.Position, 1, &Facts{})
 		if all = append(all, at); r.IntN(4) == 0 {
-			list.flushCell(at.Cell)
+			list.FlushCell(at.Cell)
 		}
 
 		cells := &tampv1.Cells{MinWindow: new(r.Int64N(200))}

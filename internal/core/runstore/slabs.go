@@ -300,8 +300,8 @@ func (l *List) flushIdle(slabs []*Slab) {
 	l.flush(slabs...)
 }
 
-// flushCell flushes the slab of one cell.
-func (l *List) flushCell(cell Cell) {
+// FlushCell flushes the slab of one cell.
+func (l *List) FlushCell(cell Cell) {
 	if s := l.slabOf(cell); s != nil {
 		l.flush(s)
 	}

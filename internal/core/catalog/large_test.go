@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// ingestOf begins one, and returns its commit of a run in each of some cells.
+func ingestOf(c *Catalog, cells, files, blobBytes int) *wire.Entry {
+	begun := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}}})[0]
+	req := &tampv1.CommitRequest{Token: begun.GetLease().GetToken()}
+	prefix := rules.Prefix(begun.GetRoot(), TableID(begun.GetTableId()), req.Token)
+	for window := range int64(cells) {
+		run := &tampv1.Run{Window: window}
+		for i := range files {
+			key := fmt.Appendf(nil, "%05d", i)
+			run.Files = append(run.Files, &tampv1.File{Path: fmt.Sprint(prefix, window, "-", i), Bytes: 1, Rows: 1, MinKey: key, MaxKey: key, Blob: make([]byte, blobBytes)})
+		}
+		req.Runs = append(req.Runs, run)
+	}
+	return &wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}}}
+}
+
+func TestASmallCommitDoesNotLoadAllTheLargeRunsBesideIt(t *testing.T) {
+	const cells, limit = 60, 256 << 10
+	r := onDisk(t, New(0, 1, nil))
+	applyLines(t, r.Catalog, `create_table {spec {name: "t" format: "f"}}`)
+	r.Apply(ingestOf(r.Catalog, cells, 12, 4000))
+	r.Table("t").runs.FlushAll()
+	r.restart()
+	r.pager.SetLimit(limit)
+	r.replay(wire.EncodeEntry(ingestOf(r.Catalog, cells, 1, 0)))
+	if files := r.Table("t").size.files; r.Memory() > 2*limit || files != cells*13 {
+		t.Errorf("%d files take %d bytes of memory", files, r.Memory())
+	}
+	r.must(r.Check())
+}
+
+func TestALongConditionIsJudgedInSteps(t *testing.T) {
+	const files, parts = 1000, 300
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`)
+	c.Apply(ingestOf(c, 1, files, 0))
+	applyLines(t, c, `delete_rows {table: 64 deletion {request: 1 cells {}} filter {keys {min_key: "00007" max_key: "00009"}}}`,
+		`start_rewrites {table: 64 starts {kind: REWRITE_KIND_DELETE positions: [1]}}`)
+	m := c.Merges()[0]
+	m.Table.deletions.Open[0].Filter.Condition = &tampv1.Condition{Any: slices.Repeat([]*tampv1.Condition{{Column: "a", Null: true}}, parts)}
+	atOnce, steps := fmt.Sprint(m.Islands(m.Runs())), 0
+	for ; m.IsCostlyToPlan(); steps++ {
+		m.JudgeSome()
+	}
+	if islands := m.Islands(m.Runs()); steps < files*parts/testsPerStep || fmt.Sprint(islands) != atOnce || !islands[7].Files[0].Wanted {
+		t.Errorf("%d steps are too few, or want other files", steps)
+	}
+}
