@@ -71,7 +71,7 @@ func (h *shardHost) saveSite() error {
 	site := h.site.latest.Load()
 	data, err := (&wire.CatalogHeader{Settings: &tampv1.Settings{Store: site.Store, Root: site.Root}, Chain: &wire.Chain{Id: site.ID}}).MarshalVT()
 	if err == nil {
-		_, err = h.snapshots.Site().Save(bytes.NewReader(data))
+		err = h.snapshots.Site().Save(bytes.NewReader(data))
 	}
 	return err
 }
@@ -96,9 +96,9 @@ func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSi
 	return sites
 }
 
-func (h *shardHost) saveAnnex(file uint64, annex io.WriterTo) (bytes uint64, err error) {
+func (h *shardHost) saveAnnex(file uint64, annex io.WriterTo) error {
 	if annex == nil {
-		return 0, nil
+		return nil
 	}
 	return h.snapshots.Annex(file).Save(stoppableState{h.ctx, annex})
 }
@@ -107,7 +107,7 @@ func (h *shardHost) saveAnnex(file uint64, annex io.WriterTo) (bytes uint64, err
 func (h *shardHost) savePreface(file uint64, preface *wire.Unshipped) error {
 	data, err := preface.MarshalVT()
 	if len(data) > 0 {
-		_, err = h.saveAnnex(file, bytes.NewReader(data))
+		err = h.saveAnnex(file, bytes.NewReader(data))
 	}
 	return err
 }

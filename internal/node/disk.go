@@ -120,12 +120,11 @@ func (h *shardHost) save(file uint64, state io.WriterTo) (bytes uint64, err erro
 	h.node.savingSnapshot.Lock()
 	defer h.node.savingSnapshot.Unlock()
 	if checkpoint, is := state.(*segment.Checkpoint); is {
-		if bytes, err = h.saveAnnex(file, checkpoint.Annex); err != nil {
+		if err := h.saveAnnex(file, checkpoint.Annex); err != nil {
 			return 0, err
 		}
 	}
-	saved, err := h.snapshots.Save(file, stoppableState{h.ctx, state})
-	return bytes + saved, err
+	return h.snapshots.Save(file, stoppableState{h.ctx, state})
 }
 
 // DeleteSnapshot implements replica.Env.

@@ -52,6 +52,9 @@ func (n *Node) Unfit() string {
 	if int64(n.now()) < n.fullNoticeAt.Load()+int64(2*tendEvery) && n.fullNoticeAt.Load() != 0 {
 		return "its disk is full"
 	}
+	if n.ReadsSlowly() {
+		return fmt.Sprintf("a read of its disk has taken over %v so far; check the disk", unfitAfter)
+	}
 	if why := n.stalled(unfitAfter); why != "" {
 		return why
 	}

@@ -185,7 +185,8 @@ func (h *logHost) write(writes []logstore.Write) error {
 }
 
 func (h *logHost) tidy() error {
-	due, err := h.log.Tidy(h.diskTight())
+	reserves := h.node.reserves.Load()
+	due, err := h.log.Tidy(h.diskTight() || reserves != nil && reserves.memoryTight) // Replicas keep their entries in memory too.
 	for _, id := range due {
 		if s := h.member.loadedShard(id); s != nil {
 			s.mailbox.offer(func(time.Duration) { s.shard.Replica().SaveSnapshotSoon() })

@@ -52,6 +52,8 @@ type reserves struct {
 	shortage  *wire.Shortage
 	// diskTight says that the log should give back the room that it can do without.
 	diskTight bool
+	// memoryTight says that whatever can be read or made again should give back memory.
+	memoryTight bool
 }
 
 func judgeReserves(gauges []gauge, files uint64) *reserves {
@@ -83,8 +85,10 @@ func (n *Node) keepReserves(m *member) {
 	for last := (&reserves{}); ; {
 		memory := memoryGauge(readMetric("/gc/heap/live:bytes"), memoryLimit)
 		r := judgeReserves(append(n.diskGauges(m.log.nextSnapshot.Load()), memory), m.files())
+		// It lasts until well below, or what was given back would at once be taken again.
+		r.memoryTight = memory.used >= memory.warn || last.memoryTight && memory.used >= memory.warn/2
 		n.reserves.Store(r)
-		n.divideBudgets(m.hosted())
+		n.divideBudgets(m.hosted(), r.memoryTight)
 		for _, h := range m.hosted() {
 			h.measureSegments(r.diskTight)
 		}

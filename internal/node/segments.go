@@ -28,7 +28,7 @@ const (
 func (h *shardHost) openSegments() *segstore.Dir {
 	n := h.node
 	return n.segments.Dir(segstore.Config{
-		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.mendable(),
+		FS: n.cfg.fs, Path: h.snapshots.Dir(), MakeDir: h.snapshots.MakeDir, Mendable: h.mendable(), Reading: h.timeRead,
 		WriteFailed: func(err error) (again bool) { return h.outlast("write its catalog", err) },
 	})
 }
@@ -56,6 +56,19 @@ func (h *shardHost) Load(work func() func()) {
 	})
 }
 
+// timeRead makes the node unfit while a read of a piece is overdue, and has it hand over what it leads.
+func (h *shardHost) timeRead() (ended func()) {
+	overdue := time.AfterFunc(unfitAfter, func() { h.node.slowReads.Add(1) })
+	return func() {
+		if !overdue.Stop() {
+			h.node.slowReads.Add(-1)
+		}
+	}
+}
+
+// ReadsSlowly reports whether a read of the disk is overdue.
+func (n *Node) ReadsSlowly() bool { return n.slowReads.Load() > 0 }
+
 // outlast takes the failure of a write that can be repeated. If the disk is only full, it waits a while and returns true.
 // Otherwise the node stops. Meanwhile it is unfit, and its replicas follow until too much is unwritten.
 func (h *shardHost) outlast(step string, err error) (again bool) {
@@ -81,7 +94,7 @@ func (h *shardHost) outlast(step string, err error) (again bool) {
 
 func (h *shardHost) measureSegments(diskTight bool) {
 	if diskTight && h.isLoaded() {
-		h.tightFileBytes.Store(h.segments.Bytes())
+		h.tightFileBytes.Store(max(1, h.segments.Bytes()))
 	} else {
 		h.tightFileBytes.Store(0)
 	}
@@ -112,10 +125,16 @@ func (n *Node) tendSegments(m *member) {
 				budget -= h.segments.Scrub(budget)
 				h.reportDamage()
 				h.sweepSegments(round%idleRounds == 0)
+				if hurry := n.hurryReaders.Load(); hurry != nil && h.waitsForRoom.Load() {
+					(*hurry)()
+				}
 			}
 		}
 	}
 }
+
+// OnWaitForRoom has a function called each second while pieces that a tight disk must free are still being read.
+func (n *Node) OnWaitForRoom(hurry func()) { n.hurryReaders.Store(&hurry) }
 
 func (h *shardHost) sweepSegments(closeIdle bool) {
 	if err := h.segments.Sweep(); err != nil {

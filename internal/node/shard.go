@@ -28,6 +28,7 @@ type shardHost struct {
 	member    *member
 	id        uint32
 	seat      uint64
+	heldLimit uint64
 	logger    *slog.Logger
 	mailbox   *mailbox
 	repeater  *heartbeatRepeater
@@ -56,11 +57,12 @@ type shardHost struct {
 	view              atomic.Pointer[view]
 	detail            atomic.Pointer[tampv1.NodeDetail] // The last that the shard gave.
 	stalledRetentions atomic.Uint64
+	waitsForRoom      atomic.Bool
 	snapshotBytes     atomic.Uint64 // Of the one that the log names.
 
 	// The shard is given these at each tick.
-	workingBudget, logBudget, tightFileBytes atomic.Uint64
-	demand                                   demand
+	workingBudget, logBudget, outboxBudget, tightFileBytes atomic.Uint64
+	demand                                                 demand
 
 	// The leader's commands as of its last turn, for the flusher.
 	waiting, inFlight atomic.Int64
@@ -76,6 +78,8 @@ type shardHost struct {
 	given     *tampv1.Placement
 	// caughtUpAt is the index up to which the replica must apply before its view has settings, or 0 if that is not known yet.
 	caughtUpAt uint64
+	// handOverAt is when a slow read may next make it hand over.
+	handOverAt time.Duration
 	// dropped says that the shard takes no more turns.
 	dropped bool
 	// exchanged says that the last turn left the applying to the next. produced says that this one has something to flush.
@@ -87,7 +91,7 @@ func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost
 	h := &shardHost{
 		node: n, member: m, id: id, seat: seat.Id, logger: n.cfg.Logger.With("shard", id),
 		snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
-		stopFetch: func() {},
+		stopFetch: func() {}, heldLimit: max(leastHeldLimit, n.MemoryBytes()/heldShare),
 	}
 	h.mailbox, h.allowCut = m.scheduler.mailbox(h), func(time.Duration) { h.shard.AllowCut() }
 	h.repeater = newHeartbeatRepeater(func(to uint64, message *wire.ReplicaMessage) { m.transport.Send(to, id, message) })
@@ -135,9 +139,16 @@ func (h *shardHost) tick(now time.Duration) {
 	}
 	h.repeater.tickTaken()
 	h.shard.SetBudget(h.workingBudget.Load())
+	h.shard.Catalog().Pager().SetLimit(h.heldLimit)
 	h.shard.SetTightDisk(h.tightFileBytes.Load())
 	h.shard.Replica().SetLogBudget(h.logBudget.Load())
+	h.shard.Outbox().SetBudget(h.outboxBudget.Load())
+	if h.node.ReadsSlowly() && now >= h.handOverAt { // Not at every tick, since the others' disks may be no better.
+		h.handOverAt = now + noticeEvery
+		h.shard.HandOver(0)
+	}
 	h.shard.Tick(now)
+	h.waitsForRoom.Store(h.shard.WaitedForRoom() > 0)
 	status, last := h.shard.Replica().Status(), h.view.Load()
 	if now-last.at >= publishEvery || status.State != last.status.State || status.Leader != last.status.Leader {
 		h.publish(now)

@@ -2,6 +2,7 @@ package segstore
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/segment"
@@ -16,7 +17,7 @@ const (
 // A Cache implements segment.Cache within a budget. A hand goes round its items, and evicts those that were not used since it last passed.
 type Cache struct {
 	parts     [cacheParts]cachePart
-	partBytes int
+	partBytes atomic.Int64
 }
 
 type cachePart struct {
@@ -37,8 +38,13 @@ type slot struct {
 
 // NewCache returns an empty one.
 func NewCache(bytes uint64) *Cache {
-	return &Cache{partBytes: int(bytes / cacheParts)}
+	c := &Cache{}
+	c.Resize(bytes)
+	return c
 }
+
+// Resize takes effect as items are added.
+func (c *Cache) Resize(bytes uint64) { c.partBytes.Store(int64(bytes / cacheParts)) }
 
 func (c *Cache) lock(r segment.Ref) (*cachePart, uint64) {
 	p := &c.parts[(r.Sum^r.Offset)%cacheParts]
@@ -60,14 +66,14 @@ func (c *Cache) Recall(r segment.Ref) (item string, found bool) {
 
 // Remember keeps an item, unless it is too large.
 func (c *Cache) Remember(r segment.Ref, item string) {
-	cost := len(item) + itemOverhead
-	if cost > c.partBytes {
+	cost, partBytes := len(item)+itemOverhead, int(c.partBytes.Load())
+	if cost > partBytes {
 		return
 	}
 	p, key := c.lock(r)
 	defer p.mu.Unlock()
 	p.remove(key)
-	for p.bytes+cost > c.partBytes {
+	for p.bytes+cost > partBytes {
 		p.hand = (p.hand + 1) % len(p.slots)
 		if s := &p.slots[p.hand]; s.used {
 			s.used = false

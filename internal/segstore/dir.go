@@ -30,6 +30,8 @@ type Config struct {
 	MakeDir func() error
 	// WriteFailed is told of a segment that cannot be stored, and says whether to try again. That stays readable, from memory.
 	WriteFailed func(error) (again bool)
+	// Reading, if set, is told of each read that may wait for the disk.
+	Reading func() (ended func())
 	// Mendable lets Open take a missing file for a damaged one, in place of failing.
 	Mendable bool
 	// SegmentBytes is for tests. Zero means segment.DefaultBytes.

@@ -38,8 +38,8 @@ type file struct {
 	gone       bool
 
 	// The Dir's lock guards the rest.
-	users     int    // The handles that Go has not yet found unreachable.
-	write     *write // Nil if a boot found the file.
+	users int    // The handles that Go has not yet found unreachable.
+	write *write // Nil if a boot found the file.
 	// When the last check began, and the last that has ended.
 	checkedAt, verifiedAt time.Time
 	// suspect says that a read has failed since then. damage is why the last check failed.
@@ -151,6 +151,9 @@ func (h *handle) Announce(offset, bytes int64) {
 
 func (h *handle) use(read func(vfs.File)) error {
 	defer runtime.KeepAlive(h)
+	if reading := h.dir.cfg.Reading; reading != nil {
+		defer reading()()
+	}
 	h.read.Store(true)
 	h.opening.RLock()
 	if h.descriptor != nil {

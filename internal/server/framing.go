@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+
+	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 // of the connection would end an answer, and one that a crash cut short would pass for whole. Proxies still speak it.
 func stateLengths(next http.Handler, answerLimit, totalLimit int64) http.Handler {
 	var total atomic.Int64
+	unread := &intake.Stalls{Limit: uint64(totalLimit - answerLimit)} // They leave room for any other.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoAtLeast(1, 1) {
 			next.ServeHTTP(w, r)
@@ -49,7 +52,8 @@ func stateLengths(next http.Handler, answerLimit, totalLimit int64) http.Handler
 		default:
 			w.Header().Set("Content-Length", strconv.FormatInt(held.size, 10))
 			w.WriteHeader(held.code)
-			_, _ = held.body.WriteTo(w) // The length shows the client what is missing.
+			// The length shows the client what is missing.
+			unread.Watch(int(held.size), func() { interruptWrite(w) }, func() { _, _ = held.body.WriteTo(w) })
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/server/intake"
 )
 
 type deadlineRecorder struct {
@@ -28,6 +30,6 @@ func TestALongAnswerHasItsTimeForEachWrite(t *testing.T) {
 					t.Errorf("a write gave %v, cannot be flushed, or has %v left", err, time.Until(recorder.deadline))
 				}
 			}
-		}), time.Hour).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+		}), time.Hour, &intake.Stalls{}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
 	})
 }

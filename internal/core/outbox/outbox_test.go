@@ -102,3 +102,15 @@ func TestAnEntryWithAFlippedBitIsNotShipped(t *testing.T) {
 	}()
 	r.Log("1-1", "1-2")
 }
+
+func TestAShortageOfMemoryDropsTheEntriesThatWait(t *testing.T) {
+	r := newReplica()
+	r.cutAt("1-1")
+	r.change(make([]byte, 2000))
+	if r.SetBudget(0); !r.HasLogAfter("1-1") {
+		t.Error("they were dropped with no shortage")
+	}
+	if r.SetBudget(1000); r.HasLogAfter("1-1") || r.kept != 0 {
+		t.Errorf("%d bytes are kept", r.kept)
+	}
+}

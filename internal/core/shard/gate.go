@@ -29,6 +29,8 @@ type paging struct {
 	// From SetTightDisk.
 	tightFileBytes uint64
 	cleansHarder   bool
+	// When a tight disk last asked for a snapshot, and when tidying was last free to go on.
+	tightSnapshotAt, hadRoomAt time.Duration
 	// From BootStateless.
 	siteAtBoot catalog.ChainSite
 }

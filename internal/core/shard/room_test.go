@@ -30,3 +30,26 @@ func TestADropOnATightDiskWaitsUntilWhatItHasFreedIsGone(t *testing.T) {
 		l.SetTightDisk(maxUnreclaimedBytes)
 	}
 }
+
+func TestAFollowerWhoseRoomStaysTakenGoesOnApplying(t *testing.T) {
+	g, _, follower := ledTrio()
+	follower.SetTightDisk(2 * maxUnreclaimedBytes)
+	tidy := (&wire.Command{Op: &wire.Command_Tidy{Tidy: 1}}).Step()
+	if g.run(replica.TickInterval); follower.catalog.ReadyFor(tidy) {
+		t.Error("it does not wait for room at all")
+	}
+	if g.run(2 * longestFollowerPause); !follower.catalog.ReadyFor(tidy) || follower.WaitedForRoom() == 0 {
+		t.Error("all its tables still wait, or its readers are not hurried")
+	}
+}
+
+func TestATightDiskBringsASnapshotHoweverLittleIsLogged(t *testing.T) {
+	l, _ := newLone(t, 0)
+	l.SetTightDisk(1)
+	for range 2 * tightSnapshotEvery / replica.TickInterval {
+		l.sync(replica.TickInterval)
+	}
+	if l.snapshots == 0 {
+		t.Error("whatever was dropped stays in the log")
+	}
+}

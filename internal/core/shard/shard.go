@@ -80,7 +80,7 @@ type Shard struct {
 // New starts a replica from what its disk holds.
 func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s := &Shard{cfg: cfg, env: env, now: now, othersServedAt: now, outbox: outbox.New(cfg.Genesis.GetShards())}
-	s.paging = paging{budget: defaultBudget, sweptAt: now}
+	s.paging = paging{budget: defaultBudget, sweptAt: now, hadRoomAt: now}
 	machine{s}.Restore(nil)
 	s.keepRemains(boot)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()

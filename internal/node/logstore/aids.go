@@ -25,17 +25,12 @@ func (s Snapshots) Annex(file uint64) Aid {
 // Site says where the chain is.
 func (s Snapshots) Site() Aid { return Aid{s, s.fs.PathJoin(s.dir, siteName)} }
 
-// Save durably replaces the content, and returns its size.
-func (a Aid) Save(content io.WriterTo) (uint64, error) {
+// Save durably replaces the content.
+func (a Aid) Save(content io.WriterTo) error {
 	if err := a.of.MakeDir(); err != nil {
-		return 0, err
+		return err
 	}
-	disk := &watchedWriter{}
-	err := writeAtomically(a.of.fs, a.path, func(w io.Writer) error {
-		disk.w = w
-		return WriteFramed(disk, aidMagic, content)
-	})
-	return disk.written, err
+	return writeAtomically(a.of.fs, a.path, func(w io.Writer) error { return WriteFramed(w, aidMagic, content) })
 }
 
 // Load verifies the content, which is one message.

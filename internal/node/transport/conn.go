@@ -81,7 +81,7 @@ func (s *sharedConn) get() (conn *grpc.ClientConn, err error) {
 		s.conn = nil
 	}
 	if s.conn == nil {
-		s.conn, err = s.peer.dial()
+		s.conn, err = s.peer.dial(grpc.WithStaticStreamWindowSize(callWindowBytes))
 	}
 	return s.conn, err
 }

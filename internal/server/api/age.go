@@ -7,9 +7,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
+	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -22,9 +26,9 @@ const (
 
 var errLagging = status.Error(codes.DeadlineExceeded, "the listing was read too slowly; read it faster, or list fewer partitions or windows at a time")
 
-// LimitListings ends listings that lag by so much. It ends the stream itself, because a handler's
+// LimitListings ends listings that lag by so much, or that stalls gives up. It ends the stream itself, because a handler's
 // own context cannot interrupt a Send that waits for the client.
-func LimitListings(lag time.Duration) []grpc.ServerOption {
+func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption {
 	type key struct{}
 	return []grpc.ServerOption{
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
@@ -40,9 +44,14 @@ func LimitListings(lag time.Duration) []grpc.ServerOption {
 			if !limited {
 				return handler(service, stream)
 			}
-			timer := time.AfterFunc(lag, func() { end(errLagging) })
+			giveUp := func() { end(errLagging) }
+			timer := time.AfterFunc(lag, giveUp)
 			defer timer.Stop()
-			err := handler(service, &pacedStream{stream, lag, time.Now().Add(lag), timer})
+			paced := &pacedStream{ServerStream: stream, maxLag: lag, endsAt: time.Now().Add(lag), timer: timer, stalls: stalls, giveUp: giveUp}
+			err := handler(service, paced)
+			if err == nil && paced.lastBytes > 2*partBytes && !throughGateway(stream.Context()) {
+				err = paced.SendMsg(&emptypb.Empty{}) // gRPC has only queued the last part. An empty one waits for it.
+			}
 			if err != nil && errors.Is(context.Cause(stream.Context()), errLagging) {
 				return errLagging
 			}
@@ -66,12 +75,33 @@ type pacedStream struct {
 	maxLag time.Duration
 	endsAt time.Time
 	timer  *time.Timer
+
+	stalls    *intake.Stalls
+	giveUp    func()
+	lastBytes int
 }
 
-func (s *pacedStream) SendMsg(part any) error {
+func (s *pacedStream) SendMsg(part any) (err error) {
 	now := time.Now()
 	left := min(s.endsAt.Sub(now)+timeForAPart, s.maxLag)
 	s.endsAt = now.Add(left)
 	s.timer.Reset(left)
-	return s.ServerStream.SendMsg(part)
+	queued := s.lastBytes
+	s.lastBytes = sizeOf(part)
+	s.stalls.Watch(queued+3*s.lastBytes, s.giveUp, func() { err = s.ServerStream.SendMsg(part) })
+	return err
+}
+
+func sizeOf(part any) int {
+	if message, is := part.(interface{ SizeVT() int }); is {
+		return message.SizeVT()
+	}
+	encoded, _ := part.(codec.Encoded)
+	return len(encoded)
+}
+
+// throughGateway is true of an HTTP call, whose parts wait elsewhere.
+func throughGateway(ctx context.Context) bool {
+	p, known := peer.FromContext(ctx)
+	return known && p.Addr.Network() != "tcp"
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/quarrystone/tamp/internal/server/api"
+	"github.com/quarrystone/tamp/internal/server/intake"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -33,8 +34,22 @@ func (e endless) ListFiles(_ *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFi
 
 // This rests on gRPC's transport waiting on the context that a tap returns.
 func TestTheAgeLimitFreesAListingWhoseReaderHasStopped(t *testing.T) {
+	checkStoppedReaderIsFreed(t, time.Second, &intake.Stalls{Limit: 1 << 40})
+}
+
+func TestAListingWhoseReaderHasStoppedCanBeEndedSooner(t *testing.T) {
+	stalls := &intake.Stalls{}
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			stalls.EndOlderThan(10 * time.Millisecond)
+		}
+	}()
+	checkStoppedReaderIsFreed(t, time.Hour, stalls)
+}
+
+func checkStoppedReaderIsFreed(t *testing.T, lag time.Duration, stalls *intake.Stalls) {
 	service := endless{ended: make(chan error, 1)}
-	server := grpc.NewServer(api.LimitListings(time.Second)...)
+	server := grpc.NewServer(api.LimitListings(lag, stalls)...)
 	tampv1.RegisterTampServer(server, service)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go func() { _ = server.Serve(listener) }()
@@ -51,7 +66,7 @@ func TestTheAgeLimitFreesAListingWhoseReaderHasStopped(t *testing.T) {
 func TestOnlyAListingThatKeepsUpOutlastsTheLimit(t *testing.T) {
 	for forEachPart, want := range map[time.Duration]codes.Code{50 * time.Millisecond: codes.OK, 300 * time.Millisecond: codes.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
-			server, listener := grpc.NewServer(api.LimitListings(5*time.Second)...), bufconn.Listen(1<<20)
+			server, listener := grpc.NewServer(api.LimitListings(5*time.Second, &intake.Stalls{Limit: 1 << 40})...), bufconn.Listen(1<<20)
 			tampv1.RegisterTampServer(server, endless{ended: make(chan error, 1)})
 			go func() { _ = server.Serve(listener) }()
 			defer server.Stop()

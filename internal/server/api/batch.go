@@ -20,8 +20,8 @@ const (
 	maxBatchCalls = 10_000
 	// A client takes 32 MiB in one message. The rest is for the refusals of leases that do not fit.
 	maxBatchAnswerBytes = 30 << 20
-	// A lease has its table's spec, with up to 64 KiB of options.
-	maxLeaseBytes = 72 << 10
+	// A lease has its table's spec. Only that of a very wide table takes more.
+	usualLeaseBytes = 72 << 10
 	// A verdict or a refusal may quote its request, so its reason is cut to this.
 	maxBatchReasonBytes = 2 << 10
 	// With room for fewer leases than this, no more are asked for.
@@ -63,10 +63,10 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	if len(lost) > 0 && (!req.Partial || len(lost) == len(req.Calls)) {
 		return nil, errLost(lost[0].Shard)
 	}
-	// No call is made whose answer might not fit, so leases are taken in steps, for as long as there is room.
+	// Leases are taken in steps, for as long as there is room for their answers.
 	room := maxBatchAnswerBytes - (len(req.Calls)-len(leases))*maxBatchReasonBytes // They are not all known yet.
-	for len(others)+len(leases) > 0 && room >= minLeasesPerStep*maxLeaseBytes {
-		step := leases[:min(len(leases), room/maxLeaseBytes)]
+	for leaseBytes := usualLeaseBytes; len(others)+len(leases) > 0 && room >= minLeasesPerStep*leaseBytes; {
+		step := leases[:min(len(leases), room/leaseBytes)]
 		calls := slices.SortedFunc(slices.Values(slices.Concat(others, step)), func(a, b door.Call) int { return cmp.Compare(a.ID, b.ID) })
 		if err := s.answerCalls(ctx, calls, answers); err != nil {
 			return nil, err
@@ -74,16 +74,42 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 		others, leases, room = nil, leases[len(step):], maxBatchAnswerBytes
 		for _, answer := range answers {
 			cutReason(answer)
-			room -= answer.SizeVT()
+			size := answer.SizeVT()
+			room, leaseBytes = room-size, max(leaseBytes, size)
 		}
+		s.giveBack(ctx, step, answers, -room, genesis.Shards)
 	}
 	for _, call := range leases {
-		answers[call.ID] = &tampv1.Answer{Refusal: wire.Throttle(1, "the batch's answer has no room for this lease: ask again").Refusal}
+		answers[call.ID] = noRoomForLease()
 	}
 	for _, answer := range answers {
 		cutReason(answer)
 	}
 	return &tampv1.BatchResponse{Answers: answers}, nil
+}
+
+func noRoomForLease() *tampv1.Answer {
+	return &tampv1.Answer{Refusal: wire.Throttle(1, "the batch's answer has no room for this lease: ask again").Refusal}
+}
+
+// giveBack releases the last of some leases, until the answers are smaller by so much.
+func (s *Service) giveBack(ctx context.Context, taken []door.Call, answers []*tampv1.Answer, bytes int, shards uint32) {
+	var releases []door.Call
+	caller := access.CallerOf(ctx)
+	for _, call := range slices.Backward(taken) {
+		lease := answers[call.ID].GetLease()
+		if bytes <= 0 || lease == nil {
+			continue
+		}
+		bytes, answers[call.ID] = bytes-lease.SizeVT(), noRoomForLease()
+		release := &tampv1.Call{Id: uint64(len(releases)), Request: &tampv1.Call_Release{Release: &tampv1.ReleaseRequest{Token: lease.Token}}}
+		if routed, refusal := s.checkCall(&caller, release, shards, nil); refusal == nil {
+			releases = append(releases, routed)
+		}
+	}
+	if len(releases) > 0 {
+		_, _ = s.exchange(ctx, ownerOf(ctx), releases) // They expire otherwise.
+	}
 }
 
 // answerCalls puts each call's answer at the index that is its id. It changes the ids.

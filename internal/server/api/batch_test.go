@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,4 +63,15 @@ func TestAPollThatWouldWaitTooLongIsRefused(t *testing.T) {
 	ingest(t, n, "t", 1, nil)
 	_, err := n.Poll(t.Context(), &tampv1.PollRequest{Formats: []string{"f"}, WaitMs: 60_001})
 	wantCode(t, err, codes.InvalidArgument)
+}
+
+func TestABatchOnAVeryWideTableIsAnswered(t *testing.T) {
+	n := oneNode(t)
+	must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "wide", Format: "f", FormatOptions: strings.Repeat("x", 1<<20)}}))(t)
+	calls := slices.Repeat([]*tampv1.Call{{Request: &tampv1.Call_Pin{Pin: &tampv1.PinRequest{Table: "wide"}}}}, 40)
+	answers := must(n.Batch(t.Context(), &tampv1.BatchRequest{Calls: calls}, grpc.MaxCallRecvMsgSize(32<<20)))(t).Answers
+	granted := slices.IndexFunc(answers, func(a *tampv1.Answer) bool { return a.Lease == nil })
+	if granted < 20 || answers[granted].GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
+		t.Errorf("it gave %d leases, and the others were not throttled", granted)
+	}
 }

@@ -19,7 +19,7 @@ const smallSessionBytes = 64 << 10
 // Register serves every call as a stream, which is the same on the wire. gRPC decodes a plain call's request before any
 // interceptor sees the call, but a stream's only when the handler asks. So no check comes after the decoding.
 func (s *Service) Register(server grpc.ServiceRegistrar) {
-	calls := intake.NewCalls(s.node.MemoryBytes())
+	rooms := newRooms(s.node.MemoryBytes(), &s.decoded)
 	desc := tampv1.Tamp_ServiceDesc
 	desc.Methods, desc.Streams = nil, slices.Clone(desc.Streams)
 	for _, method := range tampv1.Tamp_ServiceDesc.Methods {
@@ -35,19 +35,50 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 		})
 	}
 	for i := range desc.Streams {
-		handler := desc.Streams[i].Handler
+		handler, room := desc.Streams[i].Handler, rooms(desc.Streams[i].StreamName)
 		desc.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
 			owner := ownerOf(stream.Context())
-			if err := calls.Open(owner); err != nil {
+			calls, err := room.open(owner)
+			if err != nil {
 				return throttled(err)
 			}
 			defer calls.Close(owner)
-			r := &receiver{ServerStream: stream, owner: owner, budget: &s.decoded, arrival: intake.ArrivalOf(stream.Context())}
+			r := &receiver{ServerStream: stream, owner: owner, budget: room.budget, arrival: intake.ArrivalOf(stream.Context())}
 			r.request.Admit = r.admit
 			return handler(service, r)
 		}
 	}
 	server.RegisterService(&desc, s)
+}
+
+// A room is what one kind of call may take of a node. Polls and followers keep theirs for as long as they wait,
+// so whatever can carry a result or a renewal has a budget of its own, and a reserve of open calls.
+type room struct {
+	calls, reserve *intake.Calls
+	budget         *intake.Budget
+}
+
+func newRooms(memoryBytes uint64, budget *intake.Budget) func(method string) room {
+	common := room{calls: intake.NewCalls(memoryBytes), budget: budget}
+	results := room{common.calls, intake.NewCalls(memoryBytes / 4), &intake.Budget{}}
+	sessions := room{common.calls, intake.NewCalls(memoryBytes / 4), results.budget}
+	return func(method string) room {
+		switch method {
+		case "Commit", "Renew", "Release", "Batch":
+			return results
+		case "Session":
+			return sessions
+		}
+		return common
+	}
+}
+
+// open returns where the call is counted.
+func (r room) open(owner uint64) (*intake.Calls, error) {
+	if err := r.calls.Open(owner); err == nil || r.reserve == nil {
+		return r.calls, err
+	}
+	return r.reserve, r.reserve.Open(owner)
 }
 
 // A receiver decodes a stream's request only when there is room for it, and holds that until the next, or the stream's end.
