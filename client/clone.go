@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,7 +21,7 @@ type CloneOptions struct {
 	ParentRoot string
 	// Backup is an id, or "latest". By default the parent makes a new one.
 	Backup string
-	// AllowMissing goes on though the store lacks files of the backup.
+	// AllowMissing goes on though the store lacks files of the backup, or an importer of the parent's tables may delete some.
 	AllowMissing bool
 	// Undone, if it is set, is told of each table's deletions that the parent has made since the backup. The clone has their rows.
 	Undone func(*tampv1.UndoneDeletions)
@@ -38,6 +39,9 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 			return fmt.Errorf("the parent: %w", err)
 		}
 		req.Parent.Root, req.Settings.Store = parent.GetSettings().GetRoot(), parent.GetSettings().GetStore()
+		if err := o.refuseHandedOver(ctx); err != nil {
+			return err
+		}
 	} else if o.Backup == "" {
 		return errNoParent
 	}
@@ -74,9 +78,28 @@ func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *
 		} else if err != nil {
 			return fmt.Errorf("the clone is not finished; repeat it once the parent can keep its backup: %w", err)
 		}
+		// An export that this misses will see the promise, and only lend its files.
+		if err := options.Clone.refuseHandedOver(ctx); err != nil {
+			return fmt.Errorf("the clone is not finished: %w", err)
+		}
 	}
 	options.Takeover = &tampv1.TakeoverRequest{AcceptDataLoss: true, OnlyUnborn: true, AllowMissing: options.Clone.AllowMissing}
 	return c.finishStart(ctx, options, "clone")
+}
+
+func (o *CloneOptions) refuseHandedOver(ctx context.Context) error {
+	if o.AllowMissing {
+		return nil
+	}
+	tables, err := o.Parent.ListTables(ctx, "")
+	if err != nil {
+		return fmt.Errorf("the parent: %w", err)
+	}
+	if i := slices.IndexFunc(tables, (*tampv1.Table).HandedOver); i >= 0 {
+		return conflict("the parent has exported table %q, so an importer may delete its files under the clone. "+
+			`If none has it, end that with "tamp resume --deleting --exported". If the clone can do without the exported tables, add --allow-missing`, tables[i].GetSpec().GetName())
+	}
+	return nil
 }
 
 func (o *CloneOptions) tellUndone(report *tampv1.TakeoverReport) {

@@ -60,7 +60,7 @@ func TestAProgramMovesATableToAnotherCluster(t *testing.T) {
 	requireKind(t, err, tableops.ErrFilesNotKept)
 	must(from.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, DeletingPaused: new(true)}))
 
-	for _, options.Backup = range []string{"", must(from.Client.CreateBackup(ctx))} {
+	for _, options.Backup = range []string{must(from.Client.CreateBackup(ctx)), ""} {
 		if report := must(from.Export(ctx, &lines, options)); !reflect.DeepEqual(report, tableops.ExportReport{Tables: 1, Files: 2, Backup: options.Backup}) {
 			t.Errorf("the export reports %+v", report)
 		}

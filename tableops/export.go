@@ -2,12 +2,14 @@ package tableops
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -51,14 +53,34 @@ func (c Cluster) Export(ctx context.Context, to io.Writer, o ExportOptions) (Exp
 	if err != nil {
 		return ExportReport{}, err
 	}
-	if !o.Unpaused {
-		if err := o.keepFiles(ctx, conn, tables); err != nil {
-			return ExportReport{}, markf(ErrFilesNotKept, "nothing was exported: %w", err)
-		}
+	if o.Unpaused {
+		return o.write(ctx, conn, tables, to)
 	}
+	// A mark stops a table's writers, so all that can be refused without one comes first.
+	if err := o.checkMarkable(tables); err != nil {
+		return ExportReport{}, fmt.Errorf("nothing was exported: %w", err)
+	}
+	if _, err := sharesFiles(ctx, conn); err != nil {
+		return ExportReport{}, fmt.Errorf("nothing was exported: %w", err)
+	}
+	var report ExportReport
+	// Those that have the mark get it again, in case the store does not have it yet.
+	if _, _, err = (remote.Switches{Exported: new(true)}).SetAll(ctx, conn.Cluster, tables); err != nil {
+		err = markf(ErrFilesNotKept, "marking the tables as exported: %w", err)
+	} else {
+		report, err = o.write(ctx, conn, tables, to)
+	}
+	if err != nil { // The marks stay, since another export may count on them.
+		return ExportReport{}, markf(ErrUnfinished, "the export is unfinished, and any of its tables may be marked as exported, and so refuse writes. "+
+			`Repeat it, or run "tamp resume --deleting --exported" on those that no earlier manifest names: %w`, err)
+	}
+	return report, nil
+}
+
+func (o ExportOptions) write(ctx context.Context, conn *connection, tables []*tampv1.Table, to io.Writer) (ExportReport, error) {
 	shared, err := sharesFiles(ctx, conn)
 	if err != nil {
-		return ExportReport{}, fmt.Errorf("nothing was exported: %w", err)
+		return ExportReport{}, fmt.Errorf("no manifest was written: %w", err)
 	}
 	w, report := manifest.NewWriter(to), ExportReport{Tables: len(tables)}
 	var changed []*tampv1.Table
@@ -77,19 +99,21 @@ func (c Cluster) Export(ctx context.Context, to io.Writer, o ExportOptions) (Exp
 	return report, w.Finish()
 }
 
-// keepFiles marks paused tables, so that no routine resume can delete what the manifest will name.
-func (o ExportOptions) keepFiles(ctx context.Context, conn *connection, tables []*tampv1.Table) error {
-	if i := slices.IndexFunc(tables, func(t *tampv1.Table) bool { return !t.DeletingPaused }); i >= 0 {
-		which := "--all"
-		if len(o.Tables) > 0 {
-			which = "TABLE..."
-		}
-		return fmt.Errorf("deleting is on in table %q, so this cluster could delete files that the manifest names. "+
-			`Run "tamp pause %s --merging --deleting" first`, tables[i].Spec.Name, which)
+func (o ExportOptions) checkMarkable(tables []*tampv1.Table) error {
+	which := "--all"
+	if len(o.Tables) > 0 {
+		which = "TABLE..."
 	}
-	// Those that have the mark get it again, in case the store does not have it yet.
-	if _, _, err := (remote.Switches{Exported: new(true)}).SetAll(ctx, conn.Cluster, tables); err != nil {
-		return fmt.Errorf("marking the tables as exported: %w", err)
+	for _, t := range tables {
+		switch phase := catalog.PhaseOf(t); {
+		case !t.DeletingPaused:
+			return markf(ErrFilesNotKept, "deleting is on in table %q, so this cluster could delete files that the manifest names. "+
+				`Run "tamp pause %s --merging --deleting" first`, t.Spec.Name, which)
+		case t.OpenDeletions > 0 && !t.Exported:
+			return markf(ErrFilesNotKept, "a deletion of table %q is open, and a manifest would have its rows: wait for it, or cancel it", t.Spec.Name)
+		case phase.Unfinished() != "":
+			return errors.New(phase.NoReads(t.Spec.Name))
+		}
 	}
 	return nil
 }

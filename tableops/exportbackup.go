@@ -40,7 +40,12 @@ func ExportWithoutCluster(ctx context.Context, from Backups, to io.Writer, o Exp
 	if err := remote.MayChangeAlone(in, from.AcceptDataLoss); err != nil && !o.Unpaused {
 		return ExportReport{}, markf(ErrFilesNotKept, "nothing was exported: %w", err)
 	}
-	return o.exportBackup(ctx, vault, in, to, readDeletions(vault, in), func() error { return vault.ExportAlone(ctx, in) })
+	return o.exportBackup(ctx, vault, in, to, readDeletions(vault, in), func(lent tableIDs) error {
+		if err := lent.refuseHandedOver(vault.HandedOver(ctx, in)); err != nil {
+			return err
+		}
+		return vault.ExportAlone(ctx, in)
+	})
 }
 
 func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, to io.Writer) (ExportReport, error) {
@@ -62,17 +67,36 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 			return ExportReport{}, err
 		}
 	}
-	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func() error {
-		ctx, cancel := conn.Bound(ctx)
+	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func(lent tableIDs) error {
+		if err := lent.refuseHandedOver(conn.FindTables(ctx, nil)); err != nil {
+			return err
+		}
+		keeping, cancel := conn.Bound(ctx)
 		defer cancel()
-		return conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}})
+		if err := conn.KeepBackup(keeping, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}}); err != nil {
+			return err
+		}
+		// A table's export that this misses will see the backup's mark, and only lend its files.
+		return lent.refuseHandedOver(conn.FindTables(ctx, nil))
 	})
 }
 
+type tableIDs map[uint64]bool
+
+// refuseHandedOver is given the cluster's present tables.
+func (lent tableIDs) refuseHandedOver(present []*tampv1.Table, err error) error {
+	for _, t := range present {
+		if lent[t.Id] && t.HandedOver() {
+			return fmt.Errorf("table %q was exported itself, so an importer may delete its files: name the other tables", t.Spec.Name)
+		}
+	}
+	return err
+}
+
 // exportBackup holds one shard in memory at a time. It calls keep, to mark the backup, before it ends the manifest.
-func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, deletions presentDeletions, keep func() error) (ExportReport, error) {
+func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, deletions presentDeletions, keep func(tableIDs) error) (ExportReport, error) {
 	w := manifest.NewWriter(to)
-	exported := map[string]bool{}
+	exported, ids := map[string]bool{}, tableIDs{}
 	report := ExportReport{Backup: in.ID.String()}
 	for shard := range in.Shards {
 		state, err := vault.Load(ctx, in, shard)
@@ -98,6 +122,7 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 			if undone != nil {
 				report.Undone = append(report.Undone, undone)
 			}
+			ids[uint64(t.ID())] = true
 			exported[name], report.Tables, report.Files = true, report.Tables+1, report.Files+t.Info().GetFiles()
 		}
 	}
@@ -107,7 +132,7 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 		}
 	}
 	if !o.Unpaused {
-		if err := keep(); err != nil {
+		if err := keep(ids); err != nil {
 			return ExportReport{}, markf(ErrFilesNotKept, "the manifest is incomplete: cannot keep the backup from expiring: %w", err)
 		}
 	}

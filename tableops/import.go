@@ -20,7 +20,7 @@ type ImportOptions struct {
 	Edited bool
 	// DryRun checks everything, and changes nothing.
 	DryRun bool
-	// SkipStoreCheck takes the manifest's word for each object's size, rows and keys.
+	// SkipStoreCheck takes the manifest's word for each object's size, rows and keys. Parquet files' columns are read all the same, unless an export gives them.
 	SkipStoreCheck bool
 	// Progress is optional.
 	Progress ProgressFunc
@@ -109,10 +109,10 @@ func (o ImportOptions) plan(ctx context.Context, conn *connection) (_ []*importi
 			err = t.checkNewest(ctx, conn)
 		}
 	}
-	if _, fresh := countFiles(tables); err == nil && inspected != nil {
+	if err == nil && inspected != nil {
 		tables[0].spec = inspected
-	} else if err == nil && !o.SkipStoreCheck && conn.HasStore() {
-		err = checkObjects(ctx, conn, tables, o.Progress.counter(StepCheckStore, fresh))
+	} else if err == nil && conn.HasStore() {
+		err = checkObjects(ctx, conn, tables, o.SkipStoreCheck, o.Progress)
 	}
 	return tables, err
 }

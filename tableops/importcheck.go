@@ -7,19 +7,33 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
 // checkObjects compares the files that are yet to be imported with the objects in the store, and
-// adds the columns of Parquet files to their tables' specs.
-func checkObjects(ctx context.Context, conn *connection, tables []*importing, done func(files int)) error {
+// adds the columns of Parquet files to their tables' specs. With onlyColumns it does just the latter.
+func checkObjects(ctx context.Context, conn *connection, tables []*importing, onlyColumns bool, progress ProgressFunc) error {
+	if onlyColumns {
+		tables = slices.DeleteFunc(slices.Clone(tables), (*importing).knowsColumns)
+	}
+	if len(tables) == 0 {
+		return nil
+	}
+	_, fresh := countFiles(tables)
+	done := progress.counter(StepCheckStore, fresh)
+	check := checkObject
+	if onlyColumns {
+		check = checkColumns
+	}
 	store, err := conn.openStore()
 	if err != nil {
 		return err
@@ -39,13 +53,14 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, do
 			}
 		}
 		inspectors[i] = newInspector(store, t.spec)
+		inspectors[i].droppedAtSource = t.droppedAtSource()
 		for _, run := range t.fresh {
 			decoded := run.Decode()
 			for _, f := range decoded.GetFiles() {
 				if checking.Err() != nil {
 					return cmp.Or(group.Wait(), ctx.Err())
 				}
-				if sized == 0 {
+				if sized == 0 && !onlyColumns {
 					if sizes, sized, err = nextSizes(checking, store, nextPath); err != nil {
 						return cmp.Or[error](group.Wait(), marked{ErrStoreUnread, err})
 					}
@@ -53,7 +68,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, do
 				sized--
 				sizes := sizes
 				group.Go(func() error {
-					if err := checkObject(checking, sizes, inspectors[i], decoded, f); err != nil {
+					if err := check(checking, sizes, inspectors[i], decoded, f); err != nil {
 						return fmt.Errorf("line %d: %w", run.Line, err)
 					}
 					done(1)
@@ -67,6 +82,31 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, do
 	}
 	for i, t := range tables {
 		t.spec = inspectors[i].widened()
+	}
+	return nil
+}
+
+// knowsColumns reports whether the table is sure to declare all that its new files have, as it does if it is an export's own.
+func (t *importing) knowsColumns() bool {
+	return t.spec.GetFormat() != parquet.Name || len(t.fresh) == 0 ||
+		t.Whole && t.spec.GetFormatOptions() == t.Spec.GetFormatOptions() && t.spec.GetSchema() == t.Spec.GetSchema() && !t.edited
+}
+
+// droppedAtSource is empty for a folder, whose manifest only repeats the spec of the table that is to take it.
+func (t *importing) droppedAtSource() []string {
+	if t.Folder || t.Spec.GetFormat() != parquet.Name {
+		return nil
+	}
+	given, err := columns.Load(t.Spec)
+	if err != nil {
+		return nil
+	}
+	return given.Dropped
+}
+
+func checkColumns(ctx context.Context, _ map[string]int64, inspector *inspector, _ *tampv1.Run, f *tampv1.File) error {
+	if err := inspector.inspectColumns(ctx, f.Path, int64(f.Bytes)); err != nil {
+		return fmt.Errorf("%q, whose columns must be read even if the store is not checked: %w", f.Path, err)
 	}
 	return nil
 }
@@ -111,7 +151,9 @@ func checkObject(ctx context.Context, sizes map[string]int64, inspector *inspect
 	case !canInspect(inspector.spec):
 		return nil
 	}
-	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error { return parquet.CheckRun(ctx, inspector.spec, object, size, run) })
+	found, err := inspector.inspect(ctx, f.Path, size, func(object io.ReaderAt) error {
+		return cmp.Or(inspector.refuseDropped(ctx, object, size), parquet.CheckRun(ctx, inspector.spec, object, size, run))
+	})
 	if _, down := errors.AsType[*worker.StoreDownError](err); down {
 		return marked{ErrStoreUnread, err}
 	}

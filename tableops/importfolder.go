@@ -76,7 +76,9 @@ func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Write
 		group.Go(func() error {
 			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
 			cell := parquet.Cell{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64))}
+			var ifNew error
 			file, err := inspector.inspect(reading, object.Path, object.Bytes, func(data io.ReaderAt) (err error) {
+				ifNew = inspector.refuseDropped(reading, data, object.Bytes)
 				if cell, err = parquet.CellOf(reading, spec, data, object.Bytes, cell); err == nil && f.Window != nil && cell.Window != *f.Window {
 					err = fmt.Errorf("its rows are of window %d, not %d", cell.Window, *f.Window)
 				}
@@ -87,7 +89,7 @@ func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Write
 			}
 			runs[i] = &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{file}}
 			if spec.Format == parquet.Name {
-				if err := addChecksum(reading, conn, store, table, runs[i]); err != nil {
+				if err := cmp.Or(unlessImported(reading, conn, table, runs[i], ifNew), addChecksum(reading, conn, store, table, runs[i])); err != nil {
 					return fmt.Errorf("%q: %w", object.Path, err)
 				}
 			}
@@ -109,6 +111,17 @@ func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Write
 		_ = w.Run(f.Table, run)
 	}
 	return inspector.widened(), w.Finish()
+}
+
+// unlessImported returns a refusal that is only for new files. A folder may also have those of earlier imports.
+func unlessImported(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run, refusal error) error {
+	if refusal == nil {
+		return nil
+	}
+	if same, other, err := isImported(ctx, conn, table, run); err != nil || same || other {
+		return err
+	}
+	return refusal
 }
 
 // Writers leave these beside their files, and they say nothing about which files count.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ const (
 type inspector struct {
 	store worker.Store
 	spec  *tampv1.TableSpec
+	// droppedAtSource names the columns that were dropped from these very files.
+	droppedAtSource []string
 
 	mu sync.Mutex
 	// schema is the table's, with the columns of every Parquet file so far. It is nil until one adds some.
@@ -46,14 +49,11 @@ func canInspect(spec *tampv1.TableSpec) bool {
 
 // inspect returns what an object says of itself: its rows and its key range. place is given a Parquet file, to look at its cell.
 func (i *inspector) inspect(ctx context.Context, path string, size int64, place func(io.ReaderAt) error) (*tampv1.File, error) {
-	task := worker.NewTask(&tampv1.Lease{Table: i.spec}, i.store, nil)
-	object := &tailCache{object: task.ReaderAt(ctx, &tampv1.File{Path: path, Bytes: uint64(size)}), start: max(0, size-tailBytes)}
-	object.tail = make([]byte, size-object.start)
-	if _, err := object.object.ReadAt(object.tail, object.start); err != nil && size > 0 {
+	object, err := i.open(ctx, path, size)
+	if err != nil {
 		return nil, err
 	}
 	var file *tampv1.File
-	var err error
 	if i.spec.Format == parquet.Name {
 		var wider *tampv1.TableSpec
 		if file, wider, err = parquet.Inspect(i.spec, object, size); err == nil && wider != i.spec {
@@ -70,6 +70,43 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64, place 
 	}
 	file.Path = path
 	return file, nil
+}
+
+func (i *inspector) open(ctx context.Context, path string, size int64) (io.ReaderAt, error) {
+	task := worker.NewTask(&tampv1.Lease{Table: i.spec}, i.store, nil)
+	object := &tailCache{object: task.ReaderAt(ctx, &tampv1.File{Path: path, Bytes: uint64(size)}), start: max(0, size-tailBytes)}
+	object.tail = make([]byte, size-object.start)
+	if _, err := object.object.ReadAt(object.tail, object.start); err != nil && size > 0 {
+		return nil, err
+	}
+	return object, nil
+}
+
+// inspectColumns is inspect for a Parquet file whose rows and keys are taken on trust.
+func (i *inspector) inspectColumns(ctx context.Context, path string, size int64) error {
+	object, err := i.open(ctx, path, size)
+	if err != nil {
+		return err
+	}
+	wider, err := parquet.InspectColumns(i.spec, object, size)
+	if err == nil && wider != i.spec {
+		err = i.addColumns(wider)
+	}
+	if err != nil {
+		return err
+	}
+	return i.refuseDropped(ctx, object, size)
+}
+
+// refuseDropped refuses a new Parquet file with values that the table would hide.
+func (i *inspector) refuseDropped(ctx context.Context, object io.ReaderAt, size int64) error {
+	dropped, err := parquet.DroppedColumns(ctx, i.spec, object, size)
+	for _, name := range dropped {
+		if !slices.Contains(i.droppedAtSource, name) {
+			return fmt.Errorf("column %q was dropped from table %q, which would hide its values and then lose them: write the file without it, or with a new name for it", name, i.spec.Name)
+		}
+	}
+	return err
 }
 
 // addColumns takes the table as one file would leave it.

@@ -111,7 +111,7 @@ func TestACloneHasItsParentsRowsAndCopiesNoFile(t *testing.T) {
 	r.createCredential("admin")
 	r.export("t4")
 	clone := r.emptyNodes(3)
-	r.tamp(cloneOnto(clone.operator)...)
+	r.tamp(cloneOnto(clone.operator, "--allow-missing")...)
 
 	root := clone.genesis().GetSettings().GetRoot()
 	for _, path := range r.store.paths(root + "/") {
