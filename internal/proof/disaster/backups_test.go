@@ -163,14 +163,14 @@ func TestAnExportIsAcknowledgedOnlyOnceTheStoreHasIt(t *testing.T) {
 	id := r.tamp("backup", "create")
 	r.tamp("pause", "--all", "--deleting")
 	r.store.blockChain()
-	for _, export := range [][]string{{"export", "t0"}, {"export", "--backup", id}} {
+	for _, export := range [][]string{{"export", "--backup", id}, {"export", "t0"}} {
 		if manifest, err := r.run("", append(export, "--timeout", "2s")...); err == nil || strings.Contains(manifest, `"end"`) {
 			t.Fatalf("with no link written, tamp %v gave %q, %v", export, manifest, err)
 		}
 	}
 	r.store.unblock()
+	r.tamp("export", "--backup", id, "t1", "t2") // The mark of t0 holds already.
 	r.tamp("export")
-	r.tamp("export", "--backup", id)
 	r.tamp("resume", "t0", "--deleting", "--exported")
 
 	// A copy of the bucket has no writer to wait for.

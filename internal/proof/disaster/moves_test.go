@@ -178,8 +178,8 @@ func TestWhatIsPromisedDuringAMoveIsInTheNewStore(t *testing.T) {
 	})
 	moved := r.inBackground(other.move()...)
 	<-looking
-	r.export("t1")
 	r.tamp("export", "--backup", id)
+	r.export("t1")
 	r.tamp("credential", "revoke", "leaked")
 	close(promised)
 	must(t, moved())

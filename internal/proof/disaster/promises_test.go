@@ -74,8 +74,8 @@ func TestWhatIsPromisedInAMovesLastLookOutlastsACrashAndTheOldStore(t *testing.T
 	})
 	moved := r.inBackground(other.move()...)
 	<-looking
-	r.export("t")
 	r.tamp("export", "--backup", id)
+	r.export("t")
 	r.tamp("credential", "revoke", "leaked")
 	r.store.blockChain()
 	other.unblock()
