@@ -174,7 +174,7 @@ func TestAMoveIsRefusedWithoutTheFilesThatOnlyAnEarlierReleasesBackupNames(t *te
 	cluster, later := operator{t: t, ctx: ctx}.spare(), backups["plain"].ID
 	cluster.tamp(cluster.restore(backups["exported"].ID, s, "--old-credentials", "revoke", "--ship-every", "200ms")...)
 	cluster.awaitPhase(chainstate.Open)
-	cluster.tamp("export", "--backup", later)
+	cluster.tamp("export", "--backup", later, "events")
 	cluster.turnOver()
 	live := cluster.liveFiles("events")
 	onlyLater := slices.DeleteFunc(strings.Fields(cluster.tamp("files", "events", "--backup", later)), func(word string) bool {
