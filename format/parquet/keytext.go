@@ -38,7 +38,7 @@ func KeyRange(table *tampv1.TableSpec, least, most string) (keys format.KeyRange
 		return keys, fmt.Errorf("table %q cannot be searched by key: %w", table.GetName(), err)
 	}
 	f := c.table.Column(name)
-	if least != most && !slices.IsSortedFunc(f.OrderedCategories(), bytes.Compare) {
+	if least != most && (f.HidesOrder() || !slices.IsSortedFunc(f.OrderedCategories(), bytes.Compare)) {
 		return keys, fmt.Errorf("table %q is sorted by the texts of %q, whose categories have another order, so a range could mean either: name them in a filter, with IN", table.GetName(), name)
 	}
 	ends := [2][]byte{}

@@ -96,6 +96,11 @@ func (f *Field) OrderedCategories() [][]byte {
 	}
 }
 
+// HidesOrder reports whether a column's values have an order of their own that only its files tell, as if an earlier release declared it.
+func (f *Field) HidesOrder() bool {
+	return !f.Ordered && (strings.HasPrefix(f.mark, "enum ") || strings.HasPrefix(f.mark, "ordered "))
+}
+
 // EncodeCategories writes each as its length, ";" and its bytes, as polars does.
 func EncodeCategories(categories [][]byte) (encoded []byte) {
 	for _, category := range categories {

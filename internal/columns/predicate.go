@@ -86,7 +86,7 @@ func (s *Schema) testedColumn(name string) (c predicate.Column, _ error) {
 	}
 	c = predicate.Column{
 		Type: f.ValueType(), TypeName: f.ArrowName(), IsSingle: f.Type.FloatBits() == 32, IsUUID: f.Type.Logical == "UUID",
-		IsBinary: f.Type.Logical == "", Width: int(f.Type.Length), Categories: f.OrderedCategories(), IsMarked: f.mark != "",
+		IsBinary: f.Type.Logical == "", Width: int(f.Type.Length), Categories: f.OrderedCategories(), HidesOrder: f.HidesOrder(), IsMarked: f.mark != "",
 		IsPartition: s.ties(name) && name == s.PartitionBy, IsWindow: s.ties(name) && name == s.WindowBy,
 	}
 	_, c.Zone = f.clock()

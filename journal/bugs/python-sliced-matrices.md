@@ -8,6 +8,6 @@
 
 *An attempt failed.* With a footer that showed plain lists, pyarrow's cast back to fixed ones also gave wrong values for a slice.
 
-**Cost.** A copy of those columns in an append. A filtered `scanner()` of such a table gives batches of a row group, whatever its `batch_size`.
+**Cost.** A copy of those columns in an append. A `scanner()` of such a table gives batches of a row group, whatever its `batch_size`.
 
 **Test.** `test_an_append_stores_each_rows_own_matrix` and `test_a_filter_gives_each_row_its_own_matrix`.

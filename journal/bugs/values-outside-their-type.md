@@ -9,3 +9,6 @@
 **Cost.** `tamp put` and `parquet.Upload` decode text and decimals once more.
 
 **Test.** `test_values_that_would_change_are_refused` and `test_a_put_refuses_values_that_their_type_does_not_allow`.
+
+**Still open.** A file that was imported, or stored earlier, is merged with sound ones (`TestKnownBugStoredTextThatIsNotUTF8IsMergedWithSoundRows`).
+Setting aside such a file, if it has no seal, worked, and was undone. It missed sealed files, cost every other a second decoding, and would stop cells that merge today, as it did in `TestAMergeIsAStableSortThatHonoursCuts`.

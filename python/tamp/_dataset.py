@@ -143,17 +143,14 @@ def parquet_format() -> ds.ParquetFileFormat:
 
 
 class _Unsliced:
-    """Has pyarrow filter no slice of a matrix, and hands out none that the caller did not ask for. See _kernels.py."""
+    """Gives no slice of a matrix to a filter, or to the caller. See _kernels.py."""
 
     def scanner(
         self: ds.Dataset, columns: _Columns = None, filter: ds.Expression | None = None, **options: Any
     ) -> ds.Scanner:
-        if _reads_matrices(self) and (filter is not None or self._scan_options or "batch_size" not in options):
+        if _reads_matrices(self):
             options["batch_size"] = WHOLE_BATCHES
         return ds.Dataset.scanner(self, columns=columns, filter=filter, **options)
-
-    def to_table(self: ds.Dataset, *arguments: Any, **options: Any) -> pa.Table:
-        return self.scanner(*arguments, **options).to_table()
 
     def to_batches(self: ds.Dataset, *arguments: Any, **options: Any) -> Iterator[pa.RecordBatch]:
         batches: Iterator[pa.RecordBatch] = self.scanner(*arguments, **options).to_batches()

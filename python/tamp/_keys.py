@@ -38,13 +38,14 @@ class KeyRange:
         self.outside = [*_outside(options.sort_by, low, operator.lt), *_outside(options.sort_by, high, operator.gt)]
         # The columns of which the range has more than one value.
         alike = len(list(itertools.takewhile(bool, map(operator.eq, low, high))))
-        self._ranged = options.sort_by[alike : max(len(low), len(high))]
+        ranged = options.sort_by[alike : max(len(low), len(high))]
+        self._ordered = [name for name in ranged if options.marks.get(name, "").startswith(("enum ", "ordered "))]
 
     def check_order(self, marked: Callable[[], dict[str, pa.Field]]) -> None:
         """Keys go by the texts of categories, and a caller may mean their own order."""
-        for name in self._ranged:
+        for name in self._ordered:
             categories = categories_of(field) if (field := marked().get(name)) else None
-            if categories is not None and categories != categories.sort():
+            if categories is None or categories != categories.sort():
                 raise BadDataError(
                     f"the table is sorted by the texts of {name!r}, whose categories have another order, so a range "
                     "could mean either; name them in where=, with IN"

@@ -46,6 +46,7 @@ def test_a_filter_gives_each_row_its_own_matrix(client: tamp.Client, table: str)
     with client.snapshot(table) as snapshot:
         assert count_sound(snapshot.duckdb().sql(f"FROM {table} WHERE odd = 1").to_arrow_table()) == 70_000
         assert count_sound(pa.table(snapshot.pandas().query("odd == 1"))) == 70_000
+        assert count_sound(snapshot.dataset().take([5, 135_000])) == 2
         batches = list(snapshot.dataset().to_batches(filter=odd, batch_size=1000))
         assert max(map(len, batches)) <= 1000 and count_sound(pa.Table.from_batches(batches)) == 70_000
     client.append(table, rows[135_000:135_001])

@@ -404,7 +404,7 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
         "case": ("only in case", [frame([1], host=["a"]), frame([2], Host=["b"])]),
         "field-ids": (only(older=None), [with_ids(1, "a", 2), with_ids(2, "b", 3), frame([3], a=[1])]),
         "renamed": (only("", "cannot be renamed", None), [with_ids(1, "host", 2), with_ids(2, "machine", 2)]),
-        "added-again": (only("", "field id 3", None), [with_ids(1, "note", 2), with_ids(2, "note", 3)]),
+        "added-again": (only("added again", "field id 3", None), [with_ids(1, "note", 2), with_ids(2, "note", 3)]),
         "boxes": ("", [point(0), point(50)]),
         "other-systems": ("EPSG:3857", [point(0), point(50, crs={"id": {"authority": "EPSG", "code": 3857}})]),
         "spark-columns": ("", [spark(1, "a", 1, legacy=True), spark(2, "d", old), spark(3, "b", 2, "2.4.8")]),

@@ -1,17 +1,22 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // withOldRuns has a newest-wins table that is downsampled, and a fold of the first so many of a cell's two runs.
 func withOldRuns(t *testing.T, positions string) *Catalog {
-	c := New(0, 1, nil)
+	return addOldRuns(t, New(0, 1, nil), positions)
+}
+
+func addOldRuns(t *testing.T, c *Catalog, positions string) *Catalog {
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, `begin_ingest {table: "t"}`,
 		`commit {#1 runs {window: 1000000000 file(1, a, 3, a, c)} runs {window: 1000000000 file(1, b, 1, b, b)}}`,
 		`alter_table {table: "t" id: 64 downsampling {age_seconds: 5 before: 1000000001 transform: "x"}}`,
@@ -81,4 +86,14 @@ func TestAnAgeMayReachBeyond1970(t *testing.T) {
 	if !table.isAged(Cell{Window: -300}) || table.isAged(Cell{Window: -200}) {
 		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.lastFoldedWindow())
 	}
+}
+
+func TestKnownBugBelowLevel4AFoldOutlastsALongerAge(t *testing.T) {
+	c := addOldRuns(t, NewAtLevel(wire.BaseLevel, 0, 1, nil), "1, 2")
+	applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
+	var wrong error
+	if len(c.Merges()) > 0 {
+		wrong = errors.New("a cell that is now too young is still being folded")
+	}
+	known.Bug(t, wrong)
 }

@@ -28,8 +28,9 @@ type Column struct {
 	// IsBinary is set for bytes that are not known to be text. Width is their length, if that is fixed.
 	IsBinary bool
 	Width    int
-	// Categories are all of the column's values, in their own order, if it has one.
+	// Categories are all of the column's values, in their own order, if it has one. With HidesOrder, they are not known.
 	Categories [][]byte
+	HidesOrder bool
 	// IsMarked is set if the stored values stand for others, as the numbers of periods do.
 	IsMarked bool
 	// Zone is a timestamp's, if it has one.

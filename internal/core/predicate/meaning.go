@@ -20,7 +20,7 @@ func (c *Column) checkMeaning(operator tampv1.Operator, value []byte) error {
 	if c.Width > 0 && (len(value) > c.Width || len(value) < c.Width && !orders) {
 		return fmt.Errorf("it has %d bytes, and the column's values have %d", len(value), c.Width)
 	}
-	if orders && !partsAlike(c.Categories, value) {
+	if orders && (c.HidesOrder || !partsAlike(c.Categories, value)) {
 		return errors.New("its categories have another order than their texts, so name the ones that you mean with IN")
 	}
 	return nil
