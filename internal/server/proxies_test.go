@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -25,9 +26,11 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A proxy adds TLS and the root credential. Unless fault is nil, that answers every other try of each plain call.
+// A proxy adds TLS and the root credential. Unless fault is nil, that answers every other try of each call.
 type proxy struct {
 	node *httputil.ReverseProxy
+	// losesVerdict has a session reset in place of its next word that a result is committed.
+	losesVerdict atomic.Bool
 
 	mu     sync.Mutex
 	fault  func(http.ResponseWriter)
@@ -60,6 +63,20 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		p.node.ServeHTTP(w, r) // The client makes these by itself.
 		return
 	}
+	p.mu.Lock()
+	p.tries[r.URL.Path]++
+	fault, acted := p.fault, p.acted
+	if p.tries[r.URL.Path]%2 == 0 {
+		fault = nil
+	}
+	p.mu.Unlock()
+	if isSession := strings.HasSuffix(r.URL.Path, "/Session"); isSession && fault != nil {
+		fault(w)
+		return
+	} else if isSession {
+		p.node.ServeHTTP(verdictLoser{w, p}, r)
+		return
+	}
 	body, _ := io.ReadAll(r.Body)
 	kept := r.Clone(context.WithoutCancel(r.Context()))
 	forward := func() *http.Response {
@@ -70,11 +87,9 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	unheard := func() { _ = forward().Body.Close() }
 	p.mu.Lock()
-	p.tries[r.URL.Path]++
 	p.copies = append(p.copies, unheard)
-	fault, acted, strikes := p.fault, p.acted, p.tries[r.URL.Path]%2 == 1
 	p.mu.Unlock()
-	if fault != nil && strikes {
+	if fault != nil {
 		if acted {
 			unheard()
 		}
@@ -89,6 +104,21 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for _, name := range []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"} {
 		w.Header()[http.TrailerPrefix+name] = slices.Concat(answer.Header[name], answer.Trailer[name])
 	}
+}
+
+type verdictLoser struct {
+	http.ResponseWriter
+	proxy *proxy
+}
+
+func (v verdictLoser) Unwrap() http.ResponseWriter { return v.ResponseWriter }
+
+func (v verdictLoser) Write(frames []byte) (int, error) {
+	// A verdict begins with its kind, and then the tag of its version.
+	if bytes.Contains(frames, []byte{0x08, byte(tampv1.VerdictKind_VERDICT_KIND_COMMITTED), 0x10}) && v.proxy.losesVerdict.Swap(false) {
+		panic(http.ErrAbortHandler)
+	}
+	return v.ResponseWriter.Write(frames)
 }
 
 func parquetSpec(name string) *tampv1.TableSpec {
@@ -133,6 +163,22 @@ func TestNoAnswerOfAProxyEndsAPlainCall(t *testing.T) {
 		p.fault, p.acted = faults[i/2], i%2 == 1
 		p.mu.Unlock()
 		changeAndDrop(t, c, fmt.Sprint("t", i))
+	}
+}
+
+func TestNoAnswerOfAProxyEndsACommit(t *testing.T) {
+	p, c := behindProxy(t, startSecured(t, 2, client.InitOptions{Shards: 1, Replicas: 1}))
+	for i, code := range []int{400, 401, 403, 404, 502} {
+		p.mu.Lock()
+		p.fault = func(w http.ResponseWriter) { w.WriteHeader(code) }
+		p.mu.Unlock()
+		ingest, err := c.BeginIngest(t.Context(), "t")
+		check(t, err)
+		p.losesVerdict.Store(true)
+		version, err := ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("0"), Bytes: 1, Rows: 1}}})
+		if ingest.Close(); err != nil || version != uint64(i+1) || p.losesVerdict.Load() {
+			t.Errorf("after a reset and a %d, commit %d got version %d and %v", code, i+1, version, err)
+		}
 	}
 }
 

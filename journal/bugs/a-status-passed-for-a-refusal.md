@@ -12,4 +12,4 @@
 
 **Cost.** A proxy that keeps answering 404 or 413 now takes a call's whole timeout. So does a denial of a role by a node of the last release, in Python. Go calls such a node's denial of a change unknown.
 
-**Test.** `python/tests/test_proxies.py`, `TestNoAnswerOfAProxyEndsAPlainCall`, `TestABareDenialIsNoVerdictOnAChange`, `TestARevocationRefusesNoCallThatIsUnderWay`, `TestACommitThatCannotBeJudgedIsUnknown`.
+**Test.** `python/tests/test_proxies.py`, `TestNoAnswerOfAProxyEndsAPlainCall`, `TestNoAnswerOfAProxyEndsACommit`, `TestABareDenialIsNoVerdictOnAChange`, `TestARevocationRefusesNoCallThatIsUnderWay`, `TestACommitThatCannotBeJudgedIsUnknown`.
