@@ -16,6 +16,8 @@ If it is still shut out, or the checksum is an xxhash, the file is refused. The 
 The package now asks through s3fs itself, with the settings of a subtree's S3 client, or unsigned (`test_the_stores_checksum_is_asked_for_through_s3fs`, `test_the_stores_checksum_is_asked_for_as_a_subtree_would`, `test_the_stores_checksum_is_asked_for_with_no_keys`).
 The first of these has a stand-in for s3fs.
 
-**Still open.** A sound file is refused if its checksum is an xxhash (`test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash`), or if a filesystem of any other kind comes with no keys in the environment.
+**A third try.** The package now computes XXH64 of a whole object itself, in Python (`test_a_file_is_checked_against_the_stores_xxh64`).
 
-**Not chosen.** Computing the xxhash. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.
+**Still open.** A sound file is refused if its checksum is another kind of xxhash (`test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash`), or if a filesystem of any other kind comes with no keys in the environment.
+
+**Not chosen.** Computing the other xxhashes. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.

@@ -22,6 +22,7 @@ from ._crc64 import Crc64
 from ._errors import Error
 from ._pool import Pool
 from ._retrying import retried
+from ._xxh64 import Xxh64
 
 # S3 allows no more in an object.
 _MAX_PARTS = 10_000
@@ -53,6 +54,7 @@ _HASHES: dict[str, Callable[[], _Hash]] = {
     "sha1": functools.partial(hashlib.sha1, usedforsecurity=False),
     "md5": functools.partial(hashlib.md5, usedforsecurity=False),
     "crc64nvme": Crc64,
+    "xxhash64": Xxh64,
 }
 
 
@@ -193,14 +195,14 @@ def _recorded(head: Callable[..., dict[str, Any]], path: str, size: int) -> Reco
             continue
         if not parts and answer.get("x-amz-checksum-type", "FULL_OBJECT").upper() == "FULL_OBJECT":
             return Recorded(new, digest)
-        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS:
+        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS and new is not Xxh64:
             ends = _ends_of_parts(head, int(parts))
             # A server that ignores the part's number gives the whole size for each.
             return Recorded(new, digest, ends) if ends[-1:] == [size] else None
     if any(name.startswith("x-amz-checksum-xxhash") and value for name, value in answer.items()):
         raise Error(
-            f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash, "
-            "which this package cannot compute. Have a merge rewrite it"
+            f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash "
+            "of a kind that this package cannot compute. Have a merge rewrite it"
         )
     return None
 

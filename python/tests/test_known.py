@@ -7,8 +7,10 @@ from collections.abc import Callable
 import pyarrow as pa
 import pytest
 from test_ranges import Gateway, run_apart, serving
+from test_xxh64 import ITS_XXH64, ONE_ROW
 
 import tamp
+from tamp._xxh64 import Xxh64
 
 Command = Callable[..., str]
 
@@ -44,16 +46,13 @@ def test_a_scan_tries_as_often_as_its_filesystem_is_set_to(monkeypatch: pytest.M
         assert len(tries) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=tamp.Error, reason="none of the package's libraries computes an xxhash")
+@pytest.mark.xfail(strict=True, raises=tamp.Error, reason="the package computes only XXH64, of a whole object")
 def test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash() -> None:
-    one_row = base64.b64decode(
-        "UEFSMRUAFRwVHCwVAhUAFQYVBhwAAAACAAAAAgEBAAAAAAAAABUEGSw1ABgGc2NoZW1hFQIAFQQlAhgBawAWAhkcGRwmABwVBBklBgAZ"
-        "GAFrFQAWAhZCFkImCEkcFQAVABUCADwpBhkmAAIAAAAWQhYCJggWQgAoIHBhcnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGRwc"
-        "AAAAegAAAFBBUjE="
-    )
     with serving() as store:
-        store.objects["/b/k"], store.checksums["/b/k"], store.algorithm = one_row, "3yBROm0K+E4=", "xxhash64"
-        assert store.open(tamp.File("b/k", len(one_row), 1, "", 0)).to_table()["k"].to_pylist() == [1]
+        (of_parts := Xxh64()).update(base64.b64decode(ITS_XXH64))
+        store.objects["/b/k"], store.algorithm = ONE_ROW, "xxhash64"
+        store.checksums["/b/k"] = base64.b64encode(of_parts.digest()).decode() + "-1"
+        assert store.open(tamp.File("b/k", len(ONE_ROW), 1, "", 0)).to_table()["k"].to_pylist() == [1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only glibc's on_exit is told the status")
