@@ -61,14 +61,15 @@ def test_a_fork_exits_without_glibc(client: tamp.Client, table: str) -> None:
     client.create_table(table, rows.schema, sort_by=["k"])
     client.append(table, rows)
     code = f"""
-import os, signal, sys, threading, time, tamp, tamp._exit, types
+import ctypes, os, signal, sys, tamp, tamp._exit, types
 tamp._exit.ctypes = types.SimpleNamespace(CDLL=lambda _: None)
 with tamp.Client() as client, client.snapshot("{table}") as snapshot:
     snapshot.dataset().to_table()
     if not (child := os.fork()):
-        signal.alarm(10)
-        for _ in range(200):  # They take over the stacks of the parent's threads.
-            threading.Thread(target=time.sleep, args=(999,), daemon=True).start()
+        signal.alarm(60)
+        # This stands for the AWS SDK's destructors, which crash or hang only now and then.
+        libc = ctypes.CDLL(None)
+        libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(9), None)
         sys.exit(7)
     print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
 """

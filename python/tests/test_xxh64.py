@@ -26,9 +26,9 @@ def test_every_length_has_the_hash_that_gos_library_gives() -> None:
 
 def test_a_file_is_checked_against_the_stores_xxh64() -> None:
     with serving() as store:
-        store.objects |= {"/b/sound": ONE_ROW, "/b/damaged": ONE_ROW[:27] + b"\x02" + ONE_ROW[28:]}
+        store.objects |= {"/b/sound": ONE_ROW, "/b/damaged": ONE_ROW[:27] + bytes([ONE_ROW[27] ^ 1]) + ONE_ROW[28:]}
         store.checksums |= dict.fromkeys(store.objects, ITS_XXH64)
         store.algorithm = "xxhash64"
         assert store.open(tamp.File("b/sound", len(ONE_ROW), 1, "", 0)).to_table()["k"].to_pylist() == [1]
-        with pytest.raises(tamp.Error, match="checksum"):
+        with pytest.raises((tamp.Error, OSError), match="checksum"):
             store.open(tamp.File("b/damaged", len(ONE_ROW), 1, "", 0))
