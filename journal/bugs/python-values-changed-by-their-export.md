@@ -4,7 +4,7 @@
 
 **Cause.** `pyarrow.table` was trusted with anything, and [the earlier check](python-times-as-objects-cut.md) saw only a frame's own columns.
 
-**Fix.** `_sources.py` converts by itself what it can, and refuses the rest. It looks at dicts, indexes and nested objects too.
+**Fix.** `_sources.py` converts by itself what it can, and refuses the rest. It looks at dicts, indexes and nested objects too. A column that is itself a dict, series with different indexes, and an integer among times are refused as well.
 
 **Cost.** A loop in Python over objects that hold times, and over NumPy's texts.
 

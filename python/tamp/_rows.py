@@ -9,7 +9,7 @@ from ._columns import is_view, stores
 from ._errors import BadDataError
 from ._kernels import copied, without_unused_categories
 from ._run import without_views
-from ._sources import check_duckdb, check_objects, check_polars, for_arrow
+from ._sources import check_aligned, check_duckdb, check_objects, check_polars, for_arrow
 
 
 def as_table(rows: Any) -> pa.Table:
@@ -79,6 +79,7 @@ def _exported(rows: Any) -> pa.Table:
         check_polars(rows)
         check_duckdb(rows, table := pa.table(rows))
         return table
+    check_aligned(rows)
     table = pa.table(columns := {name: for_arrow(name, values) for name, values in rows.items()})
     for field, values in zip(table.schema, columns.values(), strict=True):
         check_objects(field, values)

@@ -1,8 +1,10 @@
 """Finds what pyarrow, polars and DuckDB would change in silence as they make Arrow's columns of a caller's."""
 
 import datetime as dt
+import itertools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Set as AbstractSet
 from typing import Any
 
 import pyarrow as pa
@@ -19,6 +21,8 @@ def _is_of(library: str, value: object) -> bool:
 
 def for_arrow(name: str, values: Any) -> Any:
     """Returns a column in a form that pyarrow takes whole."""
+    if isinstance(values, Mapping | AbstractSet):  # It would take the keys, or any order.
+        raise BadDataError(f"column {name!r} is a {type(values).__name__}; give its values as a list")
     if _is_of("polars", values) and hasattr(values, "to_frame"):
         check_polars(values.to_frame(str(name)))
         return pa.chunked_array([values.to_arrow()])  # pyarrow would go through Python's values.
@@ -28,6 +32,14 @@ def for_arrow(name: str, values: Any) -> Any:
         if values.dtype.kind in "mM":  # It would take a unit of 10 s for one of 1 s.
             return values.astype(re.sub(r"\[\d+", "[", str(values.dtype)), copy=False)
     return list(values) if isinstance(values, Iterator) else values
+
+
+def check_aligned(columns: Mapping[str, Any]) -> None:
+    """pandas would pair the values of several series by their labels, and pyarrow does by their places."""
+    series = {name: values for name, values in columns.items() if _is_of("pandas", values) and hasattr(values, "iloc")}
+    for (_, before), (name, values) in itertools.pairwise(series.items()):
+        if not values.index.equals(before.index):
+            raise BadDataError(f"column {name!r} has another index than the series before it; make them a DataFrame")
 
 
 def check_polars(rows: Any) -> None:
@@ -86,6 +98,8 @@ def _is_cut(value: Any, kind: pa.DataType) -> bool:
     nanos = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
     if isinstance(nanos, float):  # It is pandas' NaT.
         return False
+    if isinstance(value, int):  # It would count as that many of the type's units.
+        return True
     if isinstance(value, dt.datetime | dt.time) and bool(value.tzinfo) != bool(getattr(kind, "tz", None)):
         return True
     has_time = pa.types.is_date(kind) and isinstance(value, dt.datetime) and value.time() != dt.time()

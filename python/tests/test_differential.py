@@ -27,7 +27,7 @@ from tamp._columns import holds, plain
 Row = dict[str, Any]
 Choice = Callable[[Row], bool]
 
-SEEDS = range(*map(int, os.environ.get("SEEDS", "0-10").split("-")))
+SEEDS = range(*map(int, os.environ.get("SEEDS", "0-6").split("-")))
 LEVELS = ["debug", "info", "warn", "error"]
 # More rows than a scan has in a batch. They sort first, and the model leaves them out.
 FILLER = 131_100

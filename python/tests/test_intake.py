@@ -54,6 +54,9 @@ CHANGED: dict[str, Callable[[], Any]] = {
     "wrapped": lambda: duckdb.sql(f"SELECT 1 AS k, {2**128 - 5}::UHUGEINT AS v"),
     "digits": lambda: duckdb.sql(f"SELECT 1 AS k, [{10**38}::HUGEINT] AS v"),
     "offset": lambda: duckdb.sql("SELECT 1 AS k, '10:00:00+02'::TIMETZ AS v"),
+    "number": lambda: of([NOON.date(), 20200102]),
+    "labels": lambda: of({0: 5, 1: 6}),
+    "unaligned": lambda: {"k": pd.Series([1, 2]), "v": pd.Series([2, 1], [1, 0])},
     "latin": lambda: of(LATIN),
 }
 
