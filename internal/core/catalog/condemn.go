@@ -108,8 +108,9 @@ func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 		c.touch(t)
 		passed, _ := slices.BinarySearch(t.condemned.GetAhead(), through+1)
 		t.condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t), Ahead: t.condemned.GetAhead()[passed:]}
-		if c.chain.GetFull() {
-			c.wantLink() // In a full store, a link is written only when one is wanted.
+		// In a full store, a link is written only when one is wanted. And an entry that names a link counts as no change since.
+		if c.chain.GetFull() || c.cut != nil && c.Level() >= wire.Level4 {
+			c.wantLink()
 		}
 	}
 	return &wire.Outcome{}
