@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/check"
@@ -55,6 +56,9 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
 	case !refused || advises("cannot be read"): // No simulated store is gone for good.
 		return false
+	case advises("left half done") && len(w.rewinds) > 0 && !req.GetGiveUpCommits():
+		w.reach("half of a restore is accepted")
+		req.GiveUpCommits = true
 	case advises("--give-up-commits"):
 		return w.keepOrGiveUpCommits(req, at, advises("--moved-to"))
 	case advises("--allow-missing") && !req.GetAllowMissing() && (at.lacksFiles() || at.rolledBackAt != 0 || len(w.stores) > 1):
@@ -188,7 +192,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		procedures.Genesis, procedures.Cluster = nil, nil
 		req.Settings, req.Takeover = &tampv1.Settings{Root: root, Store: from.address}, &tampv1.TakeoverRequest{AcceptDataLoss: true}
 		plan, err := procedures.CheckRestore(ctx, req)
-		for ; spare.heed(req.GetTakeover(), from, err); plan, err = procedures.CheckRestore(ctx, req) {
+		for ; heedLastTime(req, err) || spare.heed(req.GetTakeover(), from, err); plan, err = procedures.CheckRestore(ctx, req) {
 			from = cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetTakeover().GetMovedTo()}), from)
 		}
 		if ctx.Err() != nil {
@@ -212,6 +216,16 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		restored.after(restored.between(500*ms, time.Second), func() { restored.takeOver(req.GetTakeover()) })
 	})
 	return t
+}
+
+// heedLastTime asks for the last time that the store has, if a refusal names that.
+func heedLastTime(req *tampv1.CheckRestoreRequest, refusal error) bool {
+	_, text, _ := strings.Cut(fmt.Sprint(refusal), "its history ends at ")
+	last, err := backup.ParseTime(text)
+	if err == nil {
+		req.AtUnixMs = last.UnixMilli()
+	}
+	return err == nil
 }
 
 // outside returns a place for what runs on no machine of any history.
