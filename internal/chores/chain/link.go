@@ -100,17 +100,16 @@ func (f Folder) Entries(ctx context.Context, name Name) (Link, [][]byte, error) 
 
 func (f Folder) readLink(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
 	link, err = confirmed(func() (link Link, err error) {
-		link, body, err = f.readLinkOnce(ctx, name, expectedBytes)
+		object, err := f.getWhole(ctx, string(name), expectedBytes)
+		if err == nil {
+			link, body, err = f.decodeLink(object, name)
+		}
 		return link, err
 	})
 	return link, body, err
 }
 
-func (f Folder) readLinkOnce(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
-	object, err := f.getWhole(ctx, string(name), expectedBytes)
-	if err != nil {
-		return Link{}, nil, err
-	}
+func (f Folder) decodeLink(object []byte, name Name) (link Link, body []byte, err error) {
 	link = Link{Name: name, Bytes: int64(len(object))}
 	header, body, hash, err := unframe(linkMagic, object)
 	if link.Hash = hash; err == nil {

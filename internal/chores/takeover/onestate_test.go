@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -357,4 +359,37 @@ func TestARestoreThatReachesItsShardsOneByOneIsStillOneDecision(t *testing.T) {
 			e.wantTables(last)
 		})
 	}
+}
+
+func TestATimeJustBeforeAMoveStaysInReach(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.copyBucket()
+		then, want := time.Now(), e.tables()
+		time.Sleep(time.Second)
+		e.tableIn(1).Drop()
+		must(e.T, e.move())
+		e.loseDisks(otherStore, e.at(then))
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+		e.wantTables(want)
+	})
+}
+
+// Nothing in the store tells that shard from an idle one.
+func TestKnownBugARestoreToATimeMissesTheCommitsOfAShardThatAloneWasCutOff(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		saved := e.tables()
+		e.old.Before(e.noLinksOf(1))
+		e.tableIn(1).Ingest(1)
+		time.Sleep(aWhile)
+		then := time.Now()
+		time.Sleep(aWhile)
+		e.cutPower()
+		var wrong error
+		if e.restore(e.at(then)) == nil && maps.Equal(e.tables(), saved) {
+			wrong = errors.New("an earlier state passes for that time's")
+		}
+		known.Bug(e.T, wrong)
+	})
 }
