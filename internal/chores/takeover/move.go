@@ -142,9 +142,6 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 		err = m.vetFiles(ctx)
 	}
 	if err == nil {
-		brief, cancel := context.WithTimeout(ctx, oldStorePatience)
-		defer cancel()
-		m.copyLinks(brief)
 		err = m.announce(ctx)
 	}
 	if err != nil {
@@ -160,9 +157,6 @@ func (m *move) copyLinks(ctx context.Context) {
 	}
 	_ = chores.Each(m.Env, len(m.checked), len(m.checked), func(i int) error {
 		shard := uint32(i)
-		if err := chores.Settle(ctx, m.Cluster, shard); err != nil {
-			return err
-		}
 		own, err := chores.AskChain(ctx, m.Cluster, shard)
 		if err != nil {
 			return err
