@@ -100,16 +100,17 @@ func (f Folder) Entries(ctx context.Context, name Name) (Link, [][]byte, error) 
 
 func (f Folder) readLink(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
 	link, err = confirmed(func() (link Link, err error) {
-		object, err := f.getWhole(ctx, string(name), expectedBytes)
-		if err == nil {
-			link, body, err = f.decodeLink(object, name)
-		}
+		link, body, err = f.readLinkOnce(ctx, name, expectedBytes)
 		return link, err
 	})
 	return link, body, err
 }
 
-func (f Folder) decodeLink(object []byte, name Name) (link Link, body []byte, err error) {
+func (f Folder) readLinkOnce(ctx context.Context, name Name, expectedBytes int64) (link Link, body []byte, err error) {
+	object, err := f.getWhole(ctx, string(name), expectedBytes)
+	if err != nil {
+		return Link{}, nil, err
+	}
 	link = Link{Name: name, Bytes: int64(len(object))}
 	header, body, hash, err := unframe(linkMagic, object)
 	if link.Hash = hash; err == nil {

@@ -31,33 +31,3 @@ func (f Folder) LastMove(ctx context.Context) (last uint64, err error) {
 	})
 	return last, err
 }
-
-// CatchUp extends another store's copy of the chain by the links that follow its head here, and are chosen.
-func (f Folder) CatchUp(ctx context.Context, copied Folder, chooses func(Name) bool) error {
-	head, err := copied.Head(ctx)
-	if err != nil || head.Link.Name == "" {
-		return err
-	}
-	last := head.Link.Name
-	listing, err := f.list(ctx, last)
-	if err != nil {
-		return err
-	}
-	for _, name := range listing.LinksAfter(last) {
-		if !chooses(name) {
-			continue
-		}
-		object, err := f.getWhole(ctx, string(name), listing.sizes[string(name)])
-		if err != nil {
-			return err
-		}
-		link, _, err := f.decodeLink(object, name)
-		if err == nil && Name(link.Header.GetParent()) == last {
-			last, err = name, copied.put(ctx, string(name), object)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}

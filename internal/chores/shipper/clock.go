@@ -1,11 +1,14 @@
 package shipper
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A storeClock gives the store's time without a request. Links and entries are dated by it, so that no coordinator's clock matters.
@@ -43,7 +46,23 @@ func (s *Shipper) entryTimeMs() int64 {
 // guess is as in wire.Entry.
 func guess(now time.Time) int64 { return min(0, -now.UnixMilli()) }
 
-// lendClock has the replica date its entries, from the first that it makes as a leader.
+// keepClock has the replica date its entries, from the first that it makes as a leader. Below level 4 it may log no guess, so it asks the store beforehand.
+func (s *Shipper) keepClock(ctx context.Context) (time.Duration, error) {
+	var level uint32
+	err := cmp.Or(s.lendClock(ctx), s.shard.Inspect(ctx, func(c *catalog.Catalog) { level = c.Level() }))
+	if err != nil || level >= wire.Level4 {
+		return setClockEvery, err
+	}
+	v, err := s.view(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if at, err := s.site(v); err != nil || s.setClock(ctx, v, at) != nil {
+		return chores.MaxBackoff, nil // A leader's shipper reports a store that is down.
+	}
+	return setClockEvery, nil
+}
+
 func (s *Shipper) lendClock(ctx context.Context) error {
 	return s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
 }

@@ -3,6 +3,7 @@ package takeover
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,19 +14,34 @@ import (
 
 // What must be the same in all shards is worked out here, from the survey's summaries alone.
 
-// decidedRecord returns the newest settings of the cluster or of the states that it adopts, with the store in which it goes on.
-// Those that an unborn shard has are only defaults, and never count.
-func (p *plan) decidedRecord() *wire.ClusterRecord {
-	var views []*view
+// candidates returns the views whose records may be the cluster's, and all that are real. An unborn shard has only defaults.
+// Versions order the changes of one history. So if two have gone separate ways, only that of shard 0 counts.
+func (p *plan) candidates() (chosen, all []*view) {
+	var saved, own []*view
 	for _, s := range p.known() {
-		views = append(views, &s.view)
+		if all = append(all, &s.view); s.loaded {
+			saved = append(saved, &s.view)
+		}
 	}
 	for _, v := range p.views {
 		if v != nil && !catalog.IsUnborn(v.recovery) {
-			views = append(views, v)
+			own = append(own, v)
 		}
 	}
-	newest := newestRecord(views)
+	all = append(all, own...)
+	switch first := p.summaries[catalog.ClusterShard]; {
+	case len(saved) == 0 || !slices.ContainsFunc(own, func(v *view) bool { return v.chain.HasLost() }):
+		return all, all
+	case first == nil || first.loaded:
+		return saved, all
+	}
+	return own, all
+}
+
+// decidedRecord returns the newest settings of the history from which the cluster goes on, with the store in which it does.
+func (p *plan) decidedRecord() *wire.ClusterRecord {
+	chosen, all := p.candidates()
+	newest := newestRecord(chosen)
 	record, had := proto.CloneOf(newest), newest.GetSettings().GetStore()
 	store := withEncryptionOf(p.target.location, had)
 	if given := p.Genesis.GetSettings().GetStore(); p.restores() && given.GetEncryption() != "" {
@@ -36,6 +52,13 @@ func (p *plan) decidedRecord() *wire.ClusterRecord {
 	record.Settings.Store, record.Settings.Revision = store, max(record.Settings.Revision, p.announced)
 	if !proto.Equal(record, newest) {
 		record.Version++
+	}
+	for _, v := range all {
+		// This one has changes that are now lost. Until they are repeated, nothing may go that they would have kept.
+		if lost, kept := v.record.GetSettings(), record.Settings; v.record.GetVersion() >= newest.GetVersion() && !proto.Equal(lost, newest.GetSettings()) {
+			kept.BackupsKept, kept.DeleteDelayMs = max(kept.BackupsKept, lost.GetBackupsKept()), max(kept.DeleteDelayMs, lost.GetDeleteDelayMs())
+			kept.Revision, record.Version = max(kept.Revision, lost.GetRevision()), max(record.Version, v.record.GetVersion()+1)
+		}
 	}
 	record.Version, record.Level = max(record.Version, p.record.GetVersion()), p.record.GetLevel()
 	return record

@@ -184,7 +184,7 @@ func (o Operator) addMissingOfFoundBackups(ctx context.Context, h *here, at plac
 
 // isKept reports whether a tag is one that the store was known to have. That of an epoch may be in no backup yet.
 func isKept(h *wire.BackupHold) bool {
-	return (h.Settled || h.OldLayout) && h.State <= wire.BackupState_BACKUP_STATE_COMPLETE
+	return (h.Settled && h.At.GetLink() != "" || h.OldLayout) && h.State <= wire.BackupState_BACKUP_STATE_COMPLETE
 }
 
 // absentBackups returns those of a shard's tags whose states the store lacks.

@@ -136,7 +136,6 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if err := m.vetFiles(ctx); err != nil {
 		return 0, err
 	}
-	m.copyLinks(ctx)
 	fence = cluster.RaisedFence(m.settings)
 	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
 		err = m.vetFiles(ctx)
@@ -148,22 +147,6 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
 	}
 	return fence, err
-}
-
-// copyLinks gives the new store the log since the bucket was copied. Only past times need that, so a failure stops no move.
-func (m *move) copyLinks(ctx context.Context) {
-	if m.req.GetOldStoreGone() {
-		return
-	}
-	_ = chores.Each(m.Env, len(m.checked), len(m.checked), func(i int) error {
-		shard := uint32(i)
-		own, err := chores.AskChain(ctx, m.Cluster, shard)
-		if err != nil {
-			return err
-		}
-		settled := func(link chain.Name) bool { return string(link) <= own.GetSettledName() && own.Owns(string(link)) }
-		return m.from.OfShard(shard).CatchUp(ctx, m.to.OfShard(shard), settled)
-	})
 }
 
 // announce is the last step before the decision. From then on, no recovery takes the new store's copy of the chain for all of it.

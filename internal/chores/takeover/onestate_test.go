@@ -273,6 +273,10 @@ func TestGivingUpCommitsEndsNoClonesHoldOnItsFiles(t *testing.T) {
 			e.backUp()
 			time.Sleep(aWhile)
 			e.WantFiles(true, files...)
+			check, err := e.Operator().CheckStore(e.T.Context(), &tampv1.CheckStoreRequest{Shard: shard, Store: e.Genesis.GetSettings().GetStore()})
+			if err != nil || len(check.GetMissingBackups()) > 0 {
+				e.T.Errorf("no copy of the store would do for a move: %v, %v", check, err)
+			}
 
 			for _, h := range e.backups() {
 				_, err := backup.Promise(e.T.Context(), e, backup.Delete(backup.IDOf(h), &tampv1.DeleteBackupRequest{Exported: true, Cloned: true}))
@@ -361,17 +365,17 @@ func TestARestoreThatReachesItsShardsOneByOneIsStillOneDecision(t *testing.T) {
 	}
 }
 
-func TestATimeJustBeforeAMoveStaysInReach(t *testing.T) {
+func TestKnownBugATimeBetweenTheCopyOfABucketAndItsMoveIsRefused(t *testing.T) {
 	t.Parallel()
 	inEstate(t, func(e *estate) {
 		e.copyBucket()
-		then, want := time.Now(), e.tables()
+		then := time.Now()
 		time.Sleep(time.Second)
-		e.tableIn(1).Drop()
 		must(e.T, e.move())
 		e.loseDisks(otherStore, e.at(then))
-		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
-		e.wantTables(want)
+		refusal := e.takeOver(&tampv1.TakeoverRequest{})
+		known.Bug(e.T, refusal)
+		wantRefusal(e.T, refusal, "it has none between")
 	})
 }
 

@@ -48,7 +48,7 @@ func (p *plan) survey(ctx context.Context, visit func(*catalog.Catalog)) (err er
 	if err := p.surveyOthers(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(p.refuseUnfinishedMove(), p.refuseLosses(), p.refuseUnfinishedRestore(), p.refuseLateTime())
+	return cmp.Or(p.refuseHigherLevel(), p.refuseUnfinishedMove(), p.refuseLosses(), p.refuseUnfinishedRestore(), p.refuseLateTime())
 }
 
 func summaryOf(v *view, from source) *summary {
@@ -122,6 +122,16 @@ func (p *plan) surveyOthers(ctx context.Context) error {
 // known returns the summaries that there are, by rising shard.
 func (p *plan) known() []*summary {
 	return slices.DeleteFunc(slices.Clone(p.summaries), func(s *summary) bool { return s == nil })
+}
+
+// refuseHigherLevel keeps an adopted state from finishing an upgrade, for which some member may not be ready.
+func (p *plan) refuseHigherLevel() error {
+	for _, s := range p.shards {
+		if level := p.summaries[s.shard].record.GetLevel(); p.Cluster != nil && level > max(s.record.GetLevel(), wire.BaseLevel) {
+			return refusef(`the store's history is at level %d, and this cluster at level %d: upgrade every member, run "tamp upgrade finish", and repeat this`, level, s.record.GetLevel())
+		}
+	}
+	return nil
 }
 
 // refuseLosses refuses a store that lacks commits or files of a shard, unless the request gives those up.

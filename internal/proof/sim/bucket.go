@@ -243,13 +243,8 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 		b.noteChange(path, nil)
 		if shard, object, found := b.shardOfChainObject(path); found {
 			b.w.noteChainObject(shard, object, data)
-			// A move also copies links from the old store, as an operator does.
-			if l := b.links[path]; l == nil || l.first == nil || l.first == b.store {
-				if b.written[l] = true; l != nil {
-					l.first = b.store
-				}
-				b.mayRot(path)
-			}
+			b.written[b.links[path]] = true
+			b.mayRot(path)
 			b.reviewChain(shard)
 			b.copyToMirror(path)
 		}

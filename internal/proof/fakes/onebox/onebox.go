@@ -35,6 +35,8 @@ const Endpoint = "http://store.invalid"
 // Options describe a cluster. The zero value has one member and one shard.
 type Options struct {
 	Members, Shards uint32
+	// Level is this release's unless it is set.
+	Level uint32
 	// Settings override a delete delay of 3 s, leases of an hour, and one backup a day.
 	Settings *tampv1.Settings
 	// SnapshotFloor is that of replica.Config. If it is low, a member that is replaced has to copy a state.
@@ -94,7 +96,7 @@ func New(t *testing.T, o Options) *Cluster {
 	}
 	proto.Merge(settings, o.Settings)
 	im := Image{options: o, genesis: &tampv1.Genesis{
-		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: wire.ReleaseLevel, Settings: settings,
+		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: cmp.Or(o.Level, wire.ReleaseLevel), Settings: settings,
 		RestoredFrom: o.restoredFrom, AcceptDataLoss: o.restoredFrom != "",
 	}}
 	for id := range uint64(o.Members) {

@@ -47,6 +47,6 @@ func (c *Cluster) BeginRestore(from string) *Cluster {
 func (c *Cluster) BeginRestoreIn(endpoint, from string) *Cluster {
 	c.T.Helper()
 	o := c.options
-	o.restoredFrom, o.bare, o.Settings = from, true, &tampv1.Settings{Store: &tampv1.Store{Endpoint: endpoint}}
+	o.restoredFrom, o.bare, o.Level, o.Settings = from, true, 0, &tampv1.Settings{Store: &tampv1.Store{Endpoint: endpoint}}
 	return New(c.T, o)
 }
