@@ -1,13 +1,13 @@
 package tableops_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/proof/known"
-	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -36,13 +36,32 @@ func TestAnEarlierProgramCannotRestoreATable(t *testing.T) {
 	}
 }
 
+// earlierReaderTakes parses a table's options as such a program does.
+func earlierReaderTakes(t *testing.T, table string) bool {
+	var options struct {
+		SortBy  []string `json:"sort_by"`
+		Columns any      `json:"columns"`
+	}
+	decoder := json.NewDecoder(strings.NewReader(must(startCluster().Client.GetTable(t.Context(), table)).Spec.FormatOptions))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&options) == nil
+}
+
+func TestAnEarlierReaderRefusesATableThatHasDroppedAColumn(t *testing.T) {
+	if earlierReaderTakes(t, withDroppedColumn(t)) {
+		t.Error("it would show the column")
+	}
+}
+
 func TestKnownBugAReaderThatCannotHideDroppedColumnsGetsAListing(t *testing.T) {
-	node := servertest.Dial(t, startCluster().Client.Addresses()[0])
+	c := startCluster().Client
+	// This is how the last release left a table from which it dropped a column.
+	spec := must(c.GetTable(t.Context(), withDroppedColumn(t))).Spec
+	spec.Name, spec.FormatOptions = newName(), `{"sort_by":["k"],"columns":{"k":"INT64"}}`
+	must(c.CreateTable(t.Context(), spec))
 	var wrong error
-	if _, err := must(node.ListFiles(t.Context(), &tampv1.ListFilesRequest{Table: withDroppedColumn(t)})).Recv(); err == nil {
-		wrong = errors.New("a request that does not say that its reader hides dropped columns is answered")
-	} else if !strings.Contains(err.Error(), "upgrade it") {
-		t.Fatal(err)
+	if earlierReaderTakes(t, spec.Name) {
+		wrong = errors.New("it would show a column that was dropped before the upgrade")
 	}
 	known.Bug(t, wrong)
 }

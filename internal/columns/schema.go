@@ -169,7 +169,7 @@ func (s *Schema) Texts() (formatOptions, schema string) {
 	for _, c := range s.Columns {
 		more.Fields = append(more.Fields, c.entry())
 	}
-	return s.options().String(), jsonText(more)
+	return s.closedToEarlierReaders(s.options().String()), jsonText(more)
 }
 
 func (s *Schema) options() *Options {

@@ -137,7 +137,7 @@ func TestOnlyAnAdminDropsAColumnAndThatEndsOpenIngests(t *testing.T) {
 		t.Errorf("a reader's dry run gave %v: %v", answer, err)
 	}
 	answer, err := s.root.DeclareSchema(t.Context(), drop)
-	if want := `{"sort_by":["k"],"columns":{"k":"INT64"}}`; answer.GetFormatOptions() != want {
+	if want := `{"sort_by":["k"],"columns":{"k":"INT64"},"window_seconds":0}`; answer.GetFormatOptions() != want {
 		t.Errorf("the drop gave %v: %v", answer, err)
 	}
 	if _, err := ingest.Commit(t.Context()); err == nil {
