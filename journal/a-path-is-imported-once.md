@@ -1,6 +1,6 @@
 # A path is imported once, for ever
 
-**This stands, with one exception:** [an import that nothing has used can be undone](undoing-an-import.md), which frees its paths.
+**This stands, with one exception:** [an import that nothing has used can be undone](undoing-an-import.md), which frees its paths. Shard 0 also [no longer answers for the other shards](bugs/a-recovery-left-the-ledgers-at-odds.md).
 
 **Problem.** Tamp's own names are unique because a token is in each. An imported name has none. If two tables, or a
 dropped table and its successor, could hold one object, releasing it from one would delete it under the other. The rule has

@@ -53,7 +53,7 @@ type importBatch struct {
 // batches makes at least one, since even an empty request ends an unfinished import. Their runs are not yet decoded.
 func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch) {
 	for sequences, more := t.Sequences, true; more; {
-		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed, Joining: t.Joining, CheckedRuns: t.checkedRuns}
+		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed, Joining: t.Joining, CheckedRuns: t.checkedRuns}
 		if t.unfinished.GetImportName() != "" { // Nothing is sent unless checkGoesOn allows this.
 			request.TakeOverVersion = &t.unfinished.Version
 		}
@@ -77,6 +77,7 @@ func (b *importBatch) send(ctx context.Context, conn *connection) error {
 	for _, run := range b.runs {
 		b.request.Runs = append(b.request.Runs, run.Decode())
 	}
+	b.request.CheckedStore = conn.Node.GetSettings().GetStore().GetEndpoint()
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	response, err := conn.Import(ctx, b.request)

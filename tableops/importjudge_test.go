@@ -40,3 +40,23 @@ func TestAnExportIsRefusedByATableThatHasNotDroppedItsColumns(t *testing.T) {
 		t.Errorf("the import gives %v", err)
 	}
 }
+
+// These are the requests of programs that knew no checked_runs, and that have both found the table empty.
+func TestOfTwoImportsByAnEarlyReleaseOnlyOneAddsRuns(t *testing.T) {
+	ctx, cluster := t.Context(), startCluster()
+	for kind, paths := range map[string]string{"manifest": "elsewhere/%s/a7682351/64/%d-0.sst", "folder": "lake/%s/%d.sst"} {
+		table := must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{Name: newName(), Format: sstable.Name}))
+		send := func(program, file int, more bool) error {
+			_, err := cluster.Client.Import(ctx, &tampv1.ImportRequest{
+				Table: table.Spec.Name, Id: table.Id, Name: fmt.Sprintf("%s of 2 runs, %016x", kind, program), More: more,
+				Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: fmt.Sprintf(paths, table.Spec.Name, file), Bytes: 1, Rows: 1}}}},
+			})
+			return err
+		}
+		check(send(1, 1, true))
+		check(send(1, 2, false))
+		check(send(1, 2, false))
+		wantError(t, send(2, 3, false), "has imported before")
+		must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Undo: true}))
+	}
+}

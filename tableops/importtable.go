@@ -1,6 +1,7 @@
 package tableops
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ type importing struct {
 	uncompared bool
 	// unordered is set if nobody has said that the runs are newer than the table's.
 	unordered bool
+	// incarnation is the table's when it was first seen. All that was checked, declared or added since rests on that history.
+	incarnation uint32
 	// checkedRuns is as in an ImportRequest. It is nil if no other import could make this one wrong.
 	checkedRuns *uint64
 }
@@ -132,6 +135,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
 	}
 	t.id, t.retention, t.joining = table.GetId(), table.GetRetention(), table.GetJoining()
+	t.incarnation = cmp.Or(t.incarnation, table.GetIncarnation())
 	if table.GetImporting() && table.GetImportName() != t.importName {
 		t.unfinished = table
 	}
@@ -204,14 +208,17 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 		if err != nil {
 			return err
 		}
-		t.id = table.GetId()
+		t.id, t.incarnation = table.GetId(), table.GetIncarnation()
 	}
 	// Before the runs, so that no reader sees a file whose columns the table lacks.
 	if t.spec.GetFormatOptions() != t.declared.GetFormatOptions() || t.spec.GetSchema() != t.declared.GetSchema() {
 		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
-		if err := parquet.Declare(ctx, conn.Client, t.spec); err != nil {
+		answer, err := conn.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: t.Name, Id: t.id, Columns: t.spec, AsStored: true})
+		if err != nil {
 			return err
+		} else if answer.GetMisfit() != "" {
+			return fmt.Errorf("table %q cannot take the files: %s", t.Name, answer.GetMisfit())
 		}
 	}
 	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {

@@ -1,8 +1,10 @@
 package tableops
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -114,7 +116,7 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 			file.Path = ingest.Path(nameOfCopy(named, f))
 			runs[i].Files, named = append(runs[i].Files, file), named+1
 			group.Go(func() error {
-				if err := objects.(*s3store.Store).Copy(copying, f.Path, file.Path, int64(f.Bytes)); err != nil {
+				if err := copyFile(copying, objects.(*s3store.Store), f, file.Path); err != nil {
 					return err
 				}
 				ingest.Progress()
@@ -130,4 +132,28 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	defer cancel()
 	_, err = ingest.CommitSequence(committing, producer, sequence, runs...)
 	return err
+}
+
+// copyFile refuses to copy damage that only the store's checksum shows, since the store sums a copy's bytes anew.
+func copyFile(ctx context.Context, store *s3store.Store, f *tampv1.File, to string) error {
+	if err := store.Copy(ctx, f.Path, to, int64(f.Bytes)); err != nil || f.Checksum != nil {
+		return err
+	}
+	hash, want, err := store.Checksum(ctx, f.Path)
+	if err != nil || hash == nil {
+		return err
+	}
+	if _, got, err := store.Checksum(ctx, to); err != nil || bytes.Equal(got, want) {
+		return err
+	}
+	// The copy may have another kind of checksum.
+	body, err := store.Get(ctx, to, 0, int64(f.Bytes))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.Copy(hash, body); err != nil || bytes.Equal(hash.Sum(nil), want) {
+		return err
+	}
+	return fmt.Errorf("%q is damaged: its bytes do not match the store's checksum. Put a sound copy at that path", f.Path)
 }

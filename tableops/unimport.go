@@ -57,7 +57,7 @@ func (o ImportOptions) planUndo(ctx context.Context, conn *connection) (tables [
 func (t *importing) undo(ctx context.Context, conn *connection) error {
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
-	_, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Undo: true, CheckedRuns: t.checkedRuns})
+	_, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, Undo: true, CheckedRuns: t.checkedRuns})
 	return err
 }
 
@@ -77,6 +77,7 @@ func (t *importing) judgeUndo(ctx context.Context, conn *connection) error {
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 		return nil
 	}
+	t.incarnation = table.GetIncarnation()
 	t.id, t.checkedRuns = judged.GetTable().GetId(), new(table.GetRuns()) // It has only imported ones.
 	return err
 }

@@ -23,9 +23,12 @@ const (
 
 // Sent to the first shard before an import into a table of another, so that no other table can have the paths.
 type ReservePaths struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Paths []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// From level 4: by shard, the incarnation in which it was seen to have none of the paths for another table.
+	// A reservation from any other incarnation gives way.
+	Incarnations  []uint32 `protobuf:"fixed32,3,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,14 +77,22 @@ func (x *ReservePaths) GetPaths() []string {
 	return nil
 }
 
+func (x *ReservePaths) GetIncarnations() []uint32 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_internal_wire_import_proto protoreflect.FileDescriptor
 
 const file_internal_wire_import_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/import.proto\x12\ttamp.wire\":\n" +
+	"\x1ainternal/wire/import.proto\x12\ttamp.wire\"^\n" +
 	"\fReservePaths\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05pathsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\"\n" +
+	"\fincarnations\x18\x03 \x03(\aR\fincarnationsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_import_proto_rawDescOnce sync.Once

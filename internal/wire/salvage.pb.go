@@ -157,7 +157,9 @@ type Ingest struct {
 	FirstEpoch uint64 `protobuf:"varint,12,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	FirstCount uint64 `protobuf:"varint,13,opt,name=first_count,json=firstCount,proto3" json:"first_count,omitempty"`
 	// Set if nothing shows that the history that lists it has never had it.
-	Doubtful      bool `protobuf:"varint,14,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,14,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// From level 4: how many runs its table had imported.
+	ImportedRuns  uint64 `protobuf:"varint,40,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Ingest) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Ingest) GetImportedRuns() uint64 {
+	if x != nil {
+		return x.ImportedRuns
+	}
+	return 0
 }
 
 // What a shard remembers of the ingests that the store may lack.
@@ -1183,7 +1192,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xb6\x03\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xdb\x03\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -1202,7 +1211,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"firstEpoch\x12\x1f\n" +
 	"\vfirst_count\x18\r \x01(\x04R\n" +
 	"firstCount\x12\x1a\n" +
-	"\bdoubtful\x18\x0e \x01(\bR\bdoubtful\"\xdf\x01\n" +
+	"\bdoubtful\x18\x0e \x01(\bR\bdoubtful\x12#\n" +
+	"\rimported_runs\x18( \x01(\x04R\fimportedRuns\"\xdf\x01\n" +
 	"\tUnsettled\x12+\n" +
 	"\aingests\x18\x01 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +

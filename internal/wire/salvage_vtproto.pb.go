@@ -51,6 +51,13 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRuns))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AfterDeletion != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterDeletion))
@@ -1074,6 +1081,9 @@ func (m *Ingest) SizeVT() (n int) {
 	if m.AfterDeletion != 0 {
 		n += 10
 	}
+	if m.ImportedRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRuns))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1750,6 +1760,25 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AfterDeletion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRuns", wireType)
+			}
+			m.ImportedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -639,6 +639,18 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.BorrowingKnown {
+		i--
+		if m.BorrowingKnown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.WindowSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowSeconds))
 		i--
@@ -1422,6 +1434,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.WindowSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WindowSeconds))
+	}
+	if m.BorrowingKnown {
+		n += 3
 	}
 	if m.Kept != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kept))
@@ -3247,6 +3262,26 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BorrowingKnown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BorrowingKnown = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)

@@ -14,6 +14,6 @@ The test for that failed in five more ways: through a second importer, with an e
 | Only the path | A clone's files may be ones that its parent imported, and a cluster that moves could never free its old root. |
 | A mark on each file | It would be in every packed record and listing. It would free only a clone's own files, which go with its root. |
 
-**What remains.** A table that an earlier release imported has no mark. A release there rests on the operator's word that nothing else reads the objects, as it does for a handover.
+**What remains.** A table that an earlier release imported has no mark, and [goes by the path](early-imports-had-no-borrowed-mark.md).
 
 **Test.** `TestAnImporterDeletesNoFileThatAnotherClusterStillUses`, `TestAnImporterMayDeleteTheFilesThatWereHandedOver`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,6 +32,8 @@ type imports struct {
 	importBegan  Position // The table's last before that import.
 	// Another cluster may still use some imported objects. Nothing says which, so none becomes unneeded.
 	borrowed bool
+	// Only in a shard that began before level 3, where an import said nothing of borrowing: all of the table's are later.
+	borrowingKnown bool
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -45,6 +48,9 @@ func init() {
 
 // JudgeImport returns the refusal that an import would get, or else which of its runs are present.
 func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
+	if refusal := c.refuseOutdated(req); refusal != nil {
+		return refusal
+	}
 	if req.GetUndo() {
 		return c.judgeUndo(req)
 	}
@@ -77,7 +83,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		}
 		for _, f := range run.GetFiles() {
 			e, ok := c.ledger.get(f.GetPath())
-			if !ok || outcome.Present[i] {
+			if !ok || outcome.Present[i] || req.GetDryRun() && c.onlyReserves(e) {
 				continue
 			}
 			if e.table != t.table {
@@ -102,7 +108,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if !outcome.Present[i] && t.exported {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}
-		if !outcome.Present[i] && t.lastPosition != Position(t.importedRuns) {
+		if !outcome.Present[i] && !t.takesImports() {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
@@ -111,6 +117,47 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		return refusal
 	}
 	return outcome
+}
+
+// refuseOutdated refuses a request whose caller has looked at another history of the table, or at another store.
+func (c *Catalog) refuseOutdated(req *tampv1.ImportRequest) *wire.Outcome {
+	switch store := c.Settings().GetStore().GetEndpoint(); {
+	case !req.GetDryRun() && c.Level() < wire.Level4:
+	case req.GetIncarnation() != 0 && req.GetIncarnation() != c.Incarnation():
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"the cluster was restored, overridden or taken over during the import into table %q, and may have lost part of it: repeat it from its start", req.GetTable())
+	case len(req.GetRuns()) > 0 && req.GetCheckedStore() != "" && req.GetCheckedStore() != store:
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the store has moved to %s since the objects were checked: copy them there, and repeat the import", store)
+	}
+	return nil
+}
+
+// takesImports reports whether the table has never been written to.
+func (t *tableState) takesImports() bool { return t.lastPosition == Position(t.importedRuns) }
+
+// importsBeforeIngest is as in a wire.Ingest.
+func (c *Catalog) importsBeforeIngest(t *Table) uint64 {
+	if c.Level() < wire.Level4 {
+		return 0
+	}
+	return t.importedRuns
+}
+
+// Releasable yields the unneeded objects that a table has now, until one may be another cluster's. The release of a later part would cover that.
+func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded] {
+	image, inDoubt := t.Image(), c.mayHaveBorrowed(t)
+	return func(yield func(*tampv1.Unneeded) bool) {
+		for part := range image.Unneeded(partBytes) {
+			if inDoubt && slices.ContainsFunc(part.Paths, rules.NamedByTamp) || !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+// mayHaveBorrowed reports whether a table may have imported another cluster's files with nothing to say so.
+func (c *Catalog) mayHaveBorrowed(t *Table) bool {
+	return !t.borrowingKnown && c.Backups().GetLast() >= OldHoldsFrom
 }
 
 // overwritesFolded says why an imported run could hide a folded row of its cell, or returns "". Folded rows come by imports,
@@ -229,6 +276,9 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.importName = req.GetName()
 	} else {
 		t.importName, t.importBegan = "", 0
+	}
+	if t.importedRuns == 0 && c.Level() >= wire.Level4 && c.mayHaveBorrowed(t) {
+		t.borrowingKnown = true
 	}
 	t.importedRuns += uint64(len(fresh))
 	t.borrowed = t.borrowed || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))

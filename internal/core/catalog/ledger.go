@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,7 +15,7 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// LedgerShard knows every imported path of the cluster. Each other shard knows its own.
+// LedgerShard reserves the paths that the other shards are about to import. Each shard knows those that it has imported.
 const LedgerShard = 0
 
 const (
@@ -30,7 +32,8 @@ type ledger struct {
 
 type ledgerEntry struct {
 	table TableID
-	// Of the whole run, to tell a repeat from another use of the path. 0 for another shard's table.
+	// Of the whole run, to tell a repeat from another use of the path. For another shard's table it is
+	// that shard's incarnation then, or 0 before level 4.
 	fingerprint uint64
 }
 
@@ -139,20 +142,54 @@ func Reservation(req *tampv1.ImportRequest) *wire.ReservePaths {
 // JudgeReservation returns the refusal that a reservation would get, or nil.
 func (c *Catalog) JudgeReservation(req *wire.ReservePaths) *wire.Outcome {
 	for _, path := range req.GetPaths() {
-		if e, ok := c.ledger.get(path); ok && e.table != TableID(req.GetTable()) {
+		if e, ok := c.ledger.get(path); ok && e.table != TableID(req.GetTable()) && !c.hasLapsed(e, req) {
 			return c.importedElsewhere(path, e.table)
 		}
 	}
 	return nil
 }
 
+// JudgeOwnPaths refuses paths that this shard has given to another of its tables. Otherwise the outcome has its incarnation.
+func (c *Catalog) JudgeOwnPaths(req *wire.ReservePaths) *wire.Outcome {
+	own := slices.DeleteFunc(slices.Clone(req.GetPaths()), func(path string) bool {
+		e, ok := c.ledger.get(path)
+		return !ok || c.onlyReserves(e)
+	})
+	return cmp.Or(c.RefuseNames(), c.JudgeReservation(&wire.ReservePaths{Table: req.GetTable(), Paths: own}), &wire.Outcome{Table: &tampv1.Table{Incarnation: c.Incarnation()}})
+}
+
+// onlyReserves reports whether an entry is of another shard, which a door asks itself.
+func (c *Catalog) onlyReserves(e ledgerEntry) bool {
+	return c.Level() >= wire.Level4 && rules.ShardOfTableID(e.table) != c.shard
+}
+
+// hasLapsed reports whether an entry reserves a path for an import that a recovery has lost, or shut out.
+func (c *Catalog) hasLapsed(e ledgerEntry, req *wire.ReservePaths) bool {
+	now := incarnationFor(req, e.table)
+	return c.onlyReserves(e) && now != 0 && now != e.fingerprint
+}
+
+// incarnationFor returns that of a table's shard, or 0 if the request does not say.
+func incarnationFor(req *wire.ReservePaths, table TableID) uint64 {
+	if shard := int(rules.ShardOfTableID(table)); shard < len(req.GetIncarnations()) {
+		return uint64(req.GetIncarnations()[shard])
+	}
+	return 0
+}
+
 func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
 	if refusal := c.JudgeReservation(req); refusal != nil {
 		return refusal
 	}
-	if rules.ShardOfTableID(TableID(req.GetTable())) != c.shard {
-		for _, path := range req.GetPaths() {
-			c.ledger.set(path, ledgerEntry{table: TableID(req.GetTable())})
+	reserved := ledgerEntry{table: TableID(req.GetTable())}
+	if c.onlyReserves(reserved) {
+		reserved.fingerprint = incarnationFor(req, reserved.table)
+	}
+	for _, path := range req.GetPaths() {
+		if rules.ShardOfTableID(reserved.table) != c.shard {
+			c.ledger.set(path, reserved)
+		} else if e, ok := c.ledger.get(path); ok && c.hasLapsed(e, req) {
+			c.ledger.set(path, ledgerEntry{})
 		}
 	}
 	return &wire.Outcome{}

@@ -191,6 +191,8 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, "the store lacks its upload"
 	case p.step.Misfit != "":
 		return false, p.step.Misfit
+	case p.Phase() == PhaseOpen && p.takesImports() && p.importedRuns < in.ImportedRuns:
+		return false, "it followed an import that the table lacks, and would shut that out: repeat the import first. To do without it, write any row to the table"
 	case p.Phase() != PhaseOpen:
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
 	}

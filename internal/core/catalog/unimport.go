@@ -41,7 +41,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	}
 	var use string
 	switch {
-	case t.lastPosition != Position(t.importedRuns):
+	case !t.takesImports():
 		use = "it has been written to"
 	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || t.kept.files > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"

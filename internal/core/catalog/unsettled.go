@@ -104,7 +104,7 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 		u.ingests.add(&wire.Ingest{
 			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer,
 			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
-			FirstEpoch: firstEpoch, FirstCount: firstCount, AfterDeletion: t.deletions.GetLastRequest(),
+			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: c.importsBeforeIngest(t), AfterDeletion: t.deletions.GetLastRequest(),
 		})
 	}
 }

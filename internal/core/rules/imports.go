@@ -84,12 +84,14 @@ func Borrows(req *tampv1.ImportRequest) bool {
 	if req.Borrowed != nil {
 		return req.GetBorrowed()
 	}
-	return slices.ContainsFunc(req.GetRuns(), func(run *tampv1.Run) bool { return slices.ContainsFunc(run.GetFiles(), namedByTamp) })
+	return slices.ContainsFunc(req.GetRuns(), func(run *tampv1.Run) bool {
+		return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return NamedByTamp(f.GetPath()) })
+	})
 }
 
-// namedByTamp reports whether a cluster with any root could have issued a file's path.
-func namedByTamp(f *tampv1.File) bool {
-	_, named := ParsePath(path.Dir(path.Dir(path.Dir(f.GetPath()))), f.GetPath())
+// NamedByTamp reports whether a cluster with any root could have issued a file's path.
+func NamedByTamp(file string) bool {
+	_, named := ParsePath(path.Dir(path.Dir(path.Dir(file))), file)
 	return named
 }
 

@@ -1,8 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"iter"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -23,29 +29,58 @@ func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv
 	if err != nil {
 		return nil, err
 	}
-	if req.Undo && req.DryRun {
+	switch only, notRelayed := strconv.ParseUint(relayed(ctx), 10, 32); {
+	case req.Undo && req.DryRun:
 		return s.judgeImportIn(ctx, req, call.Shard, call.Shard)
-	}
-	if req.Undo {
+	case req.Undo:
 		return s.undoImport(ctx, call)
+	case req.DryRun && notRelayed == nil:
+		return s.judgeImportIn(ctx, req, call.Shard, uint32(only)%s.node.Genesis().GetShards())
 	}
-	if req.DryRun {
-		return s.judgeImport(ctx, req, call.Shard)
-	}
-	// A reservation is for ever, so none is made for an import that is sure to be refused. A dry run also has the rules
+	// A reservation lasts, so none is made for an import that is sure to be refused. A dry run also has the rules
 	// of a level that is not yet in force.
-	dryRun := proto.CloneOf(req)
-	dryRun.DryRun = true
-	if _, err := s.judgeImportIn(ctx, dryRun, call.Shard, call.Shard); err != nil {
+	judged, incarnations, err := s.judgeImport(ctx, req, call.Shard)
+	if err != nil || req.DryRun {
+		return judged, err
+	}
+	if err := guardOldProgram(req, judged); err != nil {
 		return nil, err
 	}
-	if call.Shard != catalog.LedgerShard {
-		if _, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}}); err != nil {
-			return nil, err
+	reservation := catalog.Reservation(req)
+	if reservation.Incarnations = incarnations; incarnations != nil {
+		req.Incarnation = incarnations[call.Shard] // The reservation lapses with it.
+	}
+	// That shard's own tables need a reservation only to end one that has lapsed.
+	if call.Shard == catalog.LedgerShard {
+		if resp, err := s.performImport(ctx, req); status.Code(err) != codes.AlreadyExists {
+			return resp, err
 		}
 	}
-	outcome, err := s.perform(ctx, call)
+	if _, err := s.command(ctx, &wire.Command{Op: &wire.Command_ReservePaths{ReservePaths: reservation}}); err != nil {
+		return nil, err
+	}
+	return s.performImport(ctx, req)
+}
+
+func (s *Service) performImport(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_Import{Import: req}})
 	return &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}, err
+}
+
+// guardOldProgram lets an early release's import of an export or a folder add only to a table that has imported nothing.
+// That program compares its runs with the table's, but does not say what it saw, so another import could get in between.
+func guardOldProgram(req *tampv1.ImportRequest, judged *tampv1.ImportResponse) error {
+	table := judged.GetTable()
+	mayHide := strings.HasPrefix(req.Name, "folder of ") && table.GetSpec().GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	if req.CheckedRuns != nil || req.Borrowed != nil || req.Incarnation != 0 || !mayHide && !rules.Borrows(req) {
+		return nil
+	}
+	req.CheckedRuns = new(uint64)
+	if goesOn := req.Name != "" && req.Name == table.GetImportName(); goesOn || table.GetImportedRuns() == 0 || !slices.Contains(judged.Present, false) {
+		return nil
+	}
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf(
+		`table %q has imported before, and nothing shows that these runs were compared with those: use a newer "tamp import", or give "checked_runs"`, req.Table))
 }
 
 // undoImport frees the paths in the ledger only once their table is gone. Repeating it finishes either step.
@@ -61,15 +96,29 @@ func (s *Service) undoImport(ctx context.Context, call door.Call) (*tampv1.Impor
 	return &tampv1.ImportResponse{Table: outcome.GetTable()}, err
 }
 
-// judgeImport asks the table's shard and the ledger's. It logs nothing.
-func (s *Service) judgeImport(ctx context.Context, req *tampv1.ImportRequest, home uint32) (*tampv1.ImportResponse, error) {
-	only := relayed(ctx)
-	if home != catalog.LedgerShard && only != strconv.FormatUint(uint64(home), 10) {
-		if resp, err := s.judgeImportIn(ctx, req, home, catalog.LedgerShard); err != nil || only != "" {
-			return resp, err
+// judgeImport asks the table's shard, and then the others about the runs that are new to it. It logs nothing.
+func (s *Service) judgeImport(ctx context.Context, req *tampv1.ImportRequest, home uint32) (_ *tampv1.ImportResponse, incarnations []uint32, _ error) {
+	if !req.DryRun {
+		req = proto.CloneOf(req)
+		req.DryRun = true
+	}
+	judged, err := s.judgeImportIn(ctx, req, home, home)
+	if err != nil {
+		return nil, nil, err
+	}
+	var fresh []*tampv1.Run
+	for i, present := range judged.Present {
+		if !present {
+			fresh = append(fresh, req.Runs[i])
 		}
 	}
-	return s.judgeImportIn(ctx, req, home, home)
+	if len(req.Runs) > 0 {
+		incarnations, err = s.askLedgers(ctx, req.Table, req.Id, fresh)
+	}
+	if incarnations != nil {
+		incarnations[home] = judged.GetTable().GetIncarnation()
+	}
+	return judged, incarnations, err
 }
 
 func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, home, shard uint32) (resp *tampv1.ImportResponse, err error) {
@@ -80,7 +129,7 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) { outcome = c.JudgeImport(req) }
 			if shard != home {
 				cmd.Op = &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}
-				judge = func(c *catalog.Catalog) { outcome = c.JudgeReservation(cmd.GetReservePaths()) }
+				judge = func(c *catalog.Catalog) { outcome = c.JudgeOwnPaths(cmd.GetReservePaths()) }
 			}
 			err := s.readWhenReady(ctx, shard, cmd, judge)
 			if refusal := outcome.GetRefusal(); refusal != nil {
@@ -115,32 +164,34 @@ func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Com
 // ListUnneeded implements tampv1.TampServer.
 func (s *Service) ListUnneeded(req *tampv1.ListUnneededRequest, stream tampv1.Tamp_ListUnneededServer) error {
 	ctx := stream.Context()
-	caller := access.CallerOf(ctx)
+	caller, filter := access.CallerOf(ctx), unneededFilter{service: s, send: stream.Send}
 	send := func(part *tampv1.Unneeded) error {
 		if !caller.Sees(part.Table) {
 			return nil
+		} else if relayed(ctx) != "" {
+			return stream.Send(part)
 		}
-		return stream.Send(part)
+		return filter.add(ctx, part)
 	}
 	r := read[tampv1.Unneeded]{
 		method: tampv1.Tamp_ListUnneeded_FullMethodName, request: req, send: send,
 		local: func(shard uint32) error { return s.sendUnneeded(ctx, shard, req.Table, send) },
 	}
 	if req.Table != "" {
-		return r.ofTable(ctx, s, req.Table)
+		return cmp.Or(r.ofTable(ctx, s, req.Table), filter.flush(ctx))
 	}
-	return r.ofAllShards(ctx, s)
+	return cmp.Or(r.ofAllShards(ctx, s), filter.flush(ctx))
 }
 
 func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, send func(*tampv1.Unneeded) error) error {
 	var after uint64
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
-		var images []*catalog.Image
+		var lists []iter.Seq[*tampv1.Unneeded]
 		seen = 0
 		err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
 			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
-					images = append(images, t.Image())
+					lists = append(lists, c.Releasable(t, partBytes))
 				}
 				seen, after = seen+1, uint64(t.ID())
 				if seen == tablesPerVisit {
@@ -151,8 +202,8 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 		if err != nil {
 			return err
 		}
-		for _, image := range images {
-			for part := range image.Unneeded(partBytes) {
+		for _, list := range lists {
+			for part := range list {
 				if err := send(part); err != nil {
 					return err
 				}

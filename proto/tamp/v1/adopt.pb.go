@@ -50,6 +50,11 @@ type ImportRequest struct {
 	// The table's imported_runs when the caller compared its runs with the table's. If another import has added some since,
 	// a request that would add or undo anything is refused.
 	CheckedRuns *uint64 `protobuf:"varint,11,opt,name=checked_runs,json=checkedRuns,proto3,oneof" json:"checked_runs,omitempty"`
+	// The table's when the import began. If a recovery has changed it, earlier requests may be lost, and this one is refused.
+	// Give it in every request of an import that has several. 0 skips this check.
+	Incarnation uint32 `protobuf:"fixed32,12,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The endpoint of the store in which the caller found the objects. If the cluster has moved since, new runs are refused.
+	CheckedStore string `protobuf:"bytes,13,opt,name=checked_store,json=checkedStore,proto3" json:"checked_store,omitempty"`
 	// That of the table which is being copied. A table that has never had a run takes it, though it keeps any steps of its own.
 	// A run with window_seconds is refused unless its windows are joined in the table.
 	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
@@ -162,6 +167,20 @@ func (x *ImportRequest) GetCheckedRuns() uint64 {
 		return *x.CheckedRuns
 	}
 	return 0
+}
+
+func (x *ImportRequest) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetCheckedStore() string {
+	if x != nil {
+		return x.CheckedStore
+	}
+	return ""
 }
 
 func (x *ImportRequest) GetJoining() *Joining {
@@ -505,7 +524,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xb8\x03\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xff\x03\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -518,7 +537,9 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\x11take_over_version\x18\t \x01(\x04H\x00R\x0ftakeOverVersion\x88\x01\x01\x12\x1f\n" +
 	"\bborrowed\x18\n" +
 	" \x01(\bH\x01R\bborrowed\x88\x01\x01\x12&\n" +
-	"\fchecked_runs\x18\v \x01(\x04H\x02R\vcheckedRuns\x88\x01\x01\x12+\n" +
+	"\fchecked_runs\x18\v \x01(\x04H\x02R\vcheckedRuns\x88\x01\x01\x12 \n" +
+	"\vincarnation\x18\f \x01(\aR\vincarnation\x12#\n" +
+	"\rchecked_store\x18\r \x01(\tR\fcheckedStore\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
 	"\t_borrowedB\x0f\n" +

@@ -5,6 +5,7 @@
 package tampv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -59,6 +60,19 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe2
+	}
+	if len(m.CheckedStore) > 0 {
+		i -= len(m.CheckedStore)
+		copy(dAtA[i:], m.CheckedStore)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckedStore)))
+		i--
+		dAtA[i] = 0x6a
+	}
+	if m.Incarnation != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Incarnation))
+		i--
+		dAtA[i] = 0x65
 	}
 	if m.CheckedRuns != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CheckedRuns))
@@ -501,6 +515,13 @@ func (m *ImportRequest) SizeVT() (n int) {
 	if m.CheckedRuns != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CheckedRuns))
 	}
+	if m.Incarnation != 0 {
+		n += 5
+	}
+	l = len(m.CheckedStore)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Joining != nil {
 		l = m.Joining.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -919,6 +940,48 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckedRuns = &v
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Incarnation = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedStore", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedStore = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)

@@ -1,0 +1,13 @@
+# Two imports at once by an early release could double or hide rows
+
+**Found by** a model that read the code.
+
+**How it showed.** From reading: both programs found the table empty, and both added their runs.
+
+**Cause.** Their requests have no `checked_runs`.
+
+**Fix.** The door gives 0 to those that it can tell: files that a Tamp cluster named, with no word on borrowing, and a named import of a folder into a newest-wins table.
+
+**Cost.** Those programs cannot add to an earlier import. The first two releases' imports of folders have no name, cannot be told from a program's own calls, and stay unguarded.
+
+**Test.** `TestOfTwoImportsByAnEarlyReleaseOnlyOneAddsRuns`.

@@ -1,0 +1,24 @@
+package tableops_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/quarrystone/tamp/tableops"
+)
+
+func TestARestoreRefusesDamageThatOnlyTheStoresChecksumShows(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newParquetTable()
+	folder := parquetFolder(table, "sound")
+	must(cluster.Import(ctx, tableops.ImportOptions{Folder: folder}))
+	options := tableops.RestoreOptions{Table: table, As: newName(), Backup: must(cluster.Client.CreateBackup(ctx))}
+	onDisk := must(filepath.Glob(filepath.Join(storeDir, "*", folder.Prefix, "1.parquet")))[0]
+	sound := must(os.ReadFile(onDisk))
+	check(os.WriteFile(onDisk, bytes.ReplaceAll(sound, []byte("sound"), []byte("round")), 0o600))
+	_, err := cluster.Restore(ctx, options)
+	wantError(t, err, "is damaged")
+	check(os.WriteFile(onDisk, sound, 0o600))
+	must(cluster.Restore(ctx, options))
+}
