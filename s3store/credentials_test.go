@@ -212,7 +212,7 @@ func TestValidKeysOutlastTheirSourceAndRotatedOnesReplaceThem(t *testing.T) {
 }
 
 func TestAReadGoesOnWithNewKeysOnceTheOldHaveLostTheirRights(t *testing.T) {
-	for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "TokenRefreshRequired": http.StatusBadRequest} {
+	for code, status := range map[string]int{"AccessDenied": http.StatusForbidden, "TokenRefreshRequired": http.StatusBadRequest, "XAdminUserNotFound": http.StatusNotFound, "UnknownUser": http.StatusForbidden} {
 		t.Run(code, func(t *testing.T) { wantNewKeysAfter(t, status, code) })
 	}
 }

@@ -53,7 +53,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, on
 			}
 		}
 		inspectors[i] = newInspector(store, t.spec)
-		inspectors[i].droppedAtSource = t.droppedAtSource()
+		inspectors[i].droppedAtSource, inspectors[i].exported, inspectors[i].sameMergeRule = t.droppedAtSource(), t.Whole, t.Whole && !t.edited
 		for _, run := range t.fresh {
 			decoded := run.Decode()
 			for _, f := range decoded.GetFiles() {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -58,5 +59,23 @@ func TestOfTwoImportsByAnEarlyReleaseOnlyOneAddsRuns(t *testing.T) {
 		check(send(1, 2, false))
 		wantError(t, send(2, 3, false), "has imported before")
 		must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Undo: true}))
+	}
+}
+
+func TestANewestWinsTableRefusesAnAppendOnlyFileThatRepeatsAKey(t *testing.T) {
+	ctx, cluster := t.Context(), startCluster()
+	appendOnly := &tampv1.TableSpec{Name: newName(), Format: sstable.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	var file bytes.Buffer
+	writer := must(must(sstable.Format.Codec(appendOnly)).NewWriter(&file))
+	for _, key := range []string{"a", "k", "k", "z"} {
+		check(writer.Add(&format.Row{Key: []byte(key)}))
+	}
+	check(writer.Close())
+	prefix := "repeats/" + appendOnly.Name + "/"
+	check(store().Put(ctx, prefix+"1.sst", bytes.NewReader(file.Bytes()), int64(file.Len())))
+	for spec, want := range map[*tampv1.TableSpec]error{{Name: newName(), Format: sstable.Name}: format.ErrUnsupported, appendOnly: nil} {
+		must(cluster.Client.CreateTable(ctx, spec))
+		_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &tableops.Folder{Prefix: prefix, Table: spec.Name}, DryRun: true})
+		requireKind(t, err, want)
 	}
 }

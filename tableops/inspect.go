@@ -32,6 +32,8 @@ type inspector struct {
 	spec  *tampv1.TableSpec
 	// droppedAtSource names the columns that were dropped from these very files.
 	droppedAtSource []string
+	// exported is set if another table has admitted the files, and sameMergeRule if that is sure to have had this one's.
+	exported, sameMergeRule bool
 
 	mu sync.Mutex
 	// schema is the table's, with the columns of every Parquet file so far. It is nil until one adds some.
@@ -56,14 +58,15 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64, place 
 	var file *tampv1.File
 	if i.spec.Format == parquet.Name {
 		var wider *tampv1.TableSpec
-		if file, wider, err = parquet.Inspect(i.spec, object, size); err == nil && wider != i.spec {
+		spec := i.specFor(ctx, object, size)
+		if file, wider, err = parquet.Inspect(spec, object, size); err == nil && wider != spec {
 			err = i.addColumns(wider)
 		}
 		if err == nil && place != nil {
 			err = place(object)
 		}
-	} else {
-		file, err = sstable.InspectFor(i.spec, object, size)
+	} else if file, err = sstable.InspectFor(i.spec, object, size); err == nil && !i.sameMergeRule {
+		err = sstable.CheckRepeats(i.spec, object, size)
 	}
 	if err != nil {
 		return nil, err
@@ -82,14 +85,23 @@ func (i *inspector) open(ctx context.Context, path string, size int64) (io.Reade
 	return object, nil
 }
 
+// specFor returns the table that a Parquet file must fit.
+func (i *inspector) specFor(ctx context.Context, object io.ReaderAt, size int64) *tampv1.TableSpec {
+	if !i.exported {
+		return i.spec
+	}
+	return parquet.WithUndeclaredMarks(ctx, i.spec, object, size)
+}
+
 // inspectColumns is inspect for a Parquet file whose rows and keys are taken on trust.
 func (i *inspector) inspectColumns(ctx context.Context, path string, size int64) error {
 	object, err := i.open(ctx, path, size)
 	if err != nil {
 		return err
 	}
-	wider, err := parquet.InspectColumns(i.spec, object, size)
-	if err == nil && wider != i.spec {
+	spec := i.specFor(ctx, object, size)
+	wider, err := parquet.InspectColumns(spec, object, size)
+	if err == nil && wider != spec {
 		err = i.addColumns(wider)
 	}
 	if err != nil {

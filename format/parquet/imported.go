@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -25,4 +26,25 @@ func DroppedColumns(ctx context.Context, table *tampv1.TableSpec, file io.Reader
 		return nil, refusal(table, err)
 	}
 	return slices.DeleteFunc(slices.Clone(c.table.Dropped), func(name string) bool { return own.Column(name) == nil }), nil
+}
+
+// WithUndeclaredMarks is for a file that a table has stored. The first release declared no marks, such as ordered categories,
+// so the file may fit only as a merge takes it. It then returns a spec that has them, which is not to be declared. Otherwise it returns table.
+func WithUndeclaredMarks(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64) *tampv1.TableSpec {
+	c, err := newCodec(table)
+	if err != nil || !slices.ContainsFunc(c.table.Columns, func(f *columns.Field) bool { return f.Open }) {
+		return table
+	}
+	_, own, err := openNew(ctx, file, size)
+	if err != nil {
+		return table
+	}
+	if _, err := c.table.Admit(own, columns.Stored); err == nil {
+		return table
+	}
+	merged, err := c.table.Admit(own, columns.Merged)
+	if err != nil || !slices.EqualFunc(merged.Columns, c.table.Columns, func(a, b *columns.Field) bool { return a.Text() == b.Text() }) {
+		return table
+	}
+	return specWith(table, merged)
 }

@@ -16,7 +16,8 @@ type balancerHost struct {
 	mailbox  *mailbox
 	balancer *balance.Balancer
 	// status is nil for the first second.
-	status atomic.Pointer[tampv1.BalancerStatus]
+	status     atomic.Pointer[tampv1.BalancerStatus]
+	lacksStore atomic.Bool
 }
 
 func newBalancerHost(n *Node, m *member) *balancerHost {
@@ -38,10 +39,13 @@ func (h *balancerHost) deliver(b batch, from uint64, load *wire.Load) {
 	b.offer(h.mailbox, func(now time.Duration) { h.balancer.Receive(now, from, load) })
 }
 
+// SetLacksStore says whether this member, which has started, has failed to reach the store.
+func (n *Node) SetLacksStore(lacks bool) { n.member.Load().balancer.lacksStore.Store(lacks) }
+
 // Self implements balance.Env.
 func (h *balancerHost) Self() balance.Self {
 	removed := h.member.placement().Member(h.member.id).GetState() != tampv1.MemberState_MEMBER_STATE_ACTIVE
-	self := balance.Self{DiskWait: h.member.log.wait(), Leaving: removed || h.node.leaving.Load()}
+	self := balance.Self{DiskWait: h.member.log.wait(), Leaving: removed || h.node.leaving.Load(), LacksStore: h.lacksStore.Load()}
 	for i, replica := range h.member.seated() {
 		v := replica.view.Load()
 		self.Replicas = append(self.Replicas, v.status)

@@ -25,6 +25,7 @@ func TestChangesAreLoggedWithTheirCredential(t *testing.T) {
 	_, _ = calls.DropTable(s.as("reader"), &tampv1.DropTableRequest{Table: "t"})
 	_, _ = calls.CancelJob(s.as("stranger"), &tampv1.CancelJobRequest{Table: "t"})
 	_, _ = calls.Import(s.as("admin"), &tampv1.ImportRequest{DryRun: true})
+	_, _ = calls.CountEarlierUploads(s.as("admin"), &tampv1.EarlierUploadsRequest{Remove: true})
 	_, _ = calls.ListCredentials(s.as("admin"), &tampv1.ListCredentialsRequest{})
 	_, _ = calls.Salvage(s.as("admin"), &tampv1.SalvageRequest{TableNames: slices.Repeat([]string{strings.Repeat("x", 1000)}, 1000)})
 
@@ -51,6 +52,7 @@ func TestChangesAreLoggedWithTheirCredential(t *testing.T) {
 	}
 	for part, wanted := range map[string]bool{
 		`change asked CreateCredential root {name:"admin" role:ROLE_ADMIN digest:(32 bytes)}`: true,
+		`change asked CountEarlierUploads admin {remove:true}`:                                true,
 
 		`change asked DropTable admin {table:"t"}`:          true,
 		`change answered DropTable admin NotFound`:          true,

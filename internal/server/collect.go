@@ -45,6 +45,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	}
 	collectors.Go(func() { copySettings(ctx, hosted{n, service, catalog.ClusterShard}, log) })
 	collectors.Go(func() { moveSeats(ctx, n, service, log) })
+	collectors.Go(func() { watchStore(ctx, n, service) })
 	collectors.Wait()
 	service.CloseStore()
 }

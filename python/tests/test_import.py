@@ -165,3 +165,22 @@ def test_an_import_refuses_int96_times_that_cannot_be_merged(client: tamp.Client
     assert 'cannot be merged with the other files: column "at"' in command(
         "import", "--prefix", "int96", "--table", table
     )
+
+
+def test_an_export_that_declares_no_marks_is_imported(
+    client: tamp.Client, command: Command, table: str, tmp_path: Path
+) -> None:
+    """The first release declared ordered categories as plain text."""
+    create(command, table)
+    levels = pa.DictionaryArray.from_arrays(pa.array([0, 1], pa.int8()), ["low", "high"], ordered=True)
+    upload(client, table, {"0.parquet": pa.table({"k": [1, 2], "v": levels})})
+    printed = command("import", "--prefix", f"lake/{table}", "--table", table, "--print")
+    begin, spec, run, end = (json.loads(line) for line in printed.splitlines())
+    del begin["folder"]
+    run["table"] = spec["spec"]["name"] = f"{table}-first"
+    columns = {"k": "INT64", "v": "BYTE_ARRAY/STRING"}
+    spec["spec"]["format_options"] = json.dumps({"sort_by": ["k"], "columns": columns})
+    (tmp_path / "manifest").write_text("".join(json.dumps(line) + "\n" for line in (begin, spec, run, end)))
+    assert "Imported 1 file" in command("import", "--edited", str(tmp_path / "manifest"))
+    with client.snapshot(run["table"]) as snapshot:
+        assert snapshot.dataset().to_table().to_pydict() == {"k": [1, 2], "v": ["low", "high"]}

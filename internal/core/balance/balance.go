@@ -50,6 +50,8 @@ type Self struct {
 	DiskWait time.Duration
 	// Leaving is true while the member stops, or is being removed.
 	Leaving bool
+	// LacksStore is true while the member cannot reach the store, and so could save no shard's log.
+	LacksStore bool
 	// Paused is the cluster's setting, as the member's replica of shard 0 has it.
 	Paused bool
 }
@@ -156,6 +158,8 @@ func (b *Balancer) unfit(now time.Duration, self Self) string {
 	switch {
 	case self.Leaving:
 		return "is leaving"
+	case self.LacksStore:
+		return lacksStore
 	case slices.ContainsFunc(self.Replicas, catchingUp):
 		return "is catching up"
 	case now < b.stalledUntil:

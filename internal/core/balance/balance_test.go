@@ -36,10 +36,10 @@ type machine struct {
 	id       uint64
 	balancer *Balancer
 	// capacity is in commands a second, counted as the balancer does.
-	capacity                 float64
-	down, replaying, lagging bool
-	sheds, frozen            bool
-	diskWait                 time.Duration
+	capacity                  float64
+	down, replaying, lagging  bool
+	sheds, frozen, lacksStore bool
+	diskWait                  time.Duration
 	// In each of its cycles, Go's collector takes the processors for a time.
 	marksFor, markCycle time.Duration
 }
@@ -61,7 +61,7 @@ func newCluster(members, shards int, seed uint64) *cluster {
 }
 
 func (m *machine) Self() Self {
-	self := Self{Paused: m.paused, DiskWait: m.diskWait}
+	self := Self{Paused: m.paused, DiskWait: m.diskWait, LacksStore: m.lacksStore}
 	for i, g := range m.groups {
 		if !slices.Contains(g.members, m.id) {
 			continue
@@ -354,5 +354,21 @@ func TestAMemberThatIsStarvedInBurstsIsGivenNoShard(t *testing.T) {
 	}
 	if c.run(time.Minute); !slices.Equal(c.leads(), []int{8, 8, 8}) {
 		t.Errorf("a minute after the last burst they lead %v", c.leads())
+	}
+}
+
+func TestAMemberThatAloneLacksTheStoreLeadsNothing(t *testing.T) {
+	c := newCluster(3, 6, 1)
+	c.run(time.Minute)
+	for _, m := range c.machines {
+		m.lacksStore = true
+		c.run(2 * time.Second)
+	}
+	if c.run(time.Minute); c.moves != 0 {
+		t.Fatalf("%d leaders moved while the store was down for all", c.moves)
+	}
+	c.machines[1].lacksStore, c.machines[2].lacksStore = false, false
+	if c.run(time.Minute); !slices.Equal(c.leads(), []int{0, 3, 3}) {
+		t.Errorf("they lead %v", c.leads())
 	}
 }

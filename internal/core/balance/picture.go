@@ -45,6 +45,8 @@ type member struct {
 	id      uint64
 	load    *wire.Load
 	heardAt time.Duration
+	// hadStoreAt is when it last reported without saying that it lacks the store.
+	hadStoreAt time.Duration
 	// fitSince is when it was first heard, or last said that it was unfit.
 	fitSince time.Duration
 	// strained counts the periods in a row in which it has been short of CPU.
@@ -111,12 +113,15 @@ func (p *picture) find(id uint64) (int, bool) {
 func (p *picture) hear(now time.Duration, from uint64, load *wire.Load) {
 	i, known := p.find(from)
 	if !known {
-		p.members = slices.Insert(p.members, i, &member{id: from, fitSince: now, weight: 1})
+		p.members = slices.Insert(p.members, i, &member{id: from, fitSince: now, hadStoreAt: now, weight: 1})
 	}
 	m := p.members[i]
 	m.load, m.heardAt = load, now
 	if load.GetUnfit() != "" {
 		m.fitSince = now
+	}
+	if load.GetUnfit() != lacksStore {
+		m.hadStoreAt = now
 	}
 	p.forgetLeader(from)
 	for _, reported := range load.GetShards() {

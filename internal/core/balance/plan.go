@@ -24,6 +24,17 @@ const (
 	stayAwayFor, retryAfter = 30 * time.Second, 4 * period
 )
 
+const (
+	lacksStore = "cannot reach the store"
+	// By then the other members have said so too, if the store is down for all.
+	storePatience = 4 * period
+)
+
+// mustYield reports whether a member should lead nothing, whatever its load.
+func (m *member) mustYield() bool {
+	return m.load.GetUnfit() == lacksStore && m.heardAt-m.hadStoreAt >= storePatience
+}
+
 // A tally is a member's load, as a plan in the making would leave it.
 type tally struct {
 	*member
@@ -93,14 +104,14 @@ func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned
 		cost := leadingCost + s.rate
 		for _, id := range s.reported.GetKeepingUp() {
 			to := tallies[id]
-			goesBack := id == s.moved.GetFrom() && now-s.moved.at < stayAwayFor && !from.shortOfCPU()
+			goesBack := id == s.moved.GetFrom() && now-s.moved.at < stayAwayFor && !from.shortOfCPU() && !from.mustYield()
 			if to == nil || to.took == movesPerMember || to.excluded(now) != "" || goesBack {
 				continue
 			}
 			c := &candidate{shard: i, from: from, to: to, before: from.load() / from.weight}
 			c.after = max((from.load()-cost)/from.weight, (to.load()+cost)/to.weight)
 			worthwhile := (to.load()+cost+leadingCost/2+margin*from.commands)/to.weight < c.before
-			if worthwhile && c.better(best) {
+			if (worthwhile || from.mustYield()) && c.better(best) {
 				best = c
 			}
 		}
@@ -110,6 +121,8 @@ func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned
 
 func reason(from, to *tally, name func(uint64) string) string {
 	switch {
+	case from.mustYield():
+		return name(from.id) + " " + lacksStore
 	case from.shortOfCPU():
 		return name(from.id) + " is short of CPU"
 	case from.weight < to.weight:

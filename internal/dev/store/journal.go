@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +26,7 @@ type journal struct {
 	folder *os.File
 	// These wake the goroutines that write and that checkpoint.
 	toWrite, toCheckpoint chan struct{}
+	hasReserve            atomic.Bool
 
 	mu sync.Mutex
 	// Records go to the last segment. Any before it is being checkpointed.
@@ -79,6 +81,7 @@ func openJournal(folder string) (*journal, error) {
 	}
 	j := &journal{folder: dir, toWrite: make(chan struct{}, 1), toCheckpoint: make(chan struct{}, 1)}
 	j.segments = []*segment{newSegment(1)}
+	j.hasReserve.Store(keepReserve(folder))
 	go j.writeBatches()
 	return j, nil
 }
@@ -139,10 +142,10 @@ func (j *journal) has(path string) bool {
 	return false
 }
 
-// put records a new object, and then calls name. It declines if the journal is broken, or far behind with its checkpoints.
+// put records a new object, and then calls name. It declines if the journal is broken, has no reserve, or is far behind with its checkpoints.
 func (j *journal) put(path string, data []byte, name func() error) error {
 	j.mu.Lock()
-	if j.trouble() != nil || j.segments[len(j.segments)-1].bytes >= 2*segmentBytes {
+	if j.trouble() != nil || !j.hasReserve.Load() || j.segments[len(j.segments)-1].bytes >= 2*segmentBytes {
 		j.mu.Unlock()
 		return errUnusual
 	}
@@ -274,6 +277,7 @@ func (j *journal) checkpoints(ctx context.Context) error {
 		if err := j.checkpoint(); err != nil {
 			return fmt.Errorf("syncing the store's files: %w", err)
 		}
+		j.hasReserve.Store(keepReserve(j.folder.Name()))
 	}
 	return nil
 }

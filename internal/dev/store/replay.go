@@ -135,23 +135,24 @@ func replay(folder string) error {
 				"but if the machine lost power that can lose the objects of the minute before", name, err)
 		}
 	}
+	dir, err := os.Open(folder)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
 	// Deletes go first, since a later put may need the name of a deleted object for a folder, or that of its folder for a file.
 	for _, r := range slices.SortedFunc(maps.Values(last), func(a, b record) int { return cmp.Compare(a.kind, b.kind) }) {
 		// The bucket's folder may have been renamed.
 		_, key, _ := strings.Cut(r.path, "/")
 		path, err := objectPath(new(filepath.Dir(folder)), &key)
 		if err == nil {
-			err = r.redo(folder, path)
+			err = withRoom(dir, func() error { return r.redo(folder, path) })
 		}
 		if err != nil {
 			return fmt.Errorf("bringing back %s from the journal: %w", r.path, err)
 		}
 	}
-	dir, err := os.Open(folder)
-	if err != nil {
-		return err
-	}
-	return errors.Join(retire(dir, names...), dir.Close())
+	return retire(dir, names...)
 }
 
 // redo makes a path as the record says. It writes nothing if it is so already, which lets a store start on a full disk.

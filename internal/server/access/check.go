@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -88,7 +89,7 @@ func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.
 	caller = CallerOf(ctx)
 	// Only returning ends a stream whose handler is blocked on the client, so the handler gets its own goroutine.
 	done := make(chan error, 1)
-	go func() { done <- handler(service, admittedStream{stream, ctx, caller, change}) }()
+	go func() { done <- handler(service, admittedStream{stream, ctx, caller, change, k.secrets}) }()
 	select {
 	case err = <-done:
 		if err == nil || ctx.Err() == nil {
@@ -119,9 +120,10 @@ func whyEnded(ctx context.Context, method string) error {
 
 type admittedStream struct {
 	grpc.ServerStream
-	ctx    context.Context
-	caller Caller
-	change *change
+	ctx     context.Context
+	caller  Caller
+	change  *change
+	secrets *Secrets
 }
 
 func (s admittedStream) Context() context.Context { return s.ctx }
@@ -137,7 +139,7 @@ func (s admittedStream) RecvMsg(request any) error {
 		request = weighed.Message
 	}
 	s.change.ask(s.caller, request)
-	return s.caller.confineRequest(request)
+	return cmp.Or(s.caller.confineRequest(request), s.secrets.refuseRootsSecret(request))
 }
 
 // Pages puts the check before every page of a mux.

@@ -53,6 +53,9 @@ func (s *Secrets) reload(sum digest, log *slog.Logger) {
 		return
 	}
 	next, err := s.load()
+	if err == nil {
+		err = next.checkSuccessor()
+	}
 	if err != nil {
 		if text := "cannot use the new files in its folder of secrets, and keeps its earlier keys: " + err.Error(); text != s.Trouble() {
 			s.trouble.Store(&text)

@@ -96,7 +96,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Takeover_FullMethodName:            admins,
 	tampv1.Tamp_CheckClone_FullMethodName:          admins | onlyReads,
 	tampv1.Tamp_Salvage_FullMethodName:             admins,
-	tampv1.Tamp_CountEarlierUploads_FullMethodName: admins | onlyReads,
+	tampv1.Tamp_CountEarlierUploads_FullMethodName: admins, // It may remove them.
 	tampv1.Tamp_CheckRestore_FullMethodName:        admins | onlyReads,
 	tampv1.Tamp_CheckStore_FullMethodName:          admins | onlyReads,
 	tampv1.Tamp_CreateCredential_FullMethodName:    admins,

@@ -1,8 +1,11 @@
 package access
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +15,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/secret"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // memberName is in every member's certificate, and is the server name that a member asks for. So
@@ -41,7 +47,10 @@ type Secrets struct {
 type keys struct {
 	sum              digest
 	clients, members *tls.Config
-	root             digest
+	// chain is what clients are shown, from the node's own certificate on.
+	chain    []*x509.Certificate
+	loadedAt time.Time
+	root     digest
 	// rootValid ends when the root credential is replaced.
 	rootValid *lifetime
 }
@@ -66,6 +75,10 @@ func (s *Secrets) load() (*keys, error) {
 	if err != nil {
 		return nil, err
 	}
+	chain, err := x509.ParseCertificates(bytes.Join(public.Certificate, nil))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path(CertFile), err)
+	}
 	member, err := readCurrentPair(path(memberCertFile), path(memberKeyFile))
 	if err != nil {
 		return nil, err
@@ -87,7 +100,7 @@ func (s *Secrets) load() (*keys, error) {
 		return nil, fmt.Errorf("%s must hold 64 hex digits", path(rootDigestFile))
 	}
 	return &keys{
-		sum: sum, root: digest(root), rootValid: newLifetime(),
+		sum: sum, chain: chain, loadedAt: time.Now(), root: digest(root), rootValid: newLifetime(),
 		clients: &tls.Config{
 			MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{public},
 			// A browser offers both and gets the first. A gRPC client offers only the second.
@@ -112,10 +125,39 @@ func readCurrentPair(certFile, keyFile string) (tls.Certificate, error) {
 	return pair, err
 }
 
+// checkSuccessor refuses keys that would lock out those whom the node now serves. A start has no others to prefer.
+func (k *keys) checkSuccessor() error {
+	check := func(file string, certs ...*x509.Certificate) error {
+		for i, cert := range certs {
+			if k.loadedAt.Before(cert.NotBefore) {
+				return fmt.Errorf("%s is valid only from %s", file, cert.NotBefore.Format(time.RFC3339))
+			} else if i == 1 && k.loadedAt.After(cert.NotAfter) {
+				return fmt.Errorf("the issuer in %s expired on %s", file, cert.NotAfter.Format(time.DateOnly))
+			}
+		}
+		return nil
+	}
+	return errors.Join(check(CertFile, k.chain...), check(memberCertFile, k.members.Certificates[0].Leaf))
+}
+
+// refuseRootsSecret refuses to create a credential that would pass for root, whatever its role, and even once it is revoked.
+func (s *Secrets) refuseRootsSecret(request any) error {
+	if req, ok := request.(*tampv1.CreateCredentialRequest); ok && bytes.Equal(req.Digest, s.keys.Load().root[:]) {
+		return codec.Refused(codes.AlreadyExists, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_EXISTS, Reason: "that secret is the root credential's: give a new one"})
+	}
+	return nil
+}
+
 // Expiry returns when the first of the node's certificates expires, and the name of its file.
 func (s *Secrets) Expiry() (at time.Time, file string) {
 	now := s.keys.Load()
 	public, member := now.clients.Certificates[0].Leaf.NotAfter, now.members.Certificates[0].Leaf.NotAfter
+	for _, cert := range now.chain {
+		// Some authorities append one that has expired, and that clients do without.
+		if cert.NotAfter.After(now.loadedAt) && cert.NotAfter.Before(public) {
+			public = cert.NotAfter
+		}
+	}
 	if member.Before(public) {
 		return member, memberCertFile
 	}
