@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -153,9 +154,26 @@ func exportTable(ctx context.Context, conn *connection, name string, lent bool, 
 	if err != nil {
 		return nil, err
 	}
+	if !lent {
+		if lent, err = mayHaveBorrowed(ctx, conn, listing); err != nil {
+			return nil, err
+		}
+	}
 	err = w.ExportedTable(listing.GetTable(), listing.GetSequences(), lent || listing.GetTable().GetBorrowed())
 	for _, run := range listing.GetRuns() {
 		err = w.Run(name, run)
 	}
 	return listing.GetTable(), err
+}
+
+// mayHaveBorrowed reports whether a table has another cluster's files, from an import too old to have said whether they were only lent.
+// Only the answer to a dry run has that doubt.
+func mayHaveBorrowed(ctx context.Context, conn *connection, listing *tampv1.Listing) (bool, error) {
+	isAnothers := func(f *tampv1.File) bool { return !conn.isOwn(f) && rules.NamedByTamp(f.Path) }
+	table := listing.GetTable()
+	if table.GetBorrowed() || !slices.ContainsFunc(listing.GetRuns(), func(run *tampv1.Run) bool { return slices.ContainsFunc(run.Files, isAnothers) }) {
+		return false, nil
+	}
+	judged, err := conn.Import(ctx, &tampv1.ImportRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), DryRun: true})
+	return judged.GetTable().GetBorrowed(), err
 }

@@ -70,7 +70,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		}
 		outcome.Table = t.Info()
 		if req.GetDryRun() {
-			outcome.Table.ImportedRuns = t.importedRuns
+			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.importedRuns, t.borrowed || t.importedRuns > 0 && c.mayHaveBorrowed(t)
 		}
 	}
 	joining := t.joiningAfterImport(req)

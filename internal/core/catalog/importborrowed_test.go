@@ -29,5 +29,8 @@ func TestNoFileThatAnEarlyReleaseMayHaveBorrowedIsReleasable(t *testing.T) {
 		if parts := slices.Collect(loaded.Releasable(loaded.Table("t"), 1)); len(parts) != test.listed {
 			t.Errorf("%+v lists %v", test, parts)
 		}
+		if judged := loaded.JudgeImport(&tampv1.ImportRequest{Table: "t", Id: rules.MaxShards, DryRun: true}); test.path == tamps && judged.GetTable().GetBorrowed() != (test.listed == 0) {
+			t.Errorf("%+v tells an export %v", test, judged)
+		}
 	}
 }
