@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
@@ -18,6 +19,10 @@ func keepsBob(t *testing.T, where string) bool {
 	tb := newTable("k")
 	tb.mustIngest(t, data)
 	tb.deleteRows(t, where, "", "")
+	file := tb.runs[0].Files[0]
+	if !predicate.MayMatch(tb.rewrite.Deletes[0].Condition, &predicate.File{MinKey: string(file.MinKey), MaxKey: string(file.MaxKey), Bounds: string(file.Bounds)}) {
+		return true // The leader would start no job.
+	}
 	if result, err := tb.tryMerge(tb.runs); err != nil {
 		t.Fatal(err)
 	} else if result.Unchanged {
@@ -32,16 +37,18 @@ func keepsBob(t *testing.T, where string) bool {
 
 func TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt(t *testing.T) {
 	t.Parallel()
-	if keepsBob(t, "user = 'bob@example.com'") {
-		t.Error("the value is still in the file")
+	for _, where := range []string{"user = 'bob@example.com'", "k = 2"} {
+		if keepsBob(t, where) {
+			t.Errorf("after a deletion of %s, the value is still in the file", where)
+		}
 	}
 }
 
 func TestKnownBugADeletedRowsValueStaysInAnotherFilesDictionary(t *testing.T) {
 	t.Parallel()
 	var wrong error
-	if keepsBob(t, "k = 3") {
-		wrong = errors.New("the dictionary of a column that the deletion does not test keeps the value")
+	if keepsBob(t, "k = 4") {
+		wrong = errors.New("a file whose bounds rule the row out keeps its value in a dictionary")
 	}
 	known.Bug(t, wrong)
 }

@@ -92,22 +92,13 @@ func (j *job) findsDeletedRow(s *schema) (bool, error) {
 	return j.findsUnusedCategory(p)
 }
 
-// findsUnusedCategory reports whether a tested column's dictionary has a value that no row has. Arrow's writers store all of a
+// findsUnusedCategory reports whether any column's dictionary has a value that no row has. Arrow's writers store all of a
 // column's categories in each file, so that may be a deleted row's. Ordered categories are part of the column's type, and stay.
 func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
 	defer survive(&err)
-	tested := map[string]bool{}
-	for _, filter := range j.task.Job.GetRewrite().GetDeletes() {
-		if filter.GetCondition() != nil {
-			for _, test := range predicate.Tests(filter.GetCondition()) {
-				tested[test.GetColumn()] = true
-			}
-		}
-	}
 	for _, in := range j.inputs {
-		for name := range tested {
-			leaf := in.column(name)
-			if leaf == nil || !leaf.isLeaf() || !leaf.isCategorical() || leaf.hasOrderedCategories() {
+		for _, leaf := range in.leaves {
+			if !leaf.isCategorical() || leaf.hasOrderedCategories() {
 				continue
 			}
 			j.task.Progress()
