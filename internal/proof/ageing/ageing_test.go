@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/remains"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -68,7 +69,10 @@ func (r *rig) start(config local.Config) {
 	config.Shards, config.Workers = 1, 2
 	cluster, err := local.Start(r.ctx, config)
 	r.must(err)
-	r.Cleanup(func() { _ = cluster.Close() })
+	r.Cleanup(func() {
+		_ = cluster.Close()
+		r.must(remains.CheckCluster(cluster))
+	})
 	c, err := client.New(client.Config{Addresses: cluster.Addresses(), Capabilities: []string{parquet.TiedCells}})
 	r.must(err)
 	r.Cleanup(func() { _ = c.Close() })

@@ -57,6 +57,8 @@ type run struct {
 	log   io.Writer
 	mu    sync.Mutex
 	facts facts
+	// damaged are the nodes whose disks a fault has damaged.
+	damaged []*local.Process
 	// Every table that the run has made, and the objects that it has planted as decoys and imported.
 	tableIDs         map[uint64]bool
 	decoys, imported map[string]bool
@@ -130,6 +132,9 @@ func (r *run) drive(ctx context.Context) (err error) {
 		// Deletes are recorded until the cluster has stopped.
 		if err = errors.Join(err, r.cluster.close()); endedEarly {
 			r.allowLastCutoffs()
+		}
+		if err == nil {
+			r.checkRemains()
 		}
 	}()
 	if err != nil {

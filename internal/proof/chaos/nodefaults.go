@@ -211,6 +211,9 @@ func replaceFolder(dir, with string) error {
 
 // damageDisk flips a bit in each of some of the larger files, which are logs and snapshots.
 func (v victim) damageDisk() (func() error, error) {
+	v.mu.Lock()
+	v.damaged = append(v.damaged, v.process)
+	v.mu.Unlock()
 	// The files differ from run to run, and must not change the faults that follow.
 	random := v.plan.random(streamFaults, v.random.Uint64(), 1)
 	return v.changeDisk(func(dir string) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/proof/remains"
 	"github.com/quarrystone/tamp/internal/server/home"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -98,6 +99,7 @@ func start(t *testing.T, config local.Config) *rig {
 			}
 		}
 		must(t, r.Close())
+		must(t, remains.CheckCluster(r.Cluster))
 	})
 	r.operator = operator{t, ctx, r.Addresses(), nil}
 	if config.TLS {

@@ -24,7 +24,9 @@ func Check(dataDir string) (err error) {
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
 	identity, err := folder.Identity()
-	if identity == nil {
+	if errors.Is(err, logstore.ErrNewerFormat) {
+		return nil // A trial of the next release has left it.
+	} else if identity == nil {
 		return err
 	}
 	log, boots, err := folder.OpenLog(logstore.LogConfig{Shards: identity.GetGenesis().GetShards()})

@@ -230,11 +230,12 @@ func (h *host) load() replica.Boot {
 		h.reading = replica.MayBootStateless(boot.State)
 		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments)
 		h.reading = false
-		if shard.BootStateless(&boot, err) {
+		switch {
+		case shard.BootStateless(&boot, err):
 			h.reach("a boot finds no state")
-		} else if err != nil {
+		case err != nil:
 			h.fail("%v names a snapshot file that does not load: %w", h, err)
-		} else {
+		default:
 			h.segments.named = boot.Snapshot.(*shard.State).Named()
 		}
 	}

@@ -223,6 +223,11 @@ func (h *host) Rebuild(request *shard.Rebuild) {
 func (h *host) reportDamage() {
 	s := h.segments
 	h.forgetRot()
+	for id := range s.found {
+		if !s.rotten[id] {
+			h.fail("%v cannot read a segment that no fault has damaged", h)
+		}
+	}
 	if len(s.found) > 0 && len(s.found) < len(s.rotten) {
 		h.reach("a read meets damage")
 	}
