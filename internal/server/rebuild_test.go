@@ -141,3 +141,19 @@ func TestAShardIsRebuiltFromTheStoreThatItHasMovedTo(t *testing.T) {
 	m.Stop()
 	m.checkRebuilt("*.snapshot")
 }
+
+func TestARestoredShardIsRebuiltWithoutKnowingItsChain(t *testing.T) {
+	store := storetest.Start(t).Store
+	m := startOnlyMember(t, store)
+	m.Stop()
+	m.config.Node.DataDir = t.TempDir()
+	m.start()
+	m.client = connectTo(t, client.Config{}, m.Node)
+	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
+	check(t, err)
+	m.untilSnapshot(m.ingest)
+	m.awaitShipping()
+	m.Stop()
+	check(t, os.RemoveAll(filepath.Join(m.config.Node.DataDir, "shard-0", "site")))
+	m.checkRebuilt("*.snapshot")
+}

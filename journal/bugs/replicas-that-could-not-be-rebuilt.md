@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | After a move of the store, a rebuild asked only the one that was left | The chain's place came from the snapshot's header | A replica that is up to date notes the place in a file, `site` | `TestAShardIsRebuiltFromTheStoreThatItHasMovedTo` |
+| Without that file, a restored cluster looked only in a chain of its own id | A restore keeps the old chain | It tries each chain under the root | `TestARestoredShardIsRebuiltWithoutKnowingItsChain` |
 | A damaged `.snapshot` on every replica ended the shard | Its log was set aside with it | With a store, the replica keeps its log and starts with no state | `TestAShardIsRebuiltWithTheCommitsThatTheStoreLacks` |
 | "The chain does not reach this replica's log" | A snapshot had at most 256 KiB of the entries since the last link | All of them are in an annex beside it | The same |
 | After a restore, a damaged member never mended, and was called ready | Pinned pieces did not count as needed | They do | `TestDamageToAPinnedSegmentCounts` |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/outbox"
@@ -33,12 +34,21 @@ func Rebuild[S Store](ctx context.Context, env chores.Env, cluster uint64, open 
 	if err != nil {
 		return nil, nil, err
 	}
-	f := Folder{Env: env, Store: store, Root: site.Root, ID: cmp.Or(site.ID, cluster), Shard: site.Shard}
-	err = f.search(ctx, func(s *search) (err error) {
-		place, state, err = s.rebuild(ctx, request)
-		return err
-	})
-	return place, state, err
+	from := func(id uint64) error {
+		return Folder{Env: env, Store: store, Root: site.Root, ID: id, Shard: site.Shard}.search(ctx, func(s *search) (err error) {
+			place, state, err = s.rebuild(ctx, request)
+			return err
+		})
+	}
+	if err = from(cmp.Or(site.ID, cluster)); site.ID != 0 || !errors.Is(err, errNotReached) {
+		return place, state, err
+	}
+	// The replica may have lost all that said which chain a restore gave it.
+	ids, unlisted := IDs(ctx, store, site.Root)
+	if slices.ContainsFunc(ids, func(id uint64) bool { return id != cluster && from(id) == nil }) {
+		return place, state, nil
+	}
+	return nil, nil, cmp.Or(unlisted, err)
 }
 
 func (s *search) rebuild(ctx context.Context, request *shard.Rebuild) (*wire.Snapshot, io.WriterTo, error) {
