@@ -344,7 +344,8 @@ func TestANodeOutlastsADiskThatHasNoRoomForItsCatalog(t *testing.T) {
 	var full atomic.Bool
 	var refused atomic.Int64
 	c := pagingCluster(t, 1, func(n *testNode) {
-		n.cfg.diskSpace = func() (size, free uint64) { return 1 << 40, map[bool]uint64{false: 1 << 39}[full.Load()] }
+		// As with a quota, the disk's size does not show it. Otherwise the node would rightly refuse the imports.
+		n.cfg.diskSpace = func() (size, free uint64) { return 1 << 40, 1 << 39 }
 		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
 				refused.Add(1)
