@@ -25,6 +25,14 @@ var Limit = sync.OnceValue(func() uint64 {
 	return limit
 })
 
+// Usable is Limit, without what a limit on data counts though it holds nothing: threads' stacks, and the gaps in the heap.
+var Usable = sync.OnceValue(func() uint64 {
+	if data, err := fromDataLimit(); err == nil && data > 0 {
+		return min(Limit(), data-min(data/4, 256<<20))
+	}
+	return Limit()
+})
+
 func fromDataLimit() (uint64, error) {
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_DATA, &limit)

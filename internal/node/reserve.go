@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -85,8 +86,7 @@ func (n *Node) keepReserves(m *member) {
 	for last := (&reserves{}); ; {
 		memory := memoryGauge(readMetric("/gc/heap/live:bytes"), memoryLimit)
 		r := judgeReserves(append(n.diskGauges(m.log.nextSnapshot.Load()), memory), m.files())
-		// It lasts until well below, or what was given back would at once be taken again.
-		r.memoryTight = memory.used >= memory.warn || last.memoryTight && memory.used >= memory.warn/2
+		r.memoryTight = isMemoryTight(memory, last.memoryTight, m.shipsLate())
 		n.reserves.Store(r)
 		n.divideBudgets(m.hosted(), r.memoryTight)
 		for _, h := range m.hosted() {
@@ -110,6 +110,20 @@ func (n *Node) keepReserves(m *member) {
 			return
 		}
 	}
+}
+
+// isMemoryTight starts early while the store is out of reach, since each shard must then remember up to 16 MiB of ingests.
+// It lasts until well below its start, or what was given back would at once be taken again.
+func isMemoryTight(memory gauge, was, shipsLate bool) bool {
+	from := memory.warn
+	if shipsLate {
+		from /= 2
+	}
+	return memory.used >= from || was && memory.used >= from/3*2
+}
+
+func (m *member) shipsLate() bool {
+	return slices.ContainsFunc(m.hosted(), func(h *shardHost) bool { return h.view.Load().status.GetChain().GetLate() })
 }
 
 // diskGauges is empty if the file system does not give its size.
@@ -152,5 +166,5 @@ func (n *Node) MemoryBytes() uint64 {
 	if n.cfg.MemoryBytes != 0 {
 		return n.cfg.MemoryBytes
 	}
-	return heap.Limit()
+	return heap.Usable()
 }

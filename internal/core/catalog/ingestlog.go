@@ -118,3 +118,14 @@ func (s savedIngests) MarshalToSizedBufferVT(b []byte) (int, error) {
 	}
 	return n, err
 }
+
+// write is w.message without a copy of the whole.
+func (s savedIngests) write(w *snapshotWriter) {
+	w.length(s.SizeVT())
+	for _, chunk := range s.chunks {
+		w.count(w.out.Write(chunk.data))
+	}
+	rest, err := s.rest.MarshalVT()
+	w.count(0, err)
+	w.count(w.out.Write(rest))
+}

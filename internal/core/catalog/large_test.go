@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -57,4 +58,19 @@ func TestALongConditionIsJudgedInSteps(t *testing.T) {
 	if islands := m.Islands(m.Runs()); steps < files*parts/testsPerStep || fmt.Sprint(islands) != atOnce || !islands[7].Files[0].Wanted {
 		t.Errorf("%d steps are too few, or want other files", steps)
 	}
+}
+
+func TestKnownBugUnsettledIngestsIgnoreTheCatalogsBudget(t *testing.T) {
+	const budget = 256 << 10
+	r := onDisk(t, New(0, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}}))
+	applyLines(t, r.Catalog, `create_table {spec {name: "t" format: "f"}}`)
+	if r.Apply(ingestOf(r.Catalog, 30, 10, 4000)); r.Table("t").size.files != 300 {
+		t.Fatal("the ingest was not committed")
+	}
+	r.ShedAtOnce(budget)
+	var wrong error
+	if held := unsettled.of(r.Catalog).ingests.bytes; held > budget {
+		wrong = fmt.Errorf("they keep %d bytes in memory", held)
+	}
+	known.Bug(t, wrong)
 }

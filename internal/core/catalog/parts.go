@@ -67,7 +67,11 @@ func (c *Catalog) saveParts() (parts []savedPart) {
 func (w *snapshotWriter) parts(parts []savedPart) {
 	for _, p := range parts {
 		w.string(p.name)
-		w.message(p.saved)
+		if ingests, large := p.saved.(savedIngests); large {
+			ingests.write(w)
+		} else {
+			w.message(p.saved)
+		}
 	}
 	w.string("")
 }
