@@ -45,6 +45,7 @@ type onlyMember struct {
 	config server.Config
 	client *client.Client
 	files  int
+	tables int
 }
 
 func startOnlyMember(t *testing.T, store *tampv1.Store) *onlyMember {
@@ -93,6 +94,12 @@ func (m *onlyMember) ingest() error {
 	return err
 }
 
+func (m *onlyMember) create() error {
+	m.tables++
+	_, err := m.client.CreateTable(m.t.Context(), &tampv1.TableSpec{Name: fmt.Sprint("t", m.tables), Format: "f", FormatOptions: fmt.Sprintf("%60000d", 0)})
+	return err
+}
+
 // checkRebuilt cuts some of the stopped member's files short, and starts it.
 func (m *onlyMember) checkRebuilt(pattern string) {
 	paths, err := filepath.Glob(filepath.Join(m.config.Node.DataDir, "shard-0", pattern))
@@ -126,16 +133,11 @@ func TestAShardIsRebuiltWithTheCommitsThatTheStoreLacks(t *testing.T) {
 func TestAShardIsRebuiltFromTheStoreThatItHasMovedTo(t *testing.T) {
 	present := storetest.Start(t).Store
 	former, retired := aliasOf(t, present)
-	m, tables := startOnlyMember(t, former), 0
-	create := func() error {
-		tables++
-		_, err := m.client.CreateTable(t.Context(), &tampv1.TableSpec{Name: fmt.Sprint("t", tables), Format: "f", FormatOptions: fmt.Sprintf("%60000d", 0)})
-		return err
-	}
-	m.untilSnapshot(create)
+	m := startOnlyMember(t, former)
+	m.untilSnapshot(m.create)
 	_, err := m.client.Configure(t.Context(), &tampv1.Settings{Store: present})
 	check(t, err)
-	check(t, create())
+	check(t, m.create())
 	m.awaitShipping()
 	retired.Store(true)
 	m.Stop()
@@ -151,7 +153,7 @@ func TestARestoredShardIsRebuiltWithoutKnowingItsChain(t *testing.T) {
 	m.client = connectTo(t, client.Config{}, m.Node)
 	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
 	check(t, err)
-	m.untilSnapshot(m.ingest)
+	m.untilSnapshot(m.create)
 	m.awaitShipping()
 	m.Stop()
 	check(t, os.RemoveAll(filepath.Join(m.config.Node.DataDir, "shard-0", "site")))
