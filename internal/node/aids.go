@@ -91,7 +91,7 @@ func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSi
 	if known.Store != nil {
 		add(known)
 	} else if len(sites) == 0 {
-		add(h.siteOf(h.member.genesis.GetSettings(), 0))
+		add(catalog.New(h.id, 1, h.member.genesis.GetSettings()).ChainSite()) // That fills in the defaults.
 	}
 	return sites
 }
