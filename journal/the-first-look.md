@@ -18,7 +18,7 @@ Promise 1 said that commits go on while the store is down, and promise 12 that a
 
 While the store is down, writers can upload nothing and readers can open nothing, so little is lost unless only the coordinators are cut off. Settings and recoveries do not wait, so an operator can still move to another store.
 
-Each replica looks for itself, and keeps the answer in memory. So this needs no level, and protects a cluster as soon as its programs are replaced. Logging the look would have spared the followers their listings, but a copy of the disks would then have carried the answer with it.
+Each replica looks, and the first to succeed tells the others through the log. They keep that in memory only. So this needs no level, and protects a cluster as soon as its programs are replaced. The news names its epoch, so it does not count after another cold start.
 
 A shard in which the rival has saved nothing would pass its own look. So it also reads shard 0's head, which moves every 5 s.
 
@@ -26,6 +26,10 @@ A shard in which the rival has saved nothing would pass its own look. So it also
 
 The first build throttled commands. The simulator's checker called that a breach of promise 8 in most seeds with a power cut, and its operator gave up on the refusal. The checker was right: to a worker this is an outage.
 Commands now wait in the leader, and the shard's clock stands still. The checker and the fixed seeds are unchanged.
+
+The second build had each replica wait for its own look. A tester, also a model, showed that one member with wrong keys for the store then stopped the shards that it led.
+The same tester had old disks serve beside an *empty* store, which shows no rival, and take settings before the look. Those now wait.
+Old disks still *tell* their old settings. Refusing that was built and undone: the command line reads them before it moves the store, which is the way out if that is gone.
 
 Six older tests made a cold shard act while its store was down. Five now use a store that can be read and takes no write, which holds back the link just the same. The sixth demands the wait.
 

@@ -424,7 +424,9 @@ type ChainStep struct {
 	//	*ChainStep_Compare
 	//	*ChainStep_Rollback
 	//	*ChainStep_Floor
-	Step          isChainStep_Step `protobuf_oneof:"step"`
+	Step isChainStep_Step `protobuf_oneof:"step"`
+	// With ask: a replica has had its first look in the epoch with this first counter. It changes no replicated state.
+	LookedInEpoch uint64 `protobuf:"varint,60,opt,name=looked_in_epoch,json=lookedInEpoch,proto3" json:"looked_in_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,13 @@ func (x *ChainStep) GetFloor() string {
 		}
 	}
 	return ""
+}
+
+func (x *ChainStep) GetLookedInEpoch() uint64 {
+	if x != nil {
+		return x.LookedInEpoch
+	}
+	return 0
 }
 
 type isChainStep_Step interface {
@@ -1034,7 +1043,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xf2\x03\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9a\x04\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -1050,7 +1059,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
 	"\acompare\x18\f \x01(\bH\x00R\acompare\x121\n" +
 	"\brollback\x18\r \x01(\v2\x13.tamp.wire.RollbackH\x00R\brollback\x12\x16\n" +
-	"\x05floor\x182 \x01(\tH\x00R\x05floorB\x06\n" +
+	"\x05floor\x182 \x01(\tH\x00R\x05floor\x12&\n" +
+	"\x0flooked_in_epoch\x18< \x01(\x04R\rlookedInEpochB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

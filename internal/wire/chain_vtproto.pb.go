@@ -420,6 +420,13 @@ func (m *ChainStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LookedInEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookedInEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Tenure != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tenure))
@@ -1129,6 +1136,9 @@ func (m *ChainStep) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Step.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.LookedInEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookedInEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2754,6 +2764,25 @@ func (m *ChainStep) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Step = &ChainStep_Floor{Floor: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookedInEpoch", wireType)
+			}
+			m.LookedInEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookedInEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

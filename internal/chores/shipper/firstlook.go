@@ -7,7 +7,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
-	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A replica that serves asks this often whether it must look again, as after it has copied another's state.
@@ -26,7 +26,7 @@ type firstLooker struct {
 // step rests by its own rule after a failure, since the shard serves nothing meanwhile. The chore that ships reports the cause.
 func (l *firstLooker) step(ctx context.Context) (time.Duration, error) {
 	if l.lookIfDue(ctx) != nil || !l.served {
-		l.rest = min(max(l.rest+l.rest/4, poll/2), maxRetryRest)
+		l.rest = min(max(l.rest+l.rest/4, poll/2), askEvery)
 		return l.rest, nil //nolint:nilerr // See above.
 	}
 	l.rest = 0
@@ -42,11 +42,11 @@ func (l *firstLooker) lookIfDue(ctx context.Context) error {
 	}
 	var epoch uint64
 	var due bool
-	err := l.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	err := l.shard.Inspect(ctx, func(c *catalog.Catalog) {
 		// Copies claim no turn, so only this tells them that their original has gone on.
 		again := c.Chain().Phase() == chainstate.Copy && l.since(l.lookedAt) >= beat
 		epoch = c.UnprovenEpoch()
-		due = epoch != 0 && (epoch != o.LookedInEpoch || again)
+		due = c.AwaitsLook() || epoch != 0 && again
 	})
 	if err != nil || !due {
 		return err
@@ -55,7 +55,8 @@ func (l *firstLooker) lookIfDue(ctx context.Context) error {
 		return err
 	}
 	l.lookedAt = l.env.Now()
-	return l.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.LookedInEpoch = epoch })
+	_, err = chores.LogChain(ctx, l.shard, l.id, &wire.ChainStep{Step: &wire.ChainStep_Ask{Ask: true}, LookedInEpoch: epoch})
+	return err
 }
 
 // findNoRival fails unless the heads of this shard and of shard 0 are this cluster's own, and no copy has left the store.
@@ -83,6 +84,9 @@ func (l *firstLooker) findNoRival(ctx context.Context) error {
 		return errNewTenure
 	case head.Link.Name != "" && !v.Owns(string(head.Link.Name)):
 		return l.lose(ctx, v, head.Link)
+	case wasRolledBack(head, before):
+		// It may be the wrong store, and knows of no rival. If it has every file, the chore that ships soon settles a link.
+		return errRolledBack
 	}
 	if l.cfg.StoreIsNotLeft != nil {
 		if err := l.cfg.StoreIsNotLeft(ctx); err != nil {

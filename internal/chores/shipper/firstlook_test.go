@@ -2,6 +2,7 @@ package shipper_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,10 @@ func TestOldDisksServeNothingHoweverLongTheStoreIsSilent(t *testing.T) {
 		c.Store.Before(down)
 		c = old.Start(c.T).Table("t")
 		wantNoService(c, 2*time.Minute)
+		change := &tampv1.ConfigureRequest{Settings: &tampv1.Settings{BackupsKept: 1}}
+		if outcome := c.Ask(&wire.Command{Op: &wire.Command_Configure{Configure: change}}); outcome != nil {
+			c.T.Errorf("a change of settings gave %v", outcome)
+		}
 		c.Store.Before(nil)
 		wantNoService(c, 10*time.Second)
 		wantPhase(c, chainstate.Lost)
@@ -161,5 +166,29 @@ func TestAJobsResultDoesNotWaitForAnIngestInDoubt(t *testing.T) {
 			c.T.Fatal("the ingest's answer was not withheld")
 		}
 		c.Do(result.Commit)
+	})
+}
+
+func TestOldDisksServeNothingBesideAnEmptyStore(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(10 * time.Second)
+		c.Stop()
+		c.Store.Mount(onebox.Disk{})
+		wantNoService(c.Image().Start(c.T).Table("t"), time.Minute)
+	})
+}
+
+func TestOneReplicasLookLetsTheOthersServe(t *testing.T) {
+	var only atomic.Uint64
+	options := threeMembers
+	options.LacksStore = func(member uint64) bool { return only.Load() != 0 && member != only.Load() }
+	inCluster(t, options, func(c onebox.Table) {
+		time.Sleep(10 * time.Second)
+		c.Stop()
+		only.Store(4)
+		c = c.Image().Start(c.T).Table("t")
+		only.Store(c.Leader(0)%3 + 1)
+		c.Ingest(1)
 	})
 }

@@ -43,6 +43,7 @@ func (c *Catalog) CutWantsCheckpoint() bool { return c.cut.GetCheckpoint() }
 func (c *Catalog) wantLink() { c.chain = c.chain.Want() }
 
 func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
+	c.NoteLook(step.GetLookedInEpoch())
 	before, inDoubt := c.chain, c.SequencesInDoubt()
 	switch {
 	case step.GetCompare():

@@ -7,7 +7,8 @@ import (
 
 // After a cold start, nothing on the disks tells a power cut from a return to old copies of them. Only the store does, where
 // a later history has left a head that is not the shard's own. So a replica says nothing of its tables, and a leader changes
-// none, until it has had a first look at the head. Each replica looks for itself, so none of this is replicated state.
+// none, until one of them has had a first look at the head. The log tells the others, but none of this is replicated state:
+// a replica that misses the news looks for itself.
 
 // BeginsEpoch reports whether recording these generations would, since they show a cold start.
 func (c *Catalog) BeginsEpoch(lives []uint64) bool {
@@ -21,6 +22,19 @@ func (c *Catalog) UnprovenEpoch() uint64 {
 		return 0
 	}
 	return epoch.GetFirstCounter()
+}
+
+// NoteLook says that a replica has had its first look in the epoch with this first counter.
+func (c *Catalog) NoteLook(epoch uint64) {
+	if epoch == c.chain.GetEpoch().GetFirstCounter() {
+		c.lookedIn = epoch
+	}
+}
+
+// AwaitsLook reports whether the epoch is unproven, and has had none.
+func (c *Catalog) AwaitsLook() bool {
+	epoch := c.UnprovenEpoch()
+	return epoch != 0 && epoch != c.lookedIn
 }
 
 // SetMayBeStale says, before a read, whether this replica has yet to have its first look.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -14,19 +15,18 @@ const firstLookPatience = 3 * time.Second
 
 // mayBeStale reports whether this replica awaits its first look at the store after a cold start.
 func (s *Shard) mayBeStale() bool {
-	if first := s.catalog.UnprovenEpoch(); first != 0 && first != s.outbox.LookedInEpoch {
-		return true
-	}
-	return !s.catalog.KnowsLife(s.replica.Generation()) && s.catalog.BeginsEpoch(s.replica.Generations())
+	return s.catalog.AwaitsLook() || !s.catalog.KnowsLife(s.replica.Generation()) && s.catalog.BeginsEpoch(s.replica.Generations())
 }
 
-// awaitsFirstLook reports whether a request must. Settings and recoveries need not, since they are the way out if the store is gone.
+// awaitsFirstLook reports whether a request must. Recoveries and the store's settings need not, since they are the way out if it is gone.
 func (l *leader) awaitsFirstLook(r *request) bool {
 	if len(l.early) == 0 && !l.mayBeStale() {
 		return false
 	}
 	_, hasToken := r.Token()
-	return hasToken || catalog.IsAboutTables(r.Command)
+	settings := r.Command.GetConfigure().GetSettings()
+	return hasToken || catalog.IsAboutTables(r.Command) ||
+		cluster.ChangesSettings(settings) && settings.GetStore() == nil && settings.GetStoreMove() == nil && settings.GetStoreFence() == 0
 }
 
 // tickFirstLook makes that wait an outage like any other, in which no lease runs out and no verdict is forgotten.

@@ -1,11 +1,13 @@
 package disaster
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -71,4 +73,20 @@ func TestNoListingTellsASequenceThatIsInDoubt(t *testing.T) {
 	if part, err := listing.Recv(); err == nil || !strings.Contains(err.Error(), "no sequence is given") {
 		t.Errorf("the listing has the sequences %v; error %v", part.GetSequences(), err)
 	}
+}
+
+func TestKnownBugOldDisksTellTheirOldSettingsWhileTheStoreIsSilent(t *testing.T) {
+	r := start(t, oneNode)
+	r.createTable("t")
+	old := r.restart()
+	r.tamp("config", "set", "--backups-kept", "77")
+	r.awaitShipped()
+	r.store.watch(everyRequest)
+	r.returnTo(old)
+	r.awaitFirstLooksRefusal("t")
+	var wrong error
+	if status, err := servertest.Dial(t, r.addresses[0]).Status(r.ctx, &tampv1.StatusRequest{CurrentSettings: true}); err == nil && status.GetSettings().GetBackupsKept() != 77 {
+		wrong = fmt.Errorf("the current settings are %v", status.GetSettings())
+	}
+	known.Bug(t, wrong)
 }

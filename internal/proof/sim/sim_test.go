@@ -196,7 +196,7 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 func (w *world) skipFirstLooks() {
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
-			h.shard.Outbox().LookedInEpoch = h.shard.Catalog().UnprovenEpoch()
+			h.shard.Catalog().NoteLook(h.shard.Catalog().UnprovenEpoch())
 		}
 	}
 	w.after(ms, w.skipFirstLooks)

@@ -34,6 +34,8 @@ const Endpoint = "http://store.invalid"
 
 // Options describe a cluster. The zero value has one member and one shard.
 type Options struct {
+	// LacksStore, if it is set, says whether a member is cut off from every store.
+	LacksStore      func(member uint64) bool
 	Members, Shards uint32
 	// Level is this release's unless it is set.
 	Level uint32
@@ -171,7 +173,13 @@ func (c *Cluster) runChores(ctx context.Context, h *host) {
 		c.options.Shipper(&cfg)
 	}
 	runner := chores.Runner{Env: cmp.Or[chores.Env](c.options.Env, chores.Machine{}), Shard: h, Log: slog.New(slog.DiscardHandler)}
-	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, checks.NewDesk(runner.Env.Now, 0), c.Open, runner.Log))
+	open := func(config *tampv1.Store) (*Store, error) {
+		if c.options.LacksStore != nil && c.options.LacksStore(h.member) {
+			return nil, ErrDown
+		}
+		return c.Open(config)
+	}
+	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, checks.NewDesk(runner.Env.Now, 0), open, runner.Log))
 }
 
 // Open returns the store at an endpoint.
