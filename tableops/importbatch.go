@@ -3,6 +3,7 @@ package tableops
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -77,15 +80,38 @@ func (b *importBatch) send(ctx context.Context, conn *connection) error {
 	for _, run := range b.runs {
 		b.request.Runs = append(b.request.Runs, run.Decode())
 	}
-	b.request.CheckedStore = conn.Node.GetSettings().GetStore().GetEndpoint()
+	b.request.Borrowed = new(rules.Borrows(b.request)) // Without it the request could pass for an early release's.
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
-	response, err := conn.Import(ctx, b.request)
+	response, err := conn.importGuarded(ctx, b.request)
 	if err != nil {
 		return fmt.Errorf("table %q: %w", b.request.Table, err)
 	}
 	b.present = response.GetPresent()
 	return nil
+}
+
+// importGuarded fails if the request's incarnation, or the store, is no longer the cluster's. A member that lacks
+// level 4 would refuse those fields, so until then they are compared here.
+func (c *connection) importGuarded(ctx context.Context, request *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	store, incarnation := c.Node.GetSettings().GetStore().GetEndpoint(), request.Incarnation
+	if c.Node.GetStoredLevel() >= wire.Level4 {
+		request.CheckedStore = store
+		return c.Import(ctx, request)
+	}
+	if len(request.Runs) > 0 && !request.DryRun {
+		if now, err := c.Status(ctx); err != nil {
+			return nil, err
+		} else if now.GetSettings().GetStore().GetEndpoint() != store {
+			return nil, errors.New("the store has moved since the objects were checked: copy them there, and repeat the import")
+		}
+	}
+	request.Incarnation = 0
+	response, err := c.Import(ctx, request)
+	if now := response.GetTable().GetIncarnation(); incarnation != 0 && now != 0 && now != incarnation && !request.Undo {
+		return nil, errors.New("the cluster was restored, overridden or taken over during the import, and may have lost part of it: undo it, and start again")
+	}
+	return response, err
 }
 
 // inBatches calls answered for each batch, in order.

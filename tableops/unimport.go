@@ -57,7 +57,7 @@ func (o ImportOptions) planUndo(ctx context.Context, conn *connection) (tables [
 func (t *importing) undo(ctx context.Context, conn *connection) error {
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
-	_, err := conn.Import(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, Undo: true, CheckedRuns: t.checkedRuns})
+	_, err := conn.importGuarded(ctx, &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, Undo: true, CheckedRuns: t.checkedRuns})
 	return err
 }
 

@@ -6,7 +6,9 @@
 
 **Cause.** A request did not say which history or store its caller had looked at.
 
-**Fix.** Each request names the table's incarnation and the store's endpoint, and is refused if either has changed. The door's dry run checks that at any level, and the apply from level 4.
+**Fix.** Each request names the table's incarnation and the store's endpoint, and is refused if either has changed. Below level 4 the command compares them itself, and so may add one batch before it fails.
+
+**Failed attempt.** Sending the fields at every level. The last release's members refuse fields that they do not know.
 
 **Cost.** The operator repeats the command.
 
