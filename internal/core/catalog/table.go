@@ -302,7 +302,7 @@ func (c *Catalog) raiseVersion(t *Table) {
 	c.touch(t)
 	if t.changedIn != c.entries {
 		t.changedIn = c.entries
-		t.version++
+		t.version = max(t.version, c.versionFloor()) + 1
 		t.history.wake()
 	}
 }

@@ -85,6 +85,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 		}
 	}
 	c.reincarnate(&wire.Reincarnate{Incarnation: uint32(id), SuspendCredentials: req.GetCredentials() == wire.Takeover_CREDENTIALS_SUSPEND})
+	c.raiseRewoundVersions()
 	// Without this the next cold start would pass for the one that an override ends.
 	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: c.starts.GetLives()}
 	for _, old := range c.credentials.List.GetCredentials() {

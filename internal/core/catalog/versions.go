@@ -1,0 +1,31 @@
+package catalog
+
+import "github.com/quarrystone/tamp/internal/wire"
+
+// A recovery may lose versions that readers have seen, and tables whose ids it will give again. So no later version is below
+// a floor that it chooses at random: another recovery from the same state knows nothing of this one.
+
+// The least skip is 49 days of a thousand versions a second. With an incarnation's 32 bits, each is under 2^41.
+const leastVersionSkip, versionSkipShift = 1 << 32, 8
+
+func (c *Catalog) versionFloor() (floor Version) {
+	if len(c.incarnations) == 1 || c.Level() < wire.Level4 {
+		return 0
+	}
+	for _, incarnation := range c.incarnations[1:] {
+		floor += leastVersionSkip + Version(incarnation)<<versionSkipShift
+	}
+	return floor
+}
+
+// raiseRewoundVersions follows a new incarnation. Other tables keep their versions until they change, but a rewind has
+// changed these before the floor was known.
+func (c *Catalog) raiseRewoundVersions() {
+	if floor := c.versionFloor(); floor > 0 && c.Recovery().GetRewound() != nil {
+		c.changeEachTable(func(t *Table) {
+			if t.version > 0 {
+				t.version = max(t.version, floor)
+			}
+		})
+	}
+}
