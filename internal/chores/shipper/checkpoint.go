@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const (
@@ -49,10 +52,29 @@ func (s *Shipper) planUpload(ctx context.Context, at site, d *draft) error {
 		latest = chain.Checkpoint{}
 	}
 	pieces, err := at.Reusable(ctx, latest, d.floor)
+	if err == nil && !t.needsCheckpoint { // Links wait for one that is needed.
+		pieces, err = s.withoutBackedUp(ctx, pieces)
+	}
 	if err == nil {
 		d.upload = &chain.Upload{Reusable: pieces}
 	}
 	return err
+}
+
+// withoutBackedUp leaves out the pieces that a backup may need, so that one which rots cannot spoil the later backups too.
+func (s *Shipper) withoutBackedUp(ctx context.Context, pieces []*wire.Piece) ([]*wire.Piece, error) {
+	var holds []*wire.BackupHold
+	if err := s.shard.Inspect(ctx, func(c *catalog.Catalog) { holds = c.Backups().GetHolds() }); err != nil {
+		return nil, err
+	}
+	latest := ""
+	for _, h := range holds {
+		if h.Settled {
+			latest = max(latest, h.At.GetLink())
+		}
+	}
+	// A piece's name starts with that of the link that first needed it.
+	return slices.DeleteFunc(pieces, func(p *wire.Piece) bool { return latest != "" && p.Object < latest+"~" }), nil
 }
 
 // saveCheckpoint is a chore of its own, so that links go on while a large state is written.
