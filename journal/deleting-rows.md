@@ -64,7 +64,6 @@ And a large rewrite waited for cuts in a fleet that makes none; it now goes uncu
 
 ## What is left
 
-- A newest-wins deletion waits for a quarantined run under its fence, even one that shares no key with it.
 - An sstable whose range overlaps is written again, though it may have none of the keys.
 - A merger run by `--exec` cannot delete.
 - A sleeping table's header holds its last 256 deletions, which is up to about 75 KB.

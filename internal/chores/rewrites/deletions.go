@@ -97,9 +97,10 @@ func (d *deleter) step(ctx context.Context) (time.Duration, error) {
 func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error {
 	var image *catalog.Image
 	var room int
+	var quarantines map[catalog.Position]catalog.JobID
 	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
 		if of := c.TableByID(id); of != nil {
-			image, room = of.Image(), of.RoomForRewrites()
+			image, room, quarantines = of.Image(), of.RoomForRewrites(), of.Quarantines()
 		}
 	})
 	if err != nil || image == nil {
@@ -109,6 +110,11 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 		starts, read, more := image.PlanDeletions(&t.planning, room, runsPerTurn)
 		if t.plans.note(d.env.Now(), read, more); !more {
 			t.planning = catalog.Walk{}
+		}
+		if commands := image.StartsPastQuarantines(starts, quarantines); len(commands) > 0 {
+			if _, err := d.shard.Log(ctx, d.id, commands...); err != nil {
+				return err
+			}
 		}
 		if err := start(ctx, d.shard, d.id, id, starts); err != nil {
 			return err

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
@@ -30,13 +29,7 @@ func init() {
 		terms:   (*Merge).lastDeletion,
 		tests:   (*Merge).testsOfDeletions,
 		wanted: func(m *Merge) func(Position, *File) bool {
-			cell := m.Span().Cell
-			deletions := m.Table.deletionsIn(cell, m.lastDeletion())
-			return func(position Position, f *File) bool {
-				return slices.ContainsFunc(deletions, func(d *wire.SavedDeletion) bool {
-					return m.Table.mayHaveRows(d, Place{Cell: cell, Position: position}, f)
-				})
-			}
+			return m.Table.wantedBy(m.Span().Cell, m.lastDeletion())
 		},
 		describe: func(j *Job) *tampv1.Rewrite {
 			rewrite := &tampv1.Rewrite{}

@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -37,6 +39,9 @@ func (e *engine) chore() {
 	for more := true; more; {
 		req := &wire.StartRewrites{Table: uint64(e.table().ID())}
 		req.Starts, _, more = e.table().Image().PlanDeletions(&walk, 1, 1)
+		for _, cmd := range e.table().Image().StartsPastQuarantines(req.Starts, e.table().Quarantines()) {
+			e.apply(cmd)
+		}
 		e.apply(&wire.Command{Op: &wire.Command_StartRewrites{StartRewrites: req}})
 	}
 }
@@ -143,6 +148,23 @@ func TestEachDeletionTriesAQuarantinedRunOnce(t *testing.T) {
 	}
 	e.deleteKeys(9, 9)
 	e.mustFinishDeletionsIn(2)
+}
+
+func TestADeletionPassesAQuarantinedRunThatSharesNoKeyWithIt(t *testing.T) {
+	e := deletingEngine(newEngine(newRig(t, &tampv1.Policy{FanIn: 3}, "t")))
+	e.put([]int{1, 2}, false)
+	e.put([]int{8, 9}, false)
+	e.put([]int{1, 3}, false)
+	bad := e.list()[1].GetFiles()[0].GetPath()
+	e.deleteKeys(1, 1)
+	e.quarantineInput(1)
+	e.chore()
+	job := e.start()
+	if job == nil || strings.Contains(fmt.Sprint(inputs(job)), bad) {
+		t.Fatalf("the deletion's job is %v", job)
+	}
+	e.finish(job)
+	e.mustFinishDeletionsIn(1)
 }
 
 func TestRowsFromAfterADeletionStayAboveItsFence(t *testing.T) {
