@@ -19,10 +19,13 @@ A first fix named no record after a reboot. A second model showed that old copie
 A disk that has that record is not called old for that shard, but still needs a census, as after a reboot. A shard that ran on the wrong folder still finds the right disk old. With one replica, that shard needs an override.
 The marker's own format is unchanged, since the last release must read it after a rollback. The second file counts only beside a marker of the writer that it names. Without it every shard is judged by the marker, as before.
 
-**Cost.** One more small file in memory, written when a shard's wait ends. A process that is killed between the two files' writes can still leave the right disk needing an override.
+**Cost.** One more small file in memory, written when a shard's wait ends.
 
 **Tests.** `TestWithMoreMembersThanReplicasTheRightDisksServeAfterTwoEmptyFolders` and `TestTheRightDiskServesAfterAStartOnAnOldCopyWithAnIdleShard` were expected failures.
 `TestADiskIsOldOnlyForTheShardsThatRanWithoutIt` has the single cases, and `TestNoDiskCountsForAShardThatRanWithoutIt` swaps disks at random.
 
 **Two more ways**, which a model found on real members. After a reboot, a second start on an old copy raised the needed record to the copy's end, since the shard might have run from it elsewhere. It no longer does if no process has written since.
 And a replica that was arriving did not count as waiting. It now does, unless it is the only one. `TestASecondStartOnAnOldCopyAfterARebootSparesTheRightDisk`, `TestAStartOnACopyFromTheMiddleOfAMoveSparesTheRightDisk`.
+
+**A kill between the two files** left the second naming a writer that the marker did not, so every shard was judged by the marker. A model found that by reading. One file for both was ruled out, since earlier releases take a marker of another length for none.
+A third now holds the same records under the marker's old writer, and is removed once the marker has moved. That costs one more write to memory at a start. `TestAKillBetweenTheMarkersFilesSparesTheRightDisk`.

@@ -81,6 +81,8 @@ type Log struct {
 	waiting []*wire.LogWriter
 	// waitingFor is the marked writer for which waiting was last stored, or nil if it has changed since.
 	waitingFor *wire.LogWriter
+	// inMarker is the id of the writer that the marker names now.
+	inMarker uint64
 	// distrusted holds the states that the boot found to be out of date, until the first record has them.
 	distrusted []*wire.ShardWrite
 	evidence   string

@@ -45,6 +45,7 @@ func (l *Log) findLoss() error {
 	if err != nil {
 		return err
 	}
+	l.inMarker = writer.GetId()
 	waiting, err := l.cfg.Marker.readWaiting(writer, l.cfg.Shards)
 	if err != nil {
 		return err
@@ -116,7 +117,11 @@ func (l *Log) setMarker() error {
 	if err := l.storeWaiting(); err != nil {
 		return err
 	}
-	return l.cfg.Marker.set(l.marked, l.syncs)
+	if err := l.cfg.Marker.set(l.marked, l.syncs); err != nil || l.inMarker == l.marked.Id {
+		return err
+	}
+	l.inMarker = l.marked.Id
+	return l.cfg.Marker.dropWaitingBefore()
 }
 
 // readSynced returns 0 unless the file is there and whole.

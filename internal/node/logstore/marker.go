@@ -39,7 +39,7 @@ type Marker struct {
 	file    *os.File
 	buffer  []byte
 	// waiting is the file that names the shards which have not run from the marked writer. See waiting.go.
-	waiting *Marker
+	waiting, waitingBefore *Marker
 }
 
 // ErrMarker marks a failure to set the sync marker, which is not the data disk's fault.
@@ -53,7 +53,7 @@ func (m *Markers) Marker(identity *wire.Identity, f *Folder) *Marker {
 	}
 	name := fmt.Sprintf("v%d-%016x-%d-%016x", formatVersion, identity.Genesis.GetClusterId(), identity.Id, xxhash.Sum64String(f.realPath()))
 	marker := m.named(name)
-	marker.waiting = m.named(name + "-waiting")
+	marker.waiting, marker.waitingBefore = m.named(name+"-waiting"), m.named(name+"-waiting-before")
 	return marker
 }
 

@@ -3,7 +3,9 @@ package logstore
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -14,7 +16,7 @@ import (
 //
 // A second file therefore names, for each shard that waits, the record that a disk must have instead. It has the marker's form.
 // Its first pair names the marked writer, and it counts only beside a marker of that writer. So if it is missing, or was left
-// behind by a crash or by an earlier release, every shard is judged by the marker. It can spare a shard a verdict
+// behind by an earlier release, every shard is judged by the marker. It can spare a shard a verdict
 // of old, but never vouches for one: the shard still needs its census.
 
 // notWaiting is in place of the record of a shard that is judged by the marked writer.
@@ -55,9 +57,27 @@ func (l *Log) storeWaiting() error {
 		return nil
 	}
 	l.waitingFor = l.marked
-	m := l.cfg.Marker.waiting
+	m := l.cfg.Marker
+	if l.inMarker == l.marked.Id {
+		return errors.Join(l.writeWaiting(m.waiting, l.marked.Id), m.dropWaitingBefore())
+	}
+	// A third file stands in for as long as the second is ahead of the marker, since a kill may leave them so.
+	if err := l.writeWaiting(m.waitingBefore, l.inMarker); err != nil {
+		return err
+	}
+	return l.writeWaiting(m.waiting, l.marked.Id)
+}
+
+func (m *Marker) dropWaitingBefore() error {
+	if err := unlessMissing(os.Remove(m.waitingBefore.path)); err != nil {
+		return fmt.Errorf("%w: %w", ErrMarker, err)
+	}
+	return nil
+}
+
+func (l *Log) writeWaiting(m *Marker, writer uint64) error {
 	b := slices.Clone(m.binding)
-	for _, record := range append([]*wire.LogWriter{{Id: l.marked.Id}}, l.waiting...) {
+	for _, record := range append([]*wire.LogWriter{{Id: writer}}, l.waiting...) {
 		if record == nil {
 			record = &wire.LogWriter{LastRecord: notWaiting}
 		}
@@ -73,6 +93,9 @@ func (m *Marker) readWaiting(marked *wire.LogWriter, shards uint32) ([]*wire.Log
 		return waiting, nil
 	}
 	pairs, err := m.waiting.readPairs(1 + int(shards))
+	if err == nil && pairs != nil && pairs[0][0] != marked.Id {
+		pairs, err = m.waitingBefore.readPairs(1 + int(shards))
+	}
 	if pairs == nil || pairs[0][0] != marked.Id {
 		return waiting, err
 	}

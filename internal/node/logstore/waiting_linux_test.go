@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -196,5 +197,30 @@ func TestNoDiskCountsForAShardThatRanWithoutIt(t *testing.T) {
 				m.start(disks[i], string(plan))
 			}
 		}
+	}
+}
+
+// killAtMarker starts a process that dies as its first shard is about to run, having written all but the marker.
+func (m *machine) killAtMarker(disk *vfs.MemFS) {
+	log, _, err := folderOn(disk).OpenLog(LogConfig{Shards: testShards, Marker: m.marker, SegmentBytes: pageBytes})
+	must(m.t, err)
+	m.marker.file, err = os.Open(m.marker.path) // It takes no write.
+	must(m.t, err)
+	state := &wire.DiskState{Term: m.latest[0], Origin: wire.Origin_ORIGIN_RECOVERED, Marker: &wire.SyncMarker{Boot: rand.Uint64(), Syncs: 1}}
+	if err := log.Write(Write{0, &replica.Write{State: state}}); !errors.Is(err, ErrMarker) {
+		m.t.Fatalf("the write ended with %v", err)
+	}
+	_ = log.Close()
+	must(m.t, m.marker.close())
+}
+
+func TestAKillBetweenTheMarkersFilesSparesTheRightDisk(t *testing.T) {
+	m, right, wrong := newMachine(t), vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	m.start(right, "rrrr")
+	m.start(wrong, "rwrw")
+	m.killAtMarker(wrong)
+	m.killAtMarker(wrong)
+	if got := m.start(right, "wwww"); got != "nyny" {
+		t.Errorf("the right disk counts for the shards %s", got)
 	}
 }
