@@ -74,7 +74,7 @@ A piece or snapshot that finds no room is now tried again, and the node hands ov
 | A snapshot does not keep its segments | Nothing at first, and now `TestASegmentStaysWhileOnlyTheSnapshotOnDiskNeedsIt` |
 
 Damage also showed an older stall: a link waited for ever for the ballots of replicas that had since copied a later state. It now gives way to another link.
-One stall remains in the simulator. With listings of three objects a page, and two replicas that are copies, the replay that would judge them lists more slowly than links arrive.
+One stall [remained](bugs/waiting-on-a-replica-that-differs.md#a-replay-that-chased-the-chain) in the simulator. With listings of three objects a page, and two replicas that are copies, the replay that would judge them lists more slowly than links arrive.
 Such a stall, with garbage left and nothing lost, was the one failure in 900 seeds of `TestDamagedSegments` at 462d7fc7 (seed 301). Seeds 98 and 508, which once failed, pass on 14 commits of that time.
 Nothing was kept of how 508 failed, and 12 runs of it at 3fb85e88 gave the same passing trace, so it cannot be traced. Of 2,000 fresh seeds there, one failed, 41000223, with files that seemed missing.
 The simulator had taken its last inventory just before a purge began on time. It now waits for that. 1,000 fresh seeds of `TestEveryReplicaIsDamaged` passed. At 3f834c45, so did 1,000 more of the first and 500 of the second.

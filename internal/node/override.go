@@ -91,20 +91,33 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 		return err
 	}
 	for _, h := range m.hosted() {
-		donor, err := h.awaitOverrideDonor(ctx)
-		if err != nil {
+		if err := h.previewOverride(ctx, visit); err != nil {
 			return err
 		}
-		if donor == 0 {
-			continue
-		}
-		state, err := h.preview(ctx, donor)
-		if err != nil {
-			return fmt.Errorf("read shard %d from %s: %w", h.id, m.name(donor), err)
-		}
-		visit(state.(*shard.State).Current())
 	}
 	return nil
+}
+
+// previewOverride tries each member that has the best log.
+func (h *shardHost) previewOverride(ctx context.Context, visit func(*catalog.Catalog)) (failures error) {
+	for tried := map[uint64]bool{}; ; {
+		donor, err := h.awaitOverrideDonor(ctx)
+		if err != nil || donor == 0 {
+			return err
+		}
+		if tried[donor] {
+			return failures
+		}
+		state, err := h.preview(ctx, donor)
+		if err == nil {
+			visit(state.(*shard.State).Current())
+			return nil
+		}
+		tried[donor], failures = true, errors.Join(failures, fmt.Errorf("read shard %d from %s: %w", h.id, h.member.name(donor), err))
+		if err := h.call(ctx, func(time.Duration) { h.shard.Replica().PassOverDonor() }); err != nil {
+			return errors.Join(failures, err)
+		}
+	}
 }
 
 // awaitOverrideDonor gives members that are starting some time to reply. Each loads its shards one by one, so

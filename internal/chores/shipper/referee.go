@@ -44,7 +44,7 @@ func (r *referee) step(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	began := r.env.Now()
-	state, _, err := at.Load(ctx, t.mine)
+	state, _, err := at.Through(t.mine).Load(ctx, t.mine)
 	found := outbox.Referee{Link: t.count, Replayed: err == nil}
 	switch {
 	case err == nil:

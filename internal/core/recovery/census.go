@@ -19,8 +19,10 @@ type Census struct {
 	// round is that of the latest hellos, and since is what it was at each member's first reply.
 	round uint64
 	since map[uint64]uint64
-	// How often each member's reply was dropped. Of those with the same log, the donor is one with the fewest.
-	dropped  map[uint64]int
+	// How often each member has failed. Of those whose log is good enough, the donor is one with the fewest.
+	dropped map[uint64]int
+	// enough is the target of the first whole census whose donor failed. The logs go on growing, but this member has had no part in that.
+	enough   *Position
 	trusting bool
 }
 
@@ -62,11 +64,25 @@ func (c *Census) Record(from uint64, s *wire.Standing) {
 	c.trusting = c.trusting || s.GetOverride()
 }
 
-// Forget drops the reply of a donor that has failed, or of a generation that is superseded, so that it is waited for again.
+// Forget drops the reply of a generation that is superseded, so that it is waited for again.
 func (c *Census) Forget(member uint64) {
 	delete(c.standings, member)
-	c.dropped[member]++
+	c.PassOver(member)
+	c.enough = nil
 }
+
+// Fail is Forget for the donor of one of its proofs, which has given no copy.
+func (c *Census) Fail(donor uint64) {
+	enough := c.enough
+	if best, whole := c.best(); enough == nil && whole && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority() {
+		enough = &best.Target
+	}
+	c.Forget(donor)
+	c.enough = enough
+}
+
+// PassOver makes other members be preferred to one as the donor.
+func (c *Census) PassOver(member uint64) { c.dropped[member]++ }
 
 // Missing lists the members that have not replied.
 func (c *Census) Missing() []uint64 {
@@ -88,33 +104,55 @@ func (c *Census) Term() uint64 {
 	return term
 }
 
-// Proof returns a proof, if the replies so far make one.
-func (c *Census) Proof() (Proof, bool) {
-	best := Proof{Donor: c.self, Target: PositionOf(c.standings[c.self].GetLast()), Term: c.Term()}
-	barrier := best
-	hasBarrier := false
+func (c *Census) own() Proof {
+	return Proof{Donor: c.self, Target: PositionOf(c.standings[c.self].GetLast()), Term: c.Term()}
+}
+
+func (c *Census) binding() int { return len(c.members) - len(c.Missing()) - len(c.unwitnessed()) }
+
+// best returns the best log, and whether every member's reply counts.
+func (c *Census) best() (best Proof, whole bool) {
+	best = c.own()
 	for _, id := range c.members {
-		s := c.standings[id]
-		if last := PositionOf(s.GetLast()); !best.Target.Covers(last) || last == best.Target && c.dropped[id] < c.dropped[best.Donor] {
+		if last := PositionOf(c.standings[id].GetLast()); !best.Target.Covers(last) || last == best.Target && c.dropped[id] < c.dropped[best.Donor] {
 			best.Donor, best.Target = id, last
 		}
-		if s.GetBarrier() != nil {
+	}
+	return best, c.binding() == len(c.members)
+}
+
+// withLeastFailed turns to a donor that has failed less often, if its log would have done for an earlier proof.
+func (c *Census) withLeastFailed(p Proof) Proof {
+	for _, id := range c.members {
+		s := c.standings[id]
+		last, sound := PositionOf(s.GetLast()), s.GetOrigin() == wire.Origin_ORIGIN_RECOVERED
+		if c.enough != nil && !c.trusting && sound && last.Covers(*c.enough) && c.dropped[id] < c.dropped[p.Donor] {
+			p.Donor, p.Target = id, last
+		}
+	}
+	return p
+}
+
+// Proof returns a proof, if the replies so far make one.
+func (c *Census) Proof() (Proof, bool) {
+	barrier, hasBarrier := c.own(), false
+	for _, id := range c.members {
+		if s := c.standings[id]; s.GetBarrier() != nil {
 			hasBarrier = true
 			if at := PositionOf(s.GetBarrier()); !barrier.Target.Covers(at) {
 				barrier.Donor, barrier.Target = id, at
 			}
 		}
 	}
-	binding := len(c.members) - len(c.Missing()) - len(c.unwitnessed())
-	switch all := binding == len(c.members); {
+	switch best, all := c.best(); {
 	case all && c.count(wire.Origin_ORIGIN_RECOVERED) >= c.majority():
 		// A committed entry is on a majority, so on some intact disk, and the best log has it.
-		return best, true
+		return c.withLeastFailed(best), true
 	case all && best.Target.Term == 0 && c.count(wire.Origin_ORIGIN_INIT, wire.Origin_ORIGIN_RECOVERED) > 0:
 		// The group's birth: init has reached a member, and nobody has an entry yet. A restored
 		// cluster starts from a snapshot of term 0, which init gives to every member alike.
 		return best, true
-	case hasBarrier && binding-1 >= c.majority():
+	case hasBarrier && c.binding()-1 >= c.majority():
 		// A majority of the others has an entry newer than this generation, and refuses the earlier generations.
 		return barrier, true
 	default:

@@ -1,10 +1,8 @@
 package recovery
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -54,18 +52,23 @@ func TestOfDonorsWithTheSameLogTheOneThatHasFailedLeastIsAsked(t *testing.T) {
 	}
 }
 
-func TestKnownBugADonorThatRefusesIsAskedAgainWhileItsLogIsTheLongest(t *testing.T) {
+func TestADonorThatRefusesIsPassedOverThoughItsLogIsTheLongest(t *testing.T) {
 	census := NewCensus(3, []uint64{1, 2, 3}, &wire.Standing{})
-	wrong := errors.New("only the member that refuses was asked")
 	// The shard is busy, and member 1's reply is always the later.
-	for index := range uint64(10) {
-		census.Forget(1)
-		for _, member := range []uint64{2, 1} {
-			census.Record(member, &wire.Standing{Origin: wire.Origin_ORIGIN_RECOVERED, Last: Position{Index: 2*index + 3 - member, Term: 1}.Wire()})
+	wantDonor := func(want, index uint64, why string) {
+		t.Helper()
+		for member, last := range map[uint64]uint64{1: index + 1, 2: index} {
+			census.Record(member, &wire.Standing{Origin: wire.Origin_ORIGIN_RECOVERED, Last: Position{Index: last, Term: 1}.Wire()})
 		}
-		if proof, _ := census.Proof(); proof.Donor != 1 {
-			wrong = nil
+		if proof, ok := census.Proof(); !ok || proof.Donor != want {
+			t.Fatalf("got %+v, want the donor %d, since %s", proof, want, why)
 		}
 	}
-	known.Bug(t, wrong)
+	wantDonor(1, 5, "its log is the best")
+	census.Fail(1)
+	wantDonor(1, 5, "only it has entry 6, which the lost disk may have helped to commit")
+	census.Fail(1)
+	wantDonor(2, 6, "it now has that entry")
+	census.Forget(1)
+	wantDonor(1, 7, "the first proof rested on a generation that is superseded")
 }

@@ -19,6 +19,8 @@ var nowhere = position{Index: math.MaxUint64}
 type mending struct {
 	// A stateless replica is damaged too.
 	damaged, stateless bool
+	// unreadable is what SetDamaged last said. A disowned state counts as damaged, until it has been replaced.
+	unreadable, disowned, replaced bool
 	// asked counts the requests for an offer, so that the peers take turns.
 	asked uint64
 	// ledAt is the last tick at which a leader was not overdue.
@@ -37,7 +39,22 @@ func MayBootStateless(state *wire.DiskState) bool {
 
 // SetDamaged says whether some of what the machine keeps on the disk cannot be read.
 func (r *Replica) SetDamaged(damaged bool) {
-	r.mending.damaged = r.mending.stateless || damaged && !r.applier.restoring
+	m := &r.mending
+	m.unreadable = damaged && !r.applier.restoring
+	m.damaged = m.stateless || m.unreadable || m.disowned && !m.replaced
+}
+
+// SetDisowned says whether the machine's state is wrong, though it can be read. It is then mended as a damaged one is, once.
+func (r *Replica) SetDisowned(disowned bool) {
+	if m := &r.mending; m.disowned != disowned {
+		m.disowned, m.replaced = disowned, false
+		r.SetDamaged(m.unreadable)
+	}
+}
+
+// Replaced reports whether a disowned state has been.
+func (r *Replica) Replaced() bool {
+	return r.mending.disowned && r.mending.replaced && !r.applier.restoring
 }
 
 // awaitsMend reports whether a copy is on its way, or there is no state without one. The machine stands still meanwhile, so that the log still joins that copy.

@@ -58,6 +58,14 @@ func (r *Replica) OverrideDonor() (uint64, error) {
 	return r.memberIn(best.Donor), nil
 }
 
+// PassOverDonor follows a failure to read the state of the OverrideDonor. Another member with the same log then takes its place.
+func (r *Replica) PassOverDonor() {
+	if r.census != nil {
+		best, _ := r.census.Proof()
+		r.census.PassOver(best.Donor)
+	}
+}
+
 // Unapplied returns what the machine would be given if the rest of the log committed.
 func (r *Replica) Unapplied() (entries [][]byte) {
 	for _, e := range r.log.after(r.applier.index, math.MaxUint64) {

@@ -277,7 +277,7 @@ func (r *Replica) abandonCopy() {
 	r.dropFetch()
 	switch {
 	case r.census != nil:
-		r.census.Forget(donor)
+		r.census.Fail(donor)
 	case r.handover.tenure == wire.Tenure_TENURE_HOLDING:
 		r.startRaft()
 	}

@@ -288,3 +288,18 @@ func TestABootMovesTheMarkerBeforeItReliesOnTheDisk(t *testing.T) {
 	w.require(t, !n.recovering() && n.disk.state.GetLives()[1] == before.state.GetLives()[1], "a disk one write ahead was not trusted")
 	w.require(t, !recovery.Intact(before.state, n.marker), "the marker still vouches for a disk that lacks an acknowledged entry")
 }
+
+func TestAnOverrideTurnsToAnotherDonorWithTheSameLog(t *testing.T) {
+	w := running(t, 1, 5)
+	w.run(time.Second)
+	for _, n := range w.nodes[:3] {
+		n.loseDisk(fakeDisk{})
+	}
+	w.startAll()
+	w.require(t, w.nodes[0].waits("3 of 5 disks"), "it did not wait for an override")
+	first, _ := w.nodes[0].replica.OverrideDonor()
+	w.nodes[0].replica.PassOverDonor()
+	if second, err := w.nodes[0].replica.OverrideDonor(); err != nil || first+second != 4+5 {
+		t.Errorf("the donors were %d and %d: %v", first, second, err)
+	}
+}

@@ -128,7 +128,7 @@ func (r *Replica) replaceLog(s *wire.Snapshot, state any) {
 
 func (r *Replica) restartMachine(s *wire.Snapshot, state any) {
 	r.snapshots.unwanted, r.snapshots.extraBytes, r.snapshots.droppedBytes = true, 0, 0
-	r.mending.damaged, r.mending.stateless = false, false
+	r.mending.damaged, r.mending.stateless, r.mending.unreadable, r.mending.replaced = false, false, false, true
 	a := &r.applier
 	a.index, a.booted, a.timeline, a.restoring, a.state = s.GetIndex(), 0, s.GetEra(), true, state
 	a.copied, a.expected = s.GetCopied(), 0

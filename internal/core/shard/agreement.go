@@ -41,6 +41,8 @@ type agreement struct {
 	// The index of the latest verdict that it has had, and whether that was against it.
 	judged  uint64
 	damaged bool
+	// When the present spell of refusing to give its state began, and when it last refused.
+	firstRefusedAt, lastRefusedAt time.Duration
 }
 
 // takeBallot records the state after the entry with this index.

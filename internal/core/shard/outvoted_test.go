@@ -68,15 +68,17 @@ func TestAReplicaThatDiffersFromAMajorityGivesNobodyItsStateWhileOthersCan(t *te
 	}
 }
 
-// It goes on leading if no sound member keeps up, and none can then catch up from another.
-func TestKnownBugAReplicaThatDiffersAndLeadsLetsNobodyCatchUp(t *testing.T) {
-	g := newTrio()
-	id := g.run(5 * time.Second)
-	s := g[id-1].Shard
-	s.catalog.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: &wire.Divergence{Members: []uint64{id}}}}}})
-	s.now += time.Hour
-	s.handOverIfOutvoted()
-	known.Bug(t, s.RefuseToDonate())
+// As the new holder of its seat does, or a follower that is far behind.
+func TestAReplicaThatDiffersMendsItselfOnlyIfItIsAskedAgainAndAgain(t *testing.T) {
+	g, _, named := ledTrio()
+	named.damage()
+	g.run(compareRestingEvery + 2*time.Second)
+	for i, rest := range []time.Duration{2 * refusalMemory, time.Second, refuseBeforeMending, 0} {
+		if named.RefuseToDonate() == nil || named.Status().Damaged != (rest == 0) {
+			t.Fatalf("after request %d, its status is %v", i, named.Status())
+		}
+		g.run(rest)
+	}
 }
 
 func TestKnownBugADamagedReplicaAnswersUntilItIsCompared(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
@@ -96,13 +97,17 @@ func (h *host) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.later(func() { h.shard.Replica().SnapshotSaved(h.c.now(), file, uint64(size)) })
 }
 
+// store makes a snapshot file of a state from elsewhere, unless its place is nil.
+func (h *host) store(file uint64, at *wire.Snapshot, state io.WriterTo) (*wire.Snapshot, any) {
+	if at == nil || state == nil {
+		return nil, nil
+	}
+	return &wire.Snapshot{File: file, Index: at.Index, Term: at.Term, Era: at.Era, Bytes: uint64(len(h.save(file, state)))}, h.decode(file)
+}
+
 func (h *host) FetchSnapshot(from, ticket, file uint64) {
-	done := func(s *wire.Snapshot, state io.WriterTo) {
-		var decoded any
-		if s != nil {
-			s = &wire.Snapshot{File: file, Index: s.Index, Term: s.Term, Era: s.Era, Bytes: uint64(len(h.save(file, state)))}
-			decoded = h.decode(file)
-		}
+	done := func(at *wire.Snapshot, state io.WriterTo) {
+		s, decoded := h.store(file, at, state)
 		h.later(func() { h.shard.Replica().SnapshotFetched(h.c.now(), file, s, decoded) })
 	}
 	h.later(func() {
@@ -183,5 +188,22 @@ func (h *host) Log(ctx context.Context, shard uint32, commands ...*wire.Command)
 // resendEvery is how often a call that has no outcome is sent again, as by a door.
 const resendEvery = 300 * time.Millisecond
 
-// Rebuild is never called, since no segment here is damaged.
-func (*host) Rebuild(*shard.Rebuild) {}
+// Rebuild implements shard.Env.
+func (h *host) Rebuild(request *shard.Rebuild) {
+	go func() {
+		place, state, err := chain.Rebuild(h.c.T.Context(), chores.Machine{}, h.c.Genesis.GetClusterId(), h.c.Open, request)
+		h.c.turn(func() {
+			stored, decoded := h.store(request.File, place, state)
+			h.later(func() { h.shard.Replica().Rebuilt(h.c.now(), stored, decoded, err) })
+		})
+	}()
+}
+
+// Resume lets a member go on from where Crash stopped it, as if it had been paused and cut off.
+func (c *Cluster) Resume(member uint64) {
+	c.turn(func() {
+		for _, group := range c.hosts {
+			group[member-1].down = false
+		}
+	})
+}
