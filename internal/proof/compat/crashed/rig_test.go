@@ -170,7 +170,7 @@ func (r *rig) cloneOf(backup string) *rig {
 	clone := *r
 	clone.Addresses = []string{strings.Replace(r.Addresses[0], ":19400", ":19405", 1)}
 	clone.start("clone")
-	r.tamp("clone", clone.Addresses[0], "--backup", backup)
+	r.tamp("clone", clone.Addresses[0], "--backup", backup, "--allow-missing") // One of the tables is exported.
 	return &clone
 }
 
