@@ -47,7 +47,7 @@ func (r read[Resp]) ofTable(ctx context.Context, s *Service, table string) error
 
 // ofShard answers here if this node has a replica of the shard, and otherwise, or while its disk hangs, through another that has.
 func (r read[Resp]) ofShard(ctx context.Context, s *Service, id uint32) error {
-	if s.node.Hosts(id) && !(s.node.ReadsSlowly() && len(s.node.Placement().Hosts(id)) > 1) || relayed(ctx) != "" {
+	if s.node.Hosts(id) && (!s.node.ReadsSlowly() || len(s.node.Placement().Hosts(id)) <= 1) || relayed(ctx) != "" {
 		return s.unlessStranded(id, unlessDiskFails(func() error { return r.local(id) }))
 	}
 	return r.elsewhere(ctx, s, id)
