@@ -26,7 +26,12 @@ func TestADiskFaultNeverReachesTheCheckOfCredentials(t *testing.T) {
 	}
 	defer n.Close()
 	credentials := grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		return pager.Guard(func() error { return handler(service, stream) })
+		err := status.Error(codes.Internal, "the handler has panicked")
+		_ = pager.Guard(func() error {
+			err = handler(service, stream)
+			return nil
+		})
+		return err
 	})
 	damaged := grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		pager.View{}.Read(segment.Ref{Segment: 1})
