@@ -10,6 +10,7 @@ from ._errors import Error
 from ._listing import Selection
 from ._nodes import Message, Nodes, table_path
 from ._predicates import Predicate
+from ._schemas import Schemas
 
 _FIRST_REST, _LONGEST_REST = 0.02, 1.0
 
@@ -63,7 +64,7 @@ def delete_rows(nodes: Nodes, selection: Selection, where: Predicate, dry_run: b
     table = nodes.call("GET", table_path(selection.table))["table"]
     request = {
         "cells": selection.cells(),
-        "where": where._message_for(table["spec"]),
+        "where": where._message_for(table["spec"], Schemas(nodes)),
         "dry_run": instance("dry_run", dry_run, bool, "True or False"),
         "request": str(secrets.randbits(64) | 1),
         "id": table["id"],

@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeAlias
 import pyarrow as pa
 
 from ._bounds import scale_of
+from ._sources import for_arrow
 
 _SECOND = 10**9
 _DAY = 86_400 * _SECOND
@@ -36,7 +37,7 @@ def value_of(given: Any) -> Value:
     if isinstance(given, pa.DictionaryScalar) and given.is_valid:
         given = given.value
     if getattr(getattr(given, "dtype", None), "kind", "") in ("b", "f", "m", "M"):  # NumPy's.
-        given = pa.array(given.reshape(1))[0]
+        given = pa.array(for_arrow("value", given.reshape(1)))[0]
     if isinstance(given, pa.Scalar):
         if given.is_valid and (sort := _sort_of(given.type)):
             zone = getattr(given.type, "tz", None)
@@ -102,6 +103,8 @@ def scalar_of(value: Value, kind: pa.DataType) -> pa.Scalar:
     elif pa.types.is_temporal(kind) and type(value) is not int:
         raise TypeError("give a time")
     if isinstance(value, uuid.UUID):
+        if kind == pa.binary():
+            raise TypeError("it could mean its 16 bytes or its text, so give the bytes")
         value = str(value) if kind == pa.string() else value.bytes
     # This also refuses a value of another kind.
     scalar = pa.scalar(value, kind)

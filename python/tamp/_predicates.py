@@ -4,18 +4,19 @@ import base64
 import contextlib
 import decimal
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import NoReturn
 
 import pyarrow as pa
 
 from ._arguments import instance, name
-from ._columns import schema_of
+from ._columns import plain, schema_of
 from ._errors import RefusedError
 from ._literals import Time, Value, check_time, value_of
 from ._nodes import Message
 from ._options import Options
+from ._schemas import Schemas
 
 
 @dataclass(frozen=True)
@@ -40,13 +41,15 @@ class Predicate:
         operands = [leaf for part in parts for leaf in (part["operands"] if part["operator"] == operator else [part])]
         return Predicate({"operator": operator, "operands": operands}, self._times + other._times)
 
-    def _message_for(self, spec: Message) -> Message:
+    def _message_for(self, spec: Message, schemas: Schemas) -> Message:
         """The cluster judges all but times."""
         columns = Options.of_table(spec).columns if self._times else {}
         schema = schema_of({tested: columns[tested] for tested, _ in self._times if tested in columns})
+        if any(columns[tested].startswith("INT96") for tested in schema.names):  # Its plain type has no zone.
+            schema = schemas.whole(spec)
         for field, time in ((schema.field(tested), time) for tested, time in self._times if tested in columns):
             try:
-                check_time(time, field.type)
+                check_time(time, plain(field.type))
             except (TypeError, ValueError) as error:
                 raise RefusedError("BAD_REQUEST", f'column "{field.name}" is {field.type}: {error}') from None
         return self._message
@@ -80,8 +83,10 @@ class Column:
         return hash(self.name)
 
     def isin(self, values: Iterable[object]) -> Predicate:
-        if isinstance(values, str | bytes):
+        if isinstance(values, str | bytes | bytearray | memoryview):
             raise TypeError("isin takes a list of values, and not one value")
+        if isinstance(values, Mapping) or len(getattr(values, "shape", ())) > 1:  # It may yield its labels.
+            raise TypeError(f"isin takes a list of values or one column, and not a whole {type(values).__name__}")
         if hasattr(values, "__arrow_c_stream__") and str(getattr(values, "dtype", "")).lower() != "object":
             # A series gives its times as Python's, with no nanoseconds.
             with contextlib.suppress(pa.ArrowException):

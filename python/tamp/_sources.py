@@ -2,8 +2,10 @@
 
 import datetime as dt
 import itertools
+import math
+import numbers
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping
 from collections.abc import Set as AbstractSet
 from typing import Any
 
@@ -14,6 +16,8 @@ from ._columns import plain, stores
 from ._converting import leaves_of
 from ._errors import BadDataError
 
+_UNIT_FACTOR = re.compile(r"\[\d+")
+
 
 def _is_of(library: str, value: object) -> bool:
     return any(kind.__module__.lstrip("_").partition(".")[0] == library for kind in type(value).__mro__)
@@ -21,16 +25,21 @@ def _is_of(library: str, value: object) -> bool:
 
 def for_arrow(name: str, values: Any) -> Any:
     """Returns a column in a form that pyarrow takes whole."""
+    if isinstance(values, KeysView):
+        return list(values)
     if isinstance(values, Mapping | AbstractSet):  # It would take the keys, or any order.
         raise BadDataError(f"column {name!r} is a {type(values).__name__}; give its values as a list")
     if _is_of("polars", values) and hasattr(values, "to_frame"):
         check_polars(values.to_frame(str(name)))
-        return pa.chunked_array([values.to_arrow()])  # pyarrow would go through Python's values.
+        has_times = _polars_holds(values.dtype, lambda dtype: dtype.is_temporal())  # Python's have no nanoseconds.
+        return pa.chunked_array([values.to_arrow()]) if has_times else values.to_list()
+    if _is_of("pandas", values) and _is_of("numpy", getattr(values, "dtype", None)) and values.dtype.kind == "S":
+        values = values.to_numpy()
     if _is_of("numpy", values) and values.ndim == 1:
         if values.dtype.kind in "SU":  # It would end each at its first zero.
             return pa.array(values.tolist(), pa.binary() if values.dtype.kind == "S" else pa.string())
         if values.dtype.kind in "mM":  # It would take a unit of 10 s for one of 1 s.
-            return values.astype(re.sub(r"\[\d+", "[", str(values.dtype)), copy=False)
+            return values.astype(_UNIT_FACTOR.sub("[", str(values.dtype)), copy=False)
     return list(values) if isinstance(values, Iterator) else values
 
 
@@ -42,16 +51,16 @@ def check_aligned(columns: Mapping[str, Any]) -> None:
             raise BadDataError(f"column {name!r} has another index than the series before it; make them a DataFrame")
 
 
+def _polars_holds(dtype: Any, test: Callable[[Any], bool]) -> bool:
+    parts = [dtype.inner] if hasattr(dtype, "inner") else [field.dtype for field in getattr(dtype, "fields", ())]
+    return test(dtype) or any(_polars_holds(part, test) for part in parts)
+
+
 def check_polars(rows: Any) -> None:
     """polars exports the addresses of objects."""
-
-    def has_objects(dtype: Any) -> bool:
-        parts = [dtype.inner] if hasattr(dtype, "inner") else [field.dtype for field in getattr(dtype, "fields", ())]
-        return bool(dtype.is_object()) or any(map(has_objects, parts))
-
     if _is_of("polars", rows):
         for name, dtype in (rows.to_frame() if hasattr(rows, "to_frame") else rows).collect_schema().items():
-            if has_objects(dtype):
+            if _polars_holds(dtype, lambda part: part.is_object()):
                 raise BadDataError(
                     f"column {name!r} is a polars Object, which Arrow cannot hold; make it text or bytes"
                 )
@@ -65,7 +74,7 @@ def check_duckdb(rows: Any, table: pa.Table) -> None:
         words = re.sub(r"'[^']*'|\"[^\"]*\"", "", str(kind))
         wide = (leaf for chunk in column.chunks for leaf in leaves_of(chunk) if leaf.type == pa.decimal128(38, 0))
         has_wrapped = "UHUGEINT" in words and any((pc.min(leaf).as_py() or 0) < 0 for leaf in wide)
-        if has_wrapped or re.search(r"\b(TIME WITH TIME ZONE|BIT)($|[,)\[])", words):
+        if has_wrapped or re.search(r"\b(TIME WITH TIME ZONE|BIT|BIGNUM|VARINT)($|[,)\[])", words):
             raise BadDataError(f"column {name!r} is {kind}, whose values DuckDB changes for Arrow; cast it to VARCHAR")
 
 
@@ -98,8 +107,10 @@ def _is_cut(value: Any, kind: pa.DataType) -> bool:
     nanos = getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0)
     if isinstance(nanos, float):  # It is pandas' NaT.
         return False
-    if isinstance(value, int):  # It would count as that many of the type's units.
-        return True
+    if getattr(getattr(value, "dtype", None), "kind", "") in ("m", "M"):  # A unit of 10 s would count as 1 s.
+        return bool(_UNIT_FACTOR.search(str(value.dtype)))
+    if isinstance(value, numbers.Real):  # It would count as that many of the type's units. NaN is pandas' null.
+        return not math.isnan(value)
     if isinstance(value, dt.datetime | dt.time) and bool(value.tzinfo) != bool(getattr(kind, "tz", None)):
         return True
     has_time = pa.types.is_date(kind) and isinstance(value, dt.datetime) and value.time() != dt.time()

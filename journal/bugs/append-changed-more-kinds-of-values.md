@@ -1,0 +1,9 @@
+# append changed more kinds of values
+
+**Found by** a model. A pandas Series of dtype `S` was cut at a zero byte. A float or NumPy integer among times became a time. A list of `timedelta64(1, "10s")` became 1 s. DuckDB's BIGNUM was stored as its internal bytes.
+
+**Cause.** The checks in `_sources.py` knew only NumPy's arrays, Python's integers and some of DuckDB's types.
+
+**Fix.** The series is kept whole, and the rest are refused. The checks still list known conversions, so others may remain.
+
+**Test.** Several in `python/tests/test_sources.py`.
