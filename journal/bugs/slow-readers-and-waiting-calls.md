@@ -11,4 +11,6 @@
 
 Refusing new listings by their bytes was rejected. A part's size is known only once it is made, and stopped readers would keep the room from sound ones.
 
+A large last part is followed by an empty one, which waits for it. At first every kind of listing got that, and a model found that it broke `tamp unneeded release`: see `TestOnlyAListingOfFilesEndsWithAnEmptyPart`.
+
 **Cost.** A relayed listing moves at most 256 KiB in each round trip between the members. Requests may take a second budget of 256 MiB.

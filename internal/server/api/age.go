@@ -39,7 +39,7 @@ func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption
 			}
 			return ctx, nil
 		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 			end, limited := stream.Context().Value(key{}).(context.CancelCauseFunc)
 			if !limited {
 				return handler(service, stream)
@@ -49,7 +49,8 @@ func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption
 			defer timer.Stop()
 			paced := &pacedStream{ServerStream: stream, maxLag: lag, endsAt: time.Now().Add(lag), timer: timer, stalls: stalls, giveUp: giveUp}
 			err := handler(service, paced)
-			if err == nil && paced.lastBytes > 2*partBytes && !throughGateway(stream.Context()) {
+			// Only the readers of files expect empty parts.
+			if err == nil && info.FullMethod == tampv1.Tamp_ListFiles_FullMethodName && paced.lastBytes > 2*partBytes && !throughGateway(stream.Context()) {
 				err = paced.SendMsg(&emptypb.Empty{}) // gRPC has only queued the last part. An empty one waits for it.
 			}
 			if err != nil && errors.Is(context.Cause(stream.Context()), errLagging) {

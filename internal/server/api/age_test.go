@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/server/intake"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -50,13 +52,7 @@ func TestAListingWhoseReaderHasStoppedCanBeEndedSooner(t *testing.T) {
 func checkStoppedReaderIsFreed(t *testing.T, lag time.Duration, stalls *intake.Stalls) {
 	service := endless{ended: make(chan error, 1)}
 	server := grpc.NewServer(api.LimitListings(lag, stalls)...)
-	tampv1.RegisterTampServer(server, service)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-
-	client := servertest.Dial(t, listener.Addr().String(), grpc.WithStaticStreamWindowSize(64<<10))
-	stream := must(client.ListFiles(t.Context(), &tampv1.ListFilesRequest{}))(t)
+	stream := must(serve(t, server, service).ListFiles(t.Context(), &tampv1.ListFilesRequest{}))(t)
 	t.Log("the handler was freed by:", <-service.ended)
 	if _, err := drain(stream); err == nil {
 		t.Fatal("a cut listing ended as if it were whole")
@@ -82,4 +78,24 @@ func TestOnlyAListingThatKeepsUpOutlastsTheLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (endless) ListUnneeded(_ *tampv1.ListUnneededRequest, stream tampv1.Tamp_ListUnneededServer) error {
+	return stream.SendMsg(codec.Encoded(protowire.AppendBytes(protowire.AppendTag(nil, 9999, protowire.BytesType), make([]byte, 1<<20))))
+}
+
+func TestOnlyAListingOfFilesEndsWithAnEmptyPart(t *testing.T) {
+	server := grpc.NewServer(append(api.LimitListings(time.Hour, &intake.Stalls{Limit: 1 << 40}), grpc.ForceServerCodecV2(codec.Codec{}))...)
+	stream := must(serve(t, server, endless{}).ListUnneeded(t.Context(), &tampv1.ListUnneededRequest{}))(t)
+	if parts := must(drain(stream))(t); len(parts) != 1 {
+		t.Errorf("it has %d parts", len(parts))
+	}
+}
+
+func serve(t *testing.T, server *grpc.Server, service endless) tampv1.TampClient {
+	tampv1.RegisterTampServer(server, service)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return servertest.Dial(t, listener.Addr().String(), grpc.WithStaticStreamWindowSize(64<<10))
 }
