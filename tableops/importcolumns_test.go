@@ -9,6 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -78,4 +79,12 @@ func TestAnImportRefusesANewFileWithADroppedColumn(t *testing.T) {
 	must(cluster.Export(ctx, &export, tableops.ExportOptions{Tables: []string{table}, Unpaused: true}))
 	moved := strings.NewReplacer(first.Prefix, later.Prefix, `"`+table+`"`, `"`+newName()+`"`).Replace(export.String())
 	must(cluster.Import(ctx, tableops.ImportOptions{Manifest: strings.NewReader(moved), Edited: true}))
+}
+
+func TestAnImportMustFitTheFilesOfATableThatDeclaresNoColumns(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newParquetTable()
+	run := must(manifest.Read(strings.NewReader(printed(parquetFolder(table, 1.5))), "tamp", false))[0].Runs[0].Decode()
+	must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table, Id: must(cluster.Client.GetTable(ctx, table)).Id, Runs: []*tampv1.Run{run}}))
+	_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: parquetFolder(table, "text")})
+	wantError(t, err, `column "v"`)
 }

@@ -2,12 +2,15 @@ package tableops_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -78,4 +81,23 @@ func TestANewestWinsTableRefusesAnAppendOnlyFileThatRepeatsAKey(t *testing.T) {
 		_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &tableops.Folder{Prefix: prefix, Table: spec.Name}, DryRun: true})
 		requireKind(t, err, want)
 	}
+}
+
+// These are the requests of the first two releases' programs, which have both found the table empty.
+func TestKnownBugTwoUnnamedImportsOfFoldersBothAddRuns(t *testing.T) {
+	ctx, cluster := t.Context(), startCluster()
+	table := must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{Name: newName(), Format: sstable.Name}))
+	send := func(folder string) error {
+		file := &tampv1.File{Path: folder + table.Spec.Name, Bytes: 1, Rows: 1, MinKey: []byte("k"), MaxKey: []byte("k")}
+		_, err := cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
+		return err
+	}
+	check(send("newer/"))
+	var wrong error
+	if err := send("older/"); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+		check(err)
+		wrong = errors.New("the older folder's row hides the newer one's")
+	}
+	must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Undo: true}))
+	known.Bug(t, wrong)
 }

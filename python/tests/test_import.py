@@ -56,8 +56,11 @@ def test_a_put_hides_no_column_of_an_unchecked_import(
 ) -> None:
     create(command, table)
     upload(client, table, {"0.parquet": pa.table({"k": [1], "old": ["x"]})})
-    (tmp_path / "manifest").write_text(command("import", "--prefix", f"lake/{table}", "--table", table, "--print"))
-    assert "Imported 1 file" in command("import", "--no-check-store", str(tmp_path / "manifest"))
+    lines = command("import", "--prefix", f"lake/{table}", "--table", table, "--print").splitlines()
+    file = {key.removesuffix("_base64"): value for key, value in json.loads(lines[2])["files"][0].items()}
+    # Unlike the command, the call declares no column.
+    number = client._nodes.call("GET", f"/v1/tables/{table}")["table"]["id"]
+    client._nodes.call("POST", f"/v1/tables/{table}/imports", {"id": number, "runs": [{"files": [file]}]})
     pq.write_table(pa.table({"k": [2]}), tmp_path / "new.parquet")
     assert "Committed" in command("put", table, str(tmp_path / "new.parquet"))
     with client.snapshot(table) as snapshot:
